@@ -18,37 +18,45 @@ import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.SplitSettingsProto;
 
 /**
- * The federation's one record of datasets, commits and jobs, as one node sees it. Thread-safe.
+ * The federation's replicated metadata store, as one node sees it: datasets, committed ingests, jobs, members and the
+ * tile map. An ingest becomes visible at {@link #commit}, a job gets its snapshot from {@link #confirm}, and scans and
+ * repair learn from {@link #view()} which pieces exist and who should hold them. {@link RatisCatalog} is the
+ * implementation. Thread-safe.
  *
- * <p>Writes work from any node, may be repeated, and return only once this node's {@link #view()} includes them. After
- * their timeout they fail with {@code CATALOG_UNAVAILABLE}; the write then happens wholly or not at all. One that is
- * too large fails with {@code LIMIT_EXCEEDED}.
+ * <p>Writes work from any node, are idempotent, and return only once this node's view includes them. After their
+ * timeout they fail with {@code CATALOG_UNAVAILABLE}; the write then happens wholly or not at all. A write that is too
+ * large fails with {@code LIMIT_EXCEEDED}.
  */
 public interface Catalog extends AutoCloseable {
-    /** Refuses a name that another request has taken ({@code DATASET_EXISTS}), and what {@code DatasetCheck} does. */
+    /**
+     * Creates a dataset. Refuses a name that another request has taken ({@code DATASET_EXISTS}), and a dataset that
+     * fails {@code DatasetCheck}.
+     */
     void create(UUID request, Dataset dataset, Duration timeout);
 
     /**
-     * Makes every later commit store at least this halo, in place of the one that is pending. If it does not cover that one,
-     * the widenings under way are cancelled. Refuses a halo that does not cover the usable one, and any if the dataset's
-     * {@code ingestHalo} is no longer as it was seen ({@code BAD_ARGUMENT}) or a widening was cancelled since ({@code WIDENING_CANCELLED}).
+     * Begins to widen a dataset's halo: every later commit must store at least this halo, which replaces any that is
+     * pending. If it does not cover the pending one, the widenings under way are cancelled. Refuses a halo that does
+     * not cover the usable one, and any halo if the dataset's {@code ingestHalo} is no longer as it was seen
+     * ({@code BAD_ARGUMENT}) or a widening was cancelled since ({@code WIDENING_CANCELLED}).
      *
      * @return the dataset's {@code cancelledWidenings} after this
      */
     int beginWidening(Dataset seen, Halo ingestHalo, Duration timeout);
 
     /**
-     * Lets jobs rely on a halo whose widening was begun; does nothing if the usable halo covers it. Refuses with {@code
-     * WIDENING_CANCELLED} if a widening was cancelled since the dataset was seen. Two widenings at once, one in space and one in
-     * time, do not add up to their union: the later is refused ({@code BAD_ARGUMENT}), and must gather halo supplements for both.
+     * Lets jobs rely on a halo whose widening was begun; does nothing if the usable halo covers it. Refuses with
+     * {@code WIDENING_CANCELLED} if a widening was cancelled since the dataset was seen. Two widenings at once, one in
+     * space and one in time, do not add up to their union: the later is refused ({@code BAD_ARGUMENT}), and must gather
+     * halo supplements for both.
      */
     void finishWidening(Dataset seen, Halo halo, Duration timeout);
 
     /**
-     * Returns the ingest's version, which is the same for a repeat. Refuses with {@code STALE_INGEST} if it was
-     * aborted, if the halo is too narrow by now, or if the receipts that have not lapsed break the copy rule for any tile.
-     * Refuses with {@code WRITE_CONFLICT} if one of its units was written or deleted after its {@code seen_version}.
-     * {@link IngestRegistry#outcomeOf} says how many units it replaced.
+     * Commits an ingest, and returns its version, which is the same for a repeat. Refuses with {@code STALE_INGEST} if
+     * the ingest was aborted, if its halo is too narrow by now, or if the receipts that are still valid break the copy
+     * rule for any tile. Refuses with {@code WRITE_CONFLICT} if one of its units was written or deleted after its
+     * {@code seen_version}. {@link IngestRegistry#outcomeOf} says how many units it replaced.
      */
     long commit(IngestManifest manifest, Duration timeout);
 
@@ -63,10 +71,15 @@ public interface Catalog extends AutoCloseable {
      */
     JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout);
 
-    /** Changes those of the settings that are given. Refuses bad ones ({@code BAD_ARGUMENT}). */
+    /**
+     * Changes the settings for splitting hot tiles, as far as they are given. Refuses bad ones ({@code BAD_ARGUMENT}).
+     */
     void setSplitting(SplitSettingsProto change, Duration timeout);
 
-    /** Returns when the view holds all that was acknowledged, through any node, before this call. */
+    /**
+     * A read barrier: returns when the view holds every write that was acknowledged, through any node, before this
+     * call.
+     */
     void sync(Duration timeout);
 
     /** Returns when the view has reached a version, without a write. */
@@ -76,8 +89,8 @@ public interface Catalog extends AutoCloseable {
     boolean isReady();
 
     /**
-     * This node's disk incarnation, for its receipts once it is ready. It is drawn anew when the node starts on an empty
-     * folder, or finds that its folder was rolled back.
+     * This node's disk incarnation, for its receipts once it is ready. It is drawn anew when the node starts on an
+     * empty folder, or finds that its folder was rolled back.
      */
     String disk();
 
@@ -87,17 +100,19 @@ public interface Catalog extends AutoCloseable {
      */
     boolean votersHealthy();
 
-    /** Says which pieces may be removed, and makes it so. */
+    /** The leases, aborts and hinted copies of ingests, which decide which pieces a node may remove. */
     IngestRegistry ingests();
 
-    /** Changes who the members are. */
+    /** The writes that add, drain and remove nodes. */
     MemberWriter members();
 
-    /** Says how long versions and jobs are kept, drops datasets, and collects what has expired. */
+    /** The retention policy, and the writes that drop datasets and collect what has expired. */
     RetentionRegistry retention();
 
+    /** The settings of compaction, and the write that commits a compacted batch. */
     CompactionRegistry compactions();
 
+    /** The writes that move slots and split tiles. */
     TileMapWriter tileMapWriter();
 
     /** Whether this node leads the log. Only a hint: for a moment, two may think so. */

@@ -16,7 +16,11 @@ import org.slf4j.LoggerFactory;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 
-/** The catalog's threads. They are the platform's, since virtual ones would queue behind scans that never yield. */
+/**
+ * The thread pool of one node's catalog. It runs the background loops that {@link RatisCatalog} starts, retries a
+ * loop's step after an unexpected failure, and calls the change listeners. The threads are platform threads, since
+ * virtual ones would queue behind scans that never yield.
+ */
 final class CatalogThreads implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogThreads.class);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
@@ -31,7 +35,7 @@ final class CatalogThreads implements AutoCloseable {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Semaphore changes = new Semaphore(0);
 
-    /** A step may fail alike for days, as on a full disk. */
+    /** The failures that were logged lately. A step may fail in the same way for days, as on a full disk. */
     private final Cache<String, Boolean> logged = CacheBuilder.newBuilder()
             .maximumSize(100)
             .expireAfterWrite(Duration.ofHours(1))
@@ -47,7 +51,10 @@ final class CatalogThreads implements AutoCloseable {
         return threads;
     }
 
-    /** Until the close, or until the step throws a {@link TrixelException}, which stops the node. */
+    /**
+     * Runs a step over and over, until the catalog closes or the step throws a {@link TrixelException}, which stops the
+     * node.
+     */
     void repeat(Step step) {
         threads.execute(() -> {
             try {

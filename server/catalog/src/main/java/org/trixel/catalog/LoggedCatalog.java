@@ -27,7 +27,11 @@ import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.SplitSettingsProto;
 
-/** What a catalog does whoever orders its log: each write is a command, and each read is of this node's replica. */
+/**
+ * The part of a {@link Catalog} that does not depend on how its log is ordered. It turns each write into a
+ * {@link Command}, and serves each read from this node's {@link CatalogReplica}. A subclass supplies the log by
+ * implementing {@link #write}: {@link RatisCatalog} with Raft, and the simulation and the test fixtures without.
+ */
 public abstract class LoggedCatalog implements Catalog {
     private final JobWriteBatcher jobWriteBatcher;
 

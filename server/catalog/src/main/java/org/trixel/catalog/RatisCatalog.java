@@ -33,8 +33,10 @@ import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.NodeCredentials;
 
 /**
- * The catalog, replicated by Apache Ratis. Every node has a {@link CatalogReplica} of the state. Up to fifteen also vote; the
- * others follow the log from one of those.
+ * The {@link Catalog} of a running node, replicated with Apache Ratis, an implementation of Raft. Every node has a
+ * {@link CatalogReplica} of the state. Up to fifteen nodes are also voters; the others are learners, which fetch the
+ * committed log from a voter. This class only wires the parts together and starts their loops: {@link CommandWriter}
+ * for writes, {@link LogLearner} for fetching the log, and {@link MembershipManager} for joining and voting.
  */
 public final class RatisCatalog extends LoggedCatalog {
     private final CatalogThreads catalogThreads;
@@ -95,7 +97,8 @@ public final class RatisCatalog extends LoggedCatalog {
      *
      * @param folder for the catalog alone
      * @param bindAddress where a voter listens on its Raft port
-     * @param channels to other nodes' {@link Catalog#service()}; they must take messages of 64 MiB, and try to connect for every call
+     * @param channels to other nodes' {@link Catalog#service()}; they must take messages of 64 MiB, and try to connect
+     *     for every call
      * @param makeRoom frees what it can of a full disk; a voter stops only if that is not enough
      * @param onFatal told, once, if this node must stop, as when its federation differs from its peers'
      * @throws TrixelException if the folder cannot be used, or belongs to a federation that differs

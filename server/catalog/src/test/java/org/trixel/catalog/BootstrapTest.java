@@ -10,7 +10,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Initial members with empty disks cannot know whether later nodes, of which they were never told, carry the federation on. */
+/**
+ * Initial members with empty disks cannot know whether later nodes, of which they were never told, carry the federation
+ * on.
+ */
 class BootstrapTest {
     @TempDir
     Path root;

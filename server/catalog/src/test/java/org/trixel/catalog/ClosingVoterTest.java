@@ -25,8 +25,8 @@ class ClosingVoterTest {
     Path root;
 
     /**
-     * The append holds the log's lock while it waits for room in the queue. Only after that does it fill so many segments
-     * that the cache must be trimmed, which also needs the lock.
+     * The append holds the log's lock while it waits for room in the queue. Only after that does it fill so many
+     * segments that the cache must be trimmed, which also needs the lock.
      */
     @Test
     void aVoterClosesInTheMiddleOfALongAppend() throws Exception {

@@ -29,7 +29,10 @@ import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.Stopwatch;
 
-/** Voters that are alive but short of processor time. A busy machine only makes these waits longer and these counts lower. */
+/**
+ * Voters that are alive but short of processor time. A busy machine only makes these waits longer and these counts
+ * lower.
+ */
 class StarvedVotersTest {
     /** After which Ratis gives an append up, and the next may go. */
     private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(3);
@@ -77,7 +80,9 @@ class StarvedVotersTest {
         }
     }
 
-    /** With timeouts twice as long, Ratis first looks at a newcomer after 4 s, and takes it to have been silent for 8. */
+    /**
+     * With timeouts twice as long, Ratis first looks at a newcomer after 4 s, and takes it to have been silent for 8.
+     */
     @Test
     void aStarvedLeaderSeatsANewcomerThatIsSlowToAnswer() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3)) {

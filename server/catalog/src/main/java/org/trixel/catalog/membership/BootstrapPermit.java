@@ -14,8 +14,10 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.store.DurableFile;
 
 /**
- * Leave to found a federation, once. An emptied disk looks like a new one, so this is a file beside the node's
- * configuration. It holds the time when it lapses, for the sake of copies; an empty one, made by hand, never does.
+ * A one-use bootstrap token: a node may create a new catalog only while this file exists. Without it, nodes whose disks
+ * were wiped would look new, and start a second federation. The file lies beside the node's configuration, not in its
+ * data folder, and {@link CatalogBootstrap} deletes it once the node belongs to a catalog. It holds the time when it
+ * expires, so that a forgotten copy does no harm; an empty file, made by hand, never expires.
  */
 public record BootstrapPermit(Path file) {
     private static final Logger LOG = LoggerFactory.getLogger(BootstrapPermit.class);
@@ -39,7 +41,9 @@ public record BootstrapPermit(Path file) {
         }
     }
 
-    /** A configuration may well be read-only to its node, which must start all the same. */
+    /**
+     * Deletes the file, or warns: a node may have no right to change its configuration, and must start all the same.
+     */
     void revoke() {
         try {
             if (Files.exists(file) && Files.deleteIfExists(file)) {

@@ -20,9 +20,18 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 
 /**
- * Finds the catalog that this node belongs to. Only the very first voter ever founds one, and only when no node knows
- * of another, all the first voters answer, the silent nodes are too few to be running one with seats that have passed
- * to them, and it has a {@link BootstrapPermit}: there may be later nodes that none of these remember. It writes the bootstrap down before it tells anyone, so a crash half way loses nothing.
+ * Cluster bootstrap and discovery: finds the catalog that this node belongs to, or creates the federation's first.
+ * {@link MembershipManager} passes it the peers' answers until it has succeeded. A second catalog would split the
+ * federation, so only the bootstrap node (the first initial voter) ever creates one, and only when all of these hold:
+ *
+ * <ul>
+ *   <li>No node that answers knows of a catalog.
+ *   <li>All the initial voters answer.
+ *   <li>The silent nodes are too few to be running a catalog with seats that have passed to them.
+ *   <li>The node has a {@link BootstrapPermit}, since there may be later nodes that none of these remember.
+ * </ul>
+ *
+ * <p>The bootstrap record is synced to disk before any peer hears of it, so a crash half way loses nothing.
  */
 final class CatalogBootstrap {
     private final CatalogNodeContext node;
@@ -35,7 +44,7 @@ final class CatalogBootstrap {
         this.voters = InitialVoters.of(node.seedMembers().initialMembers());
     }
 
-    /** Whom to ask about the bootstrap, and about this node's past. */
+    /** The peers to ask about the bootstrap, and about what they remember of this node's disk. */
     List<Member> whomToAsk(CatalogPeerClient peers) {
         return node.identity().bootstrap().isEmpty() && mayBootstrap() ? eligibleBut(Set.of()) : peers.contacts();
     }
@@ -45,13 +54,16 @@ final class CatalogBootstrap {
         return node.identity().bootstrap().isEmpty() && !mayBootstrap();
     }
 
-    /** Whether a peer knows of a bootstrap, or has a configuration that would abort one. */
+    /** Whether a peer knows of a bootstrap, or has a configuration that would prevent one. */
     boolean hasNews(Description answer) {
         return !answer.getBootstrapId().isEmpty()
                 || !answer.getBootstrap().getFederationList().equals(node.federationText());
     }
 
-    /** Returns whether this node belongs to a bootstrap now. Throws if it cannot belong with those who answered. */
+    /**
+     * Adopts the bootstrap that a peer knows of, or else creates one if that is safe. Returns whether this node has a
+     * bootstrap now. Throws if its configuration or its data belong to another federation than the peers'.
+     */
     boolean joinOrBootstrap(Map<Member, Description> answers) throws IOException {
         if (node.identity().bootstrap().isPresent()) {
             checkSameBootstrap(Maps.filterKeys(answers, node.voters()::contains).values());
@@ -124,7 +136,10 @@ final class CatalogBootstrap {
         }
     }
 
-    /** If nodes have joined, there is a catalog already, and its seats may be with them whatever became of the initial members. */
+    /**
+     * If nodes have joined, there is a catalog already, and its seats may be with them whatever became of the initial
+     * members.
+     */
     private boolean mayBootstrap() {
         return node.self().equals(voters.getFirst())
                 && node.seedMembers().joined().isEmpty();

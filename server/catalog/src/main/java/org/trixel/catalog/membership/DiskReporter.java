@@ -13,7 +13,10 @@ import org.trixel.catalog.v1.Head;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.DiskReserve;
 
-/** Tells the log when a voter's disk is down to its reserve, and when it no longer is. See {@link ReserveQuotas}. */
+/**
+ * A background loop that writes to the log when this voter's free disk space falls below its reserve, and when it
+ * recovers. {@code ReserveQuotas} goes by these reports to keep clients from growing the catalog.
+ */
 public final class DiskReporter {
     private static final Logger LOG = LoggerFactory.getLogger(DiskReporter.class);
     private static final Duration PAUSE = Duration.ofMillis(250);

@@ -8,8 +8,10 @@ import java.util.Queue;
 import org.trixel.catalog.v1.Head;
 
 /**
- * The leader's task of naming the seats whose logs lag: those that lack what was committed some seconds ago. A distant
- * voter in a busy federation is always some entries behind, but never for so long.
+ * Replication lag detection, on the Raft leader. A voter lags if its log lacks entries that were committed about five
+ * seconds ago; a distant voter in a busy federation is always some entries behind, but never for so long.
+ * {@link MembershipManager} writes the list to the log, and while it names any seat no node reports the federation as
+ * fully replicated.
  */
 final class LaggingVoterMonitor {
     /** Five seconds or more. */

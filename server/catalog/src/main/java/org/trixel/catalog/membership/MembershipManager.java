@@ -20,8 +20,10 @@ import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
- * Takes a node from whatever its disk holds to its place in the catalog, and keeps it there: it finds the bootstrap,
- * enrols a new node, starts Ratis if the node votes and may, and registers the disk.
+ * The control loop for a node's place in the catalog. From whatever the node's disk holds, it finds the catalog
+ * ({@link CatalogBootstrap}), starts Ratis if the node has a seat and a trustworthy disk ({@link VoterSupervisor}),
+ * adds a new node to the member registry, and registers the disk. From then on it restarts Ratis if that stops or is
+ * stuck. On the leader it also reports lagging voters and fills vacant seats ({@link VoterAssignment}).
  */
 public final class MembershipManager implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipManager.class);
@@ -179,7 +181,7 @@ public final class MembershipManager implements AutoCloseable {
         }
     }
 
-    /** A new node enrols itself: its certificate is its warrant, and a node that never starts is never waited for. */
+    /** A new node adds itself, on the authority of its certificate. So a node that never starts is never waited for. */
     private boolean joinMemberRegistry() {
         return node.federation().members().contains(node.self())
                 || attempt(() -> node.replica()

@@ -10,14 +10,15 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
- * A change of seats or of the lead that is under way, and its timeouts. Ratis waits for ever for a newcomer that answers
- * but does not catch up, and for a silent one while its log is busy. Meanwhile it allows no other change.
+ * A Raft configuration change or leadership transfer that is under way, with the timeouts that Ratis lacks. Ratis waits
+ * for ever for a new voter that answers but does not catch up, and for a silent one while the log is busy, and allows
+ * no other change meanwhile. {@link VoterAssignment} polls this class, and aborts the change if it has stalled.
  */
 final class PendingReconfiguration {
     /** Longer than Ratis itself would wait for a newcomer, were its log idle. */
     private static final Duration MAX_NEWCOMER_SILENCE = Duration.ofSeconds(15);
 
-    /** It may fail, and is repeated at every check until the change has ended. */
+    /** Aborts the change. That may fail, so it is repeated at every check until the change has ended. */
     interface Abort {
         void because(List<VoterSeat> stalled) throws InterruptedException, IOException;
     }
@@ -66,7 +67,9 @@ final class PendingReconfiguration {
                 .toList();
     }
 
-    /** Those that have caught up wait for the rest, and are not to blame. If none stands out, all are. */
+    /**
+     * The newcomers that hold the change up. Those that have caught up are not to blame; if none stands out, all are.
+     */
     private List<VoterSeat> late(Map<String, Long> acknowledged) {
         long furthest = newcomers.stream()
                 .mapToLong(seat -> acknowledged.getOrDefault(seat.id(), -1L))

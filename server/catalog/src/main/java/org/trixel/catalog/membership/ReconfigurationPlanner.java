@@ -12,7 +12,11 @@ import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
-/** Works out, a step at a time, how to get from the present seats to those of a plan. */
+/**
+ * Plans the next Raft configuration change on the way from the present voters to a {@link SeatPlan}: which sites have
+ * vacant seats, and which seats must go. A step adds no more new voters than Ratis accepts, and never leaves half of
+ * the voters or more silent. It only computes; {@link VoterAssignment} carries the step out.
+ */
 final class ReconfigurationPlanner {
     /** A voter answers its leader several times a second. */
     private static final Duration SILENT = Duration.ofSeconds(3);
@@ -59,7 +63,9 @@ final class ReconfigurationPlanner {
                 .findFirst();
     }
 
-    /** The next seats, given some newcomers for the vacancies. Ratis wants those that stay to outnumber the new ones. */
+    /**
+     * The next seats, given some newcomers for the vacancies. Ratis wants those that stay to outnumber the new ones.
+     */
     List<VoterSeat> step(List<VoterSeat> newcomers, VoterSeat leader) {
         List<VoterSeat> added =
                 newcomers.stream().limit(Math.max(1, (seats.size() - 1) / 2)).toList();

@@ -5,11 +5,14 @@ import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
- * Notices a Ratis that hears its leader and yet takes no entries, whatever the cause. The replica shows that there are
- * some to take: when Raft brings it nothing, it fetches the committed log by itself.
+ * A watchdog for a Ratis follower that hears its leader and yet takes no entries, whatever the cause.
+ * {@link MembershipManager} then restarts Ratis. The node's replica shows that there are entries to take: when Raft
+ * brings it none, {@code LogLearner} fetches the committed log directly, and the replica gets ahead of Ratis.
  */
 final class StuckLogWatchdog {
-    /** Ten seconds or more. Checks are counted rather than timed, so that a pause of the process is not held against it. */
+    /**
+     * Ten seconds or more. Checks are counted rather than timed, so that a pause of the process is not held against it.
+     */
     private static final int MAX_CHECKS = 20;
 
     private final LongSupplier replicaIndex;
@@ -17,7 +20,9 @@ final class StuckLogWatchdog {
     private RaftVoter.Progress last = new RaftVoter.Progress(-1, -1);
     private int checks;
 
-    /** @param health gives a starved voter longer: its first append is the whole log, and a restart would only lose that */
+    /**
+     * @param health gives a starved voter longer: its first append is the whole log, and a restart would only lose that
+     */
     StuckLogWatchdog(LongSupplier replicaIndex, LocalHealth health) {
         this.replicaIndex = replicaIndex;
         this.health = health;

@@ -26,9 +26,12 @@ import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
- * The leader's task of keeping the seats filled. A seat goes to its node's new disk, or, after a long silence, to a
- * spare node of its site. It also follows the {@link SeatPlan}, and takes the seats of draining nodes. A seat that votes is given up only for
- * one that has caught up, or if the plan has fewer. Nor is a seat ever handed back for its own sake.
+ * Automatic replacement of Raft voters, run by the leader. When a voter comes back with a new disk, its seat passes to
+ * that disk. When a voter has long been silent, its seat passes to a spare node of the same site. Otherwise the leader
+ * works towards the next {@code SeatPlan}, which also takes the seats of draining nodes away.
+ *
+ * <p>One change runs at a time. A voter is removed only in exchange for one that has caught up, or if the plan has
+ * fewer seats. A seat does not return to its former node merely because that node is back.
  */
 final class VoterAssignment {
     private static final Logger LOG = LoggerFactory.getLogger(VoterAssignment.class);
@@ -73,7 +76,9 @@ final class VoterAssignment {
                 health);
     }
 
-    /** Only stepping down ends Ratis's wait. The newcomers are told first, or the next leader would choose them again. */
+    /**
+     * Only stepping down ends Ratis's wait. The newcomers are told first, or the next leader would choose them again.
+     */
     private void abortChange(RaftVoter leader, List<VoterSeat> stalled) throws InterruptedException, IOException {
         LOG.warn("Stepping down, since {} did not catch up.", stalled);
         peers.withdrawSeats(stalled.stream().map(this::nodeOf).toList());
@@ -81,8 +86,8 @@ final class VoterAssignment {
     }
 
     /**
-     * Ratis takes a voter for a newcomer once the thread that serves it has failed, and drops all newcomers when a change
-     * of seats fails. It then sends that voter nothing, nor reports its silence, for as long as it leads.
+     * Ratis takes a voter for a newcomer once the thread that serves it has failed, and drops all newcomers when a
+     * change of seats fails. It then sends that voter nothing, nor reports its silence, for as long as it leads.
      */
     private boolean transferLeadershipIfSeatsAreDropped(RaftVoter leader) throws IOException {
         List<VoterSeat> followers = new ArrayList<>(leader.seats());
@@ -196,7 +201,9 @@ final class VoterAssignment {
         return heirs;
     }
 
-    /** The site's active nodes without a seat that answer and have caught up, beginning with the one whose turn it is. */
+    /**
+     * The site's active nodes without a seat that answer and have caught up, beginning with the one whose turn it is.
+     */
     private List<Member> liveSpares(String site, List<Member> voters, long turn) throws InterruptedException {
         List<Member> spares = new ArrayList<>(node.federation().membersAt(site));
         spares.removeIf(spare -> voters.contains(spare) || !node.federation().isActive(spare));
@@ -210,7 +217,7 @@ final class VoterAssignment {
         return spares;
     }
 
-    /** The answers of those that would take a seat. */
+    /** The answers of those members that would accept a seat. */
     private Map<Member, Description> candidatesAmong(List<Member> members) throws InterruptedException {
         return Maps.filterValues(peers.describe(members), answer -> !answer.getDeclinesSeat());
     }

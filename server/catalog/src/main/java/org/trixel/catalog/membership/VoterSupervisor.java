@@ -24,7 +24,12 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 
-/** Runs Ratis on a node that has a claim to a seat, but only while its disk can be trusted with a vote. */
+/**
+ * Starts and stops Ratis on a node that has a seat, or has been offered one. Raft is safe only if a voter remembers its
+ * votes and its log, so the supervisor first compares the disk with what the peers remember of it. A disk that was
+ * rolled back, or whose log is corrupt or lacks acknowledged entries, never votes again: {@link MembershipManager}
+ * gives it a new incarnation, which needs a new seat. Nor does Ratis run on a full disk. For one thread.
+ */
 final class VoterSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(VoterSupervisor.class);
     /** A port may be held for a moment by the process that this one replaces. */
@@ -140,7 +145,7 @@ final class VoterSupervisor implements AutoCloseable {
         return false;
     }
 
-    /** Any other node waits for its peers to mend it. */
+    /** A node without peers has nobody to copy from. Any other node waits to be repaired from its peers. */
     private void stopIfAlone(String reason) {
         if (node.known().equals(List.of(node.self()))) {
             throw node.unrecoverableError(reason);

@@ -19,7 +19,11 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
 
-/** What the parts of one node's catalog share. Thread-safe. */
+/**
+ * The state that the parts of one node's catalog share: the node's identity, its replica, its Ratis server while it
+ * runs one, and the queues in which proposals wait while it leads. {@code RatisCatalog} builds one and passes it to
+ * each part. Thread-safe.
+ */
 public final class CatalogNodeContext {
     private final SeedMembers seedMembers;
     private final Member self;
@@ -48,7 +52,7 @@ public final class CatalogNodeContext {
         return seedMembers;
     }
 
-    /** As far as the replica knows. A new node is not in it until it has caught up. */
+    /** The members, as far as the replica knows. A new node is not among them until it has caught up. */
     public Federation federation() {
         return replica.view().federation();
     }
@@ -62,7 +66,7 @@ public final class CatalogNodeContext {
                 .toList();
     }
 
-    /** Why a node that has left stops. */
+    /** The error with which a node stops once it has left the federation. */
     public TrixelException hasLeftError() {
         return new TrixelException(
                 ErrorCode.BAD_ARGUMENT,
@@ -70,7 +74,7 @@ public final class CatalogNodeContext {
                 self);
     }
 
-    /** Why a node stops that has a damaged catalog, and nobody to copy from. */
+    /** The error with which a node stops if its catalog is corrupt and it has no peer to copy from. */
     public TrixelException unrecoverableError(String reason) {
         return new TrixelException(
                 ErrorCode.IO_FAILURE,
@@ -111,7 +115,9 @@ public final class CatalogNodeContext {
         this.voter = voter;
     }
 
-    /** The leader's name if Raft itself tells this node of it, and else empty. Hearsay is never passed on. */
+    /**
+     * The leader's name if this node's own Ratis knows it, and else empty. A name heard from a peer is never passed on.
+     */
     public String leader() {
         return voter().flatMap(RaftVoter::leader).orElse("");
     }

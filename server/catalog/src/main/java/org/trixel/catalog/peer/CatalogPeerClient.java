@@ -26,7 +26,12 @@ import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 
-/** Calls to other nodes' catalogs. Every one has a deadline, since a frozen node neither answers nor hangs up. */
+/**
+ * The gRPC client for other nodes' {@link CatalogService}. It asks peers to describe themselves (their bootstrap, their
+ * log index and their leader), offers and withdraws seats for the leader, and makes the calls of {@link CommandWriter}
+ * and {@link LogFetcher}. Every call made here has a deadline, since a frozen node neither answers nor hangs up.
+ * Thread-safe.
+ */
 public final class CatalogPeerClient {
     private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(1);
     private static final int OTHERS_ASKED = 5;
@@ -57,9 +62,9 @@ public final class CatalogPeerClient {
     }
 
     /**
-     * Whether any of a few contacts has news: the first voter, and others at random. A node that waits polls by this, as
-     * in gossip, and surveys all only then. If all waiting nodes kept asking all others, the calls would grow with the
-     * square of their number, and starve the bootstrap or the election that they wait for.
+     * Whether any of a few contacts has news: the first voter, and others at random. A waiting node polls by this, as
+     * in gossip, and only then asks all its contacts. If all waiting nodes kept asking all others, the calls would grow
+     * with the square of their number, and starve the bootstrap or the election that they wait for.
      */
     public boolean sampleHasNews(Predicate<Description> isNews) throws InterruptedException {
         List<Member> contacts = new ArrayList<>(contacts());
@@ -83,7 +88,7 @@ public final class CatalogPeerClient {
         return ask(members, question().build(), enough);
     }
 
-    /** For the leader. A survey that also asks these nodes to run Ratis. */
+    /** For the leader. As {@link #describe}, but also asks these nodes to start Ratis. */
     public Map<Member, Description> offerSeats(List<Member> members) throws InterruptedException {
         return ask(members, question().setOffersSeat(true).build(), (_, _) -> false);
     }
@@ -129,7 +134,10 @@ public final class CatalogPeerClient {
         return answer.getAskerHasLeft() && (bootstrap.isEmpty() || bootstrap.equals(answer.getBootstrapId()));
     }
 
-    /** The timeout is stretched on a starved machine. The result completes on a socket's thread; cancelling it cancels the call. */
+    /**
+     * The timeout is stretched on a starved machine. The result completes on a socket's thread; cancelling it cancels
+     * the call.
+     */
     <R> CompletableFuture<R> call(
             Member member, Duration timeout, BiConsumer<CatalogPeerGrpc.CatalogPeerStub, StreamObserver<R>> method) {
         CompletableFuture<R> result = new CompletableFuture<>();

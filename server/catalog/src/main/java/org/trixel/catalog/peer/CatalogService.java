@@ -29,7 +29,11 @@ import org.trixel.catalog.v1.StatePage;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 
-/** Answers other nodes' catalogs. */
+/**
+ * The gRPC service that answers other nodes' catalogs, apart from Raft's own messages. It describes this node, takes
+ * proposals if this node leads, serves committed entries to learners by long polling, and streams the whole state to a
+ * node that is too far behind. All calls but {@code Describe} are refused unless they name this node's bootstrap.
+ */
 public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     /** How long a follower is kept waiting for an entry. An answer without any shows it that this node is alive. */
     static final Duration FOLLOW_WAIT = Duration.ofSeconds(1);
@@ -170,7 +174,9 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         }
     }
 
-    /** For calls that wait. A node makes one at a time, so the threads are no more than the nodes that follow this one. */
+    /**
+     * For calls that wait. A node makes one at a time, so the threads are no more than the nodes that follow this one.
+     */
     private void handleApart(StreamObserver<?> reply, Handler handler) {
         try {
             threads.execute(() -> handleAtOnce(reply, handler));

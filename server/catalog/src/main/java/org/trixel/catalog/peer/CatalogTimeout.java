@@ -4,7 +4,10 @@ import java.util.function.LongSupplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** Says why a wait for the catalog ran out, as far as this node can tell. Make one as the wait begins. */
+/**
+ * Builds the {@code CATALOG_UNAVAILABLE} error for a wait that timed out. If the log moved during the wait, the message
+ * suggests overload; if it did not, it blames the voters. Create one as the wait begins.
+ */
 public final class CatalogTimeout {
     private final LongSupplier logIndex;
     private final long indexAtStart;

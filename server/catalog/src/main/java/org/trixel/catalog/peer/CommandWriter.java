@@ -20,10 +20,14 @@ import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
- * Gets a command into the log. A write is done when this node's own replica has applied it, which also gives its
- * outcome: so a lost reply costs nothing, and a node that is cut off can never believe in a write. A command may enter
- * the log more than once, which every command is made to bear. But it is sent again only once the leader has changed or
- * has failed it: a copy would not hurry a slow leader.
+ * The client side of a catalog write: forwards a command to the Raft leader, and waits until this node's own replica
+ * has applied it. The result comes from that replica and not from the leader's reply, so a lost reply costs nothing,
+ * and a node that is cut off can never believe in a write. {@code RatisCatalog} sends every write through here.
+ * Thread-safe.
+ *
+ * <p>Delivery is at least once, so every command is idempotent. But a command is sent again only once the leader has
+ * changed or has failed it, since a duplicate would not hurry a slow leader. A command that exceeds its cost class is
+ * proposed again in the next (see {@link CostClasses}).
  */
 public final class CommandWriter {
     private static final Logger LOG = LoggerFactory.getLogger(CommandWriter.class);

@@ -21,8 +21,10 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
- * Lets jobs share log writes. A job joins only a write that has not been sent yet, so its snapshot is never older than
- * its arrival. Several writes may be under way, so that a job need not wait for another's round trip unless many do.
+ * Group commit for job confirmations and read barriers: concurrent calls of {@code Catalog.confirm} and
+ * {@code Catalog.sync} share one log entry. A job joins only a write that has not been sent yet, so its snapshot is
+ * never older than its arrival. Several writes may be under way, so a job waits for another's round trip only when many
+ * arrive at once. Thread-safe.
  */
 public final class JobWriteBatcher {
     private static final int MAX_CONCURRENT_WRITES = 8;
@@ -49,7 +51,9 @@ public final class JobWriteBatcher {
         this.threads = threads;
     }
 
-    /** Returns when the replica has applied a write that was sent after this call began, with the job if there is one. */
+    /**
+     * Returns when the replica has applied a write that was sent after this call began, with the job if there is one.
+     */
     public void write(Optional<Command.Job> job, Duration timeout) {
         if (job.filter(large -> large.getSerializedSize() > MAX_BATCHED_JOB_BYTES)
                 .isPresent()) {

@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.IdleTimeout;
 
-/** Exponential backoff for one write, from a leader that keeps failing it. A new leader is tried at once. */
+/**
+ * Exponential backoff for one write of a {@link CommandWriter}, while the same leader keeps failing it. A new leader is
+ * tried at once.
+ */
 final class LeaderBackoff {
     private static final Duration MIN_PAUSE = Duration.ofMillis(50);
     private static final Duration MAX_PAUSE = Duration.ofMillis(800);

@@ -22,7 +22,11 @@ import org.trixel.catalog.v1.FollowRequest;
 import org.trixel.catalog.v1.StatePage;
 import org.trixel.model.federation.Member;
 
-/** Brings the replica what a source has beyond it: entries, or the whole state if those are gone. For one thread. */
+/**
+ * Catches the replica up from one peer, for {@link LogLearner}. It fetches and applies the committed entries that the
+ * replica lacks. It copies the peer's whole state instead if the peer no longer keeps those entries, or if the replica
+ * is empty and the log is long. For one thread.
+ */
 final class LogFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(LogFetcher.class);
     private static final Duration MIN_TIMEOUT = CatalogService.FOLLOW_WAIT.plusMillis(1500);

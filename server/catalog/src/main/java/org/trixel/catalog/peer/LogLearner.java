@@ -10,8 +10,10 @@ import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Member;
 
 /**
- * Feeds the replica from a voter whenever Raft does not: on nodes without a seat, on those that wait for one, and on
- * voters that hear no leader. The committed log is the same everywhere, so any source is safe; a near one is cheap.
+ * The learner role: keeps the replica up to date whenever Raft does not, by pulling the committed log from a peer. That
+ * is the case on nodes without a seat, on nodes that wait for one, and on voters that hear no leader or get no entries
+ * from it. The committed log is the same everywhere, so any source is safe; one at this site is preferred, since it is
+ * cheap. The learner also tells {@link CommandWriter} who leads.
  */
 public final class LogLearner {
     private static final Logger LOG = LoggerFactory.getLogger(LogLearner.class);
@@ -20,7 +22,7 @@ public final class LogLearner {
     private static final Duration ELECTION = Duration.ofSeconds(2);
     /** A voter that Raft has fed nothing for this long asks its leader whether there really is nothing. */
     private static final Duration STANDSTILL = Duration.ofSeconds(5);
-    /** After this long, a source at another site is given up if one at home is back. */
+    /** After this long, a source at another site is given up if one at this site is back. */
     private static final Duration MAX_TIME_ON_REMOTE_SOURCE = Duration.ofSeconds(10);
 
     private final CatalogNodeContext node;

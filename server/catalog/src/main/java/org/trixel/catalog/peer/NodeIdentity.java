@@ -11,7 +11,12 @@ import org.trixel.catalog.v1.IdentityRecord;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.model.federation.Member;
 
-/** Who this node is to the catalog: its disk's incarnation, how often it has started, and the bootstrap it belongs to. */
+/**
+ * A node's durable identity in the catalog: its disk incarnation, how often it has started, and the bootstrap that it
+ * belongs to. The <i>disk incarnation</i> is a random id that is drawn for an empty data folder, and again if the
+ * folder was rolled back. Seats and receipts name it, so a node that has lost data is not trusted for what its old disk
+ * promised. Thread-safe.
+ */
 public final class NodeIdentity {
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -20,7 +25,7 @@ public final class NodeIdentity {
     private final long nonce = RANDOM.nextLong();
     private volatile IdentityRecord record;
 
-    /** Counts a start. */
+    /** Reads the identity from its file, or draws a new one, and durably counts this start. */
     public NodeIdentity(Path folder, Member self) {
         this.file = new DurableFile(folder.resolve("identity"));
         this.node = self.name();

@@ -13,10 +13,10 @@ import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
 
 /**
- * Admission control by cost. What is in the log must be applied by every node, even after its client has left, so the
- * leader keeps little work there. The rest waits in a queue for each of the {@link CostClasses}, from which it can be
- * dropped. Small entries go many at a time. Those of each other class go singly, with a duty cycle of a half, which leaves
- * time for small ones and lets slower nodes keep up. Thread-safe.
+ * Admission control by cost, on the Raft leader. Every node must apply whatever is in the log, even after its client
+ * has left, so the leader keeps little unapplied work there. The rest waits in a {@link ProposalQueue} for each of the
+ * {@code CostClasses}, from which it can still be dropped. Small entries go many at a time. Those of each other class
+ * go singly, with a duty cycle of a half, which leaves time for small ones and lets slower nodes keep up. Thread-safe.
  */
 final class ProposalLanes {
     /** Seconds of work at most, and enough to keep a link between continents busy. */

@@ -18,9 +18,10 @@ import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
 
 /**
- * The leader's bounded backlog, in one of the {@link ProposalLanes}. A leader that is short of processor time must spend none on copies, or on writes that
- * nobody waits for. So a copy shares the outcome of the proposal that is under way, one that is given up before its turn
- * is dropped, and one for which there is no room is refused. Thread-safe.
+ * The leader's bounded queue of proposals of one cost class, with deduplication and load shedding (see
+ * {@link ProposalLanes}). An overloaded leader must spend no time on duplicates, or on writes that nobody waits for. So
+ * a duplicate shares the outcome of the proposal that is under way, a proposal that is cancelled before its turn is
+ * dropped, and one for which there is no room is refused. Thread-safe.
  */
 final class ProposalQueue {
     /** More would only queue for Ratis's lock, where they cannot be dropped. It bounds appending, not committing. */
@@ -58,7 +59,8 @@ final class ProposalQueue {
     private int freePermits;
 
     /**
-     * @param append may block until the proposal is in the leader's own log, and completes once the leader has applied it
+     * @param append may block until the proposal is in the leader's own log, and completes once the leader has applied
+     *     it
      * @param slots how many proposals may be in the log and not yet applied
      * @param rest how long a slot stays empty after that
      */

@@ -4,9 +4,10 @@ import java.time.Duration;
 import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
- * A leader's word that it means to give this node a seat. It lapses, since that leader may fall. A node that has stalled a
- * change of seats declines further offers, with exponential backoff. It keeps that count itself, since each stalled change
- * ends its leader's term. Thread-safe.
+ * This node's record that the leader means to make it a voter. While the offer is valid the node runs Ratis, so that
+ * the leader can add it to the configuration. The offer expires, since that leader may fail. A node that has stalled a
+ * configuration change declines further offers, with exponential backoff. It keeps that count itself, since each
+ * stalled change ends its leader's term. Thread-safe.
  */
 public final class SeatOffer {
     private static final Duration LIFETIME = Duration.ofMinutes(1);

@@ -10,14 +10,18 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
 /**
- * Where a tile's copies must be before its ingest is acknowledged. At full size: three copies outside every single
- * site. A smaller federation asks for as many as outlive the losses that its catalog outlives.
+ * The write quorum for pieces: where a tile's copies must be before its ingest is acknowledged. In a full-size
+ * federation, three copies must remain after the loss of any one site, so that the data survives a site and two more
+ * nodes. A smaller federation asks for enough copies to survive the same losses as its catalog does, so the rule
+ * follows from the {@link SeatPlan}. The catalog checks it at every commit, handoff, move and split. Immutable.
  */
 public final class CopyRule {
     private static final int MAX_NODES_LOST = 2;
 
     private final boolean spansSites;
-    /** How many more voters may go, after a site if the rule spans sites. Negative if a site takes the majority along. */
+    /**
+     * How many more voters may go, after a site if the rule spans sites. Negative if a site takes the majority along.
+     */
     private final int spareVoters;
 
     private CopyRule(boolean spansSites, int spareVoters) {

@@ -10,8 +10,9 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
 /**
- * Deals the slots to a federation's initial members: two nodes at each of three sites, or three nodes if there is only one
- * site. The catalog stores only the slots that have moved since, so a change to this dealing loses data.
+ * The first assignment of the tile map's slots to a federation's initial members, by round robin: two nodes at each of
+ * three sites, or three nodes if there is only one site. Every node computes it for itself, and the catalog stores only
+ * the slots that have moved since. So a change to this algorithm loses data.
  */
 final class InitialPlacement {
     private final Map<String, List<Member>> membersBySite = new LinkedHashMap<>();
@@ -46,7 +47,10 @@ final class InitialPlacement {
         return membersBySite.keySet().stream().filter(emptiest::contains).toList();
     }
 
-    /** Nodes take turns. A twin's distance from the first changes each round, so a whole site shares a node's refill. */
+    /**
+     * Nodes take turns. The distance from a site's first holder to its second changes each round, so that the whole
+     * site shares the work of re-replicating a lost node.
+     */
     private List<Member> deal(List<String> sites) {
         int copiesPerSite = membersBySite.size() == 1 ? 3 : 2;
         List<Member> holders = new ArrayList<>();

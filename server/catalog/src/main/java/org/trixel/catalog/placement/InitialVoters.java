@@ -5,7 +5,10 @@ import java.util.List;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
-/** Where the seats of the catalog's Raft group are: five at each of the first three sites, until a {@link SeatPlan} says otherwise. */
+/**
+ * The first Raft configuration, as a function of the initial members: up to five voters at each of the first three
+ * sites. It holds from the bootstrap until seats pass to other nodes, or a new {@link SeatPlan} comes into force.
+ */
 public final class InitialVoters {
     /** Of 15 voters, a majority of 8 remains after the loss of a site and two more. No smaller group does that. */
     static final int SITES = 3;
@@ -22,7 +25,7 @@ public final class InitialVoters {
                 .toList();
     }
 
-    /** The only node that may found the catalog. */
+    /** The only node that may bootstrap the catalog. */
     public static Member bootstrapNode(Federation federation) {
         return of(federation).getFirst();
     }

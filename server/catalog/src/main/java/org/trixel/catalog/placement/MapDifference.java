@@ -4,7 +4,8 @@ import java.util.List;
 import org.trixel.model.tile.Tile;
 
 /**
- * How two tile maps differ for one node.
+ * How two versions of the {@link TileMap} differ for one node. It tells the node which tiles it must check again after
+ * a move or a split.
  *
  * @param hasMoves whether its slots differ, which may concern any tile
  * @param splitTiles the base tiles in which the splits that concern it differ

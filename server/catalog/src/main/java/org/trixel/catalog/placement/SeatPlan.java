@@ -11,8 +11,9 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
 /**
- * How many of the catalog's seats each site has. The {@link CopyRule} follows from it, since there is no use in data that
- * outlives its catalog.
+ * How many Raft voters, or <i>seats</i>, each site has. The {@link CopyRule} follows from it, since there is no use in
+ * data that outlives its catalog. When nodes join or drain, the leader moves seats and slots towards the {@link #next}
+ * plan, and a log entry puts that plan in force once {@link #isMetBy} holds.
  */
 public record SeatPlan(Map<String, Integer> seatsBySite) {
     public SeatPlan {

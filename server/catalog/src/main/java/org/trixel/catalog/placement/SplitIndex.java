@@ -14,7 +14,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 
-/** All splits, by bucket, so that a change copies only the buckets that it touches. Immutable. */
+/**
+ * The {@link TileMap}'s index of its splits. It is copy-on-write, and grouped by time bucket so that a change copies
+ * only the buckets that it touches. Immutable.
+ */
 final class SplitIndex {
     private final Tiling tiling;
     private final Map<TimeRange, Map<Tile, TileSplit>> byBucket;

@@ -21,12 +21,16 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 
 /**
- * Says which tiles there are and gives each its <i>holders</i>, for all datasets alike. It is a rule plus exceptions: a
- * tile of the {@link Tiling} falls into a slot by a fixed hash, a {@link TileSplit} names its children's slots, and a table
- * lists each slot's holders. The tiles that jobs and ingests use are its <i>leaves</i>. Immutable.
+ * The placement table: which tiles exist, and which nodes, the <i>holders</i>, keep each, for all datasets alike.
+ * Ingests send pieces by it, jobs choose the nodes that scan by it, and repair learns from it what a node should have.
+ * Immutable; each change in the catalog makes a new map.
  *
- * <p>A change is <i>pending</i> while its new places are being filled. Stored data is found by this map, so a change to
- * the hash loses it.
+ * <p>It works like the hash slots of Redis Cluster. A base tile of the {@link Tiling} hashes to one of {@link #SLOTS}
+ * slots, and a table lists each slot's holders. A {@link TileSplit} replaces a tile with smaller ones, and names their
+ * slots. The tiles that jobs and ingests use are the <i>leaves</i>: those that have not been split.
+ *
+ * <p>A move or a split is <i>pending</i> while its new holders fetch their copies, and takes effect when it is
+ * <i>switched</i>. Stored data is found by this map, so a change to the hash loses it.
  */
 public final class TileMap {
     public static final int SLOTS = 4096;
@@ -65,7 +69,7 @@ public final class TileMap {
                 new SplitIndex(initialMembers.tiling()));
     }
 
-    /** Of the log entry that changed it last. */
+    /** The index of the log entry that changed the map last. */
     public long index() {
         return index;
     }
@@ -117,7 +121,7 @@ public final class TileMap {
         return Optional.ofNullable(splits.of(tile));
     }
 
-    /** In order of their tiles, as are the {@link #splits}. */
+    /** The pending splits, in order of their tiles, as are the {@link #splits}. */
     public List<TileSplit> pendingSplits() {
         return splits.pending();
     }
@@ -130,17 +134,20 @@ public final class TileMap {
         return splits.heapBytes();
     }
 
-    /** The pending ones: each slot's next holders. */
+    /** The pending moves: each moving slot's next holders. */
     public SortedMap<Integer, List<Member>> moves() {
         return moves;
     }
 
-    /** For a tile that this map does not know, that of the smallest one around it. */
+    /** A tile's slot. For a tile that this map does not know, it is the slot of the smallest tile around it. */
     public int slotOf(Tile tile) {
         return placeOf(tile).slot();
     }
 
-    /** Site by site. The first at each site is spread evenly over its nodes, and so is the one to ask first. */
+    /**
+     * A tile's holders, site by site. The first at each site is spread evenly over its nodes, and so is the one to ask
+     * first.
+     */
     public List<Member> holders(Tile tile) {
         return holdersOfSlot(slotOf(tile));
     }
@@ -184,7 +191,7 @@ public final class TileMap {
         return split.isPending() ? Stream.concat(Stream.of(tile), below) : below;
     }
 
-    /** A site's holders of the tile, then its other active nodes in the order in which they should stand in. */
+    /** A site's holders of the tile, then its other active nodes in the order in which to try them as handoff nodes. */
     public List<Member> candidates(Tile tile, String site) {
         int slot = slotOf(tile);
         List<Member> others = new ArrayList<>(federation.membersAt(site));

@@ -12,7 +12,8 @@ import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
 
 /**
- * Divides a tile, for all datasets at once, into finer trixels, shorter periods, or both.
+ * One split in the {@link TileMap}: it divides a large or busy tile, for all datasets at once, into finer trixels,
+ * shorter periods, or both, so that more nodes share its load.
  *
  * @param levels how much finer the children's trixels are
  * @param parts into how many equal periods it is divided
@@ -33,7 +34,10 @@ public record TileSplit(Tile tile, int levels, int parts, List<Integer> slots, b
         checkArgument(slots.stream().allMatch(slot -> slot >= 0 && slot < TileMap.SLOTS), "a slot is out of range");
     }
 
-    /** Period by period, and by trixel id within each. Refuses a division that no split may make. */
+    /**
+     * The tiles that a split of this shape makes: period by period, and by trixel id within each. Refuses a shape that
+     * no split may have.
+     */
     public static List<Tile> childrenOf(Tile tile, int levels, int parts) {
         return IntStream.range(0, childCount(tile, levels, parts))
                 .mapToObj(index -> child(tile, levels, parts, index))
@@ -57,7 +61,7 @@ public record TileSplit(Tile tile, int levels, int parts, List<Integer> slots, b
         return child(tile, levels, parts, index);
     }
 
-    /** Of the child that contains a tile, or -1 if none does. */
+    /** The index of the child that contains a tile, or -1 if none does. */
     int indexOf(Tile inside) {
         int level = tile.trixel().level() + levels;
         if (!tile.contains(inside) || inside.trixel().level() < level) {

@@ -1,6 +1,9 @@
 package org.trixel.catalog.placement;
 
-/** A voter's place in the Raft group. It belongs to a disk, so that a node which lost its disk is a stranger to Raft. */
+/**
+ * A voter's identity in the Raft configuration: a node's name and its disk incarnation. Because the disk is part of it,
+ * a node that has lost its disk is a new server to Raft, and cannot vote as if it still had its log.
+ */
 public record VoterSeat(String node, String disk) {
     public static VoterSeat parse(String id) {
         int cut = id.lastIndexOf('_');

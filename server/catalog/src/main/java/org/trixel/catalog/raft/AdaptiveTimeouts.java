@@ -10,9 +10,11 @@ import org.apache.ratis.util.TimeDuration;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
- * Stretches Raft's election timeouts by {@link LocalHealth}. A starved voter then waits longer before it stands or
- * grants a pre-vote, a starved candidate waits longer for votes, and a starved leader for its majority. Raft's safety
- * rests on no timeout, since we use no leases.
+ * Stretches Raft's election timeouts while this process is starved of processor time, as {@link LocalHealth} measures
+ * it. A starved voter then waits longer before it stands for election or grants a pre-vote, a starved candidate waits
+ * longer for votes, and a starved leader longer for its majority. Raft's safety rests on no timeout, since the catalog
+ * uses no leader leases. Ratis cannot change its timeouts while it runs, so this class sets two of its private fields
+ * by reflection.
  */
 final class AdaptiveTimeouts implements DivisionProperties {
     /** How long a newcomer may be silent before a change of seats fails. */

@@ -11,7 +11,11 @@ import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 
-/** Looks over a seat's log before Ratis opens it. */
+/**
+ * Crash recovery checks on a voter's Raft log, which read the segment files before Ratis opens them. A torn write at
+ * the very end is tolerated. Any other corruption, or a log that ends before an entry that this voter acknowledged,
+ * fails the start, so that the disk does not vote.
+ */
 final class LogFiles {
     private LogFiles() {}
 
@@ -39,16 +43,17 @@ final class LogFiles {
         }
     }
 
-    /** By the file's name. */
+    /** The index of a segment's first entry, by the file's name. */
     static long firstIndexOf(LogSegmentPath segment) {
         return Long.parseLong(segment.getPath().getFileName().toString().replaceFirst("\\D+(\\d+).*", "$1"));
     }
 
     /**
-     * Only the last segment can end in a write that a crash tore, and only past the checkpoint. Other damage is rot, and
-     * is thrown: it hides the entries after it, which a leader may have counted although nobody remembers that.
+     * Visits the entries of some segments. Only the last segment can end in a write that a crash tore, and only past
+     * the checkpoint. Any other corruption is thrown: it hides the entries after it, which a leader may have counted
+     * although no peer remembers that.
      *
-     * @return of the entries' indices
+     * @return statistics of the entries' indices
      */
     static LongSummaryStatistics read(List<LogSegmentPath> segments, long checkpoint, Consumer<LogEntryProto> visitor)
             throws IOException {

@@ -7,8 +7,9 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 
 /**
- * Log compaction by entries and by bytes, which keeps a voter's log within about twice its {@link LogRetention}. It waits
- * for no other voter, since a dead one must not make the log grow for ever. For the thread that applies entries.
+ * Raft log compaction, by number of entries and by bytes. {@link RatisStateMachine} calls it as it applies entries,
+ * which keeps a voter's log within about twice its {@link LogRetention}. It waits for no other voter, since a dead one
+ * must not make the log grow for ever. For the thread that applies entries.
  */
 final class LogPurger {
     private final LogRetention retention;

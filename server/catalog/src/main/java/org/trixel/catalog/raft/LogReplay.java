@@ -13,7 +13,11 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.v1.Bootstrap;
 
-/** Brings a replica that has lost writes back to its seat's checkpoint, where Ratis would begin, from that seat's own log. */
+/**
+ * Recovery of a replica that has lost writes, from this voter's own Raft log. Ratis applies only the entries after the
+ * {@link RaftCheckpoint}, so {@code VoterSupervisor} has any missing ones before that replayed here, before it starts
+ * Ratis.
+ */
 public final class LogReplay {
     private LogReplay() {}
 

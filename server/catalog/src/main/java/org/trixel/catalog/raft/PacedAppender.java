@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
- * The leader's sender to one voter, with Nagle's algorithm for a starved leader: while an append is unanswered, later
- * entries wait and then share one message. A leader's cost is in messages, not entries. Ratis sends two for each write
- * to each voter, and more heartbeats the later their answers are, so a leader that had fallen behind stayed behind.
+ * The leader's sender of log entries to one voter, with Nagle's algorithm while the leader is starved of processor
+ * time: as long as an append is unanswered, later entries wait, and then share one message. A leader's cost is in
+ * messages, not entries. Ratis sends each voter two for each write, and more heartbeats the later their answers come,
+ * so without this a leader that falls behind stays behind.
  */
 final class PacedAppender extends GrpcLogAppender {
     private static final TimeDuration READINESS_POLL = TimeDuration.valueOf(10, TimeUnit.MILLISECONDS);

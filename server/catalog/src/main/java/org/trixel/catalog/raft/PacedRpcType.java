@@ -10,7 +10,10 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.trixel.protocol.rpc.LocalHealth;
 
-/** Ratis's gRPC transport with {@link PacedAppender}s. Ratis makes one anew from its name. */
+/**
+ * The plug-in that makes Ratis's gRPC transport use a {@link PacedAppender} for each follower. {@link RaftSettings}
+ * names this class, and Ratis instantiates it from that name.
+ */
 final class PacedRpcType implements RpcType {
     static final String HEALTH_PARAMETER = "trixel.health";
 

@@ -8,8 +8,9 @@ import org.trixel.catalog.store.DurableFile;
 import org.trixel.catalog.v1.Head;
 
 /**
- * What Ratis calls a snapshot: a place in the log up to which the replica is durable, so that the log may be purged.
- * It is only a mark. The replica is on disk anyway, and never has to go back to it.
+ * The catalog's Raft snapshot: a file with the term and index up to which the replica is durable, so that the log may
+ * be purged that far. It holds no state, because the replica is on disk anyway and never has to go back to it. It is
+ * called a checkpoint here, since a <i>snapshot</i> is the version that a job reads.
  */
 final class RaftCheckpoint {
     private final DurableFile file;

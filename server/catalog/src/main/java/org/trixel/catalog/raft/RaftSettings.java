@@ -31,9 +31,10 @@ import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.NodeCredentials;
 
 /**
- * How a node runs Ratis. Whatever is not set here keeps its default: the log is synced, and commits are logged.
+ * The configuration of a node's Ratis server: network, TLS, timeouts and log, and the interceptors that work round
+ * Ratis's faults. Whatever is not set here keeps Ratis's default: the log is synced, and commits are logged.
  *
- * @param maxSilence after which a voter's seat passes to another node of its site
+ * @param maxSilence how long a voter may be silent before its seat passes to another node of its site
  */
 public record RaftSettings(
         SeedMembers seedMembers,
@@ -46,7 +47,7 @@ public record RaftSettings(
     /** Longer than a restart takes, so that one moves no seat. */
     public static final Duration MAX_SILENCE = Duration.ofSeconds(30);
 
-    /** A proposal and its stamps. */
+    /** The largest entry: a proposal, and the time and acknowledgements that the leader adds. */
     static final SizeInBytes MAX_ENTRY = SizeInBytes.valueOf(ProposalCodec.MAX_PACKED_BYTES + (64 << 10));
 
     static RaftPeer peer(VoterSeat seat, Federation federation) {

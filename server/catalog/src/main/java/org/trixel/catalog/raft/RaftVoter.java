@@ -44,7 +44,12 @@ import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.protocol.rpc.LocalHealth;
 
-/** A running Ratis server for one seat. It may not have been let into the group yet. Thread-safe. */
+/**
+ * One running Ratis server, for one seat. The rest of the catalog uses Raft only through this class: to append
+ * proposals, to learn who leads and how far the voters have come, and to change the configuration or transfer
+ * leadership. {@code VoterSupervisor} starts and closes it. The server may not have been added to the Raft group yet.
+ * Thread-safe.
+ */
 public final class RaftVoter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftVoter.class);
 
@@ -78,6 +83,8 @@ public final class RaftVoter implements AutoCloseable {
     }
 
     /**
+     * Starts Ratis on the log in a folder.
+     *
      * @param acknowledged the index up to which peers remember this seat to hold the log
      * @throws IOException also if the log is damaged, or does not reach that index
      */

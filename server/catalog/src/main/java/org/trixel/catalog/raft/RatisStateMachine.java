@@ -37,7 +37,12 @@ import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Proposal;
 
-/** The state machine as Ratis sees it: it hands every committed entry, Raft's own too, to the node's replica. */
+/**
+ * The adapter between Ratis's state machine interface and this node's {@link CatalogReplica}. It hands every committed
+ * entry to the replica, Raft's own entries too, takes checkpoints and purges the log. When the leader says that this
+ * voter is too far behind, it waits for {@code LogLearner} to copy the state from a peer, since no snapshot travels
+ * through Raft. What the entries mean is up to {@code CatalogStateMachine}.
+ */
 final class RatisStateMachine extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachine.class);
     private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
@@ -50,7 +55,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile @Nullable LogPurger purger;
     private volatile boolean awaitsCopy;
     private volatile boolean logFailed;
-    /** The latest entry that settled the seats. Ratis announces it just before its place. */
+    /** The latest configuration entry. Ratis announces its content just before it announces its term and index. */
     private volatile Entry settled = Entry.getDefaultInstance();
 
     /** @param acknowledged the index up to which peers remember this seat to hold the log */
@@ -185,7 +190,8 @@ final class RatisStateMachine extends BaseStateMachine {
 
     /**
      * A snapshot must not end before the log does. Ratis would move its writer back to the snapshot but keep the later
-     * entries, and then fail at the next one. {@link SerialRpcInterceptor} lets this request in only when the log is synced.
+     * entries, and then fail at the next one. {@link SerialRpcInterceptor} lets this request in only when the log is
+     * synced.
      *
      * @return a future of null if no snapshot is needed
      */
@@ -241,7 +247,7 @@ final class RatisStateMachine extends BaseStateMachine {
         return decoded.addAllSeats(settledSeats(entry.getConfigurationEntry())).build();
     }
 
-    /** None while a change of the seats is half way. */
+    /** The seats of a configuration. None for a joint configuration, half way through a change. */
     private static List<String> settledSeats(RaftConfigurationProto configuration) {
         return configuration.getOldPeersCount() > 0
                 ? List.of()

@@ -7,11 +7,12 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
 
 /**
- * What a node's configuration says of the members. It only has to be good enough to find the catalog, which knows better.
+ * The seed list: the members that a node's configuration file names. It only has to be good enough to find the catalog,
+ * whose member registry is the authority.
  *
- * @param initialMembers the same on every node, for ever
- * @param joined some of the later nodes, and this one if it is among them
- * @param weight this node's, if it has yet to join
+ * @param initialMembers the members at the bootstrap; the same on every node, for ever
+ * @param joined some of the nodes that joined later, and this one if it is among them
+ * @param weight the weight with which this node will join, if it has yet to
  */
 public record SeedMembers(Federation initialMembers, List<Member> joined, double weight) {
     public SeedMembers {

@@ -10,18 +10,22 @@ import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.federation.Member;
 
-/** Says who is above and below its share, and picks a slot's holders by that. */
+/**
+ * Greedy choice of a slot's holders, for {@link RebalancePlanner}. It compares each site's and node's slots in the
+ * {@link SlotTableDraft} with its {@link TargetShares}, keeps the present holders where it can, and fills vacancies
+ * with the available nodes that are furthest below their targets.
+ */
 record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member> isAvailable) {
     double target(String site) {
         return shares.of(site) * TileMap.SLOTS;
     }
 
-    /** Of the slots that its site has now. */
+    /** How many slots a node should have, out of those that its site has now. */
     double target(Member node) {
         return shares.of(node) * draft.load(node.site());
     }
 
-    /** In slots; negative if it has too few. */
+    /** By how many slots a site is over its target; negative if it has too few. */
     double excess(String site) {
         return draft.load(site) - target(site);
     }
@@ -39,7 +43,10 @@ record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member
                 .toList();
     }
 
-    /** Holders at these sites, and at more if they are too few. The present ones stay where they can. Empty if too few are able. */
+    /**
+     * Holders at these sites, and at more if they are too few. The present ones stay where they can. Empty if too few
+     * are able.
+     */
     Optional<List<Member>> place(int slot, List<String> preferred) {
         List<String> sites = new ArrayList<>(preferred);
         sites.retainAll(shares.sites());

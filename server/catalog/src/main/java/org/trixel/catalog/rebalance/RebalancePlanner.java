@@ -22,9 +22,10 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.federation.Member;
 
 /**
- * Finds the slot moves that bring a tile map closer to its members' weights. A slot goes only from a node or a site
- * that has too many to one that has too few, so little more than the minimum moves, and the rounds come to an end.
- * It is a pure function, with no memory of earlier rounds.
+ * Plans rebalancing, a round at a time: finds the slot moves that bring a {@link TileMap} closer to its members'
+ * weights. It balances sites first, and then the nodes within each. A slot goes only from a node or a site that has too
+ * many to one that has too few, so little more than the minimum moves, and the rounds come to an end. The maintenance
+ * controller calls {@link #nextRound} and begins the moves. It is a pure function, with no memory of earlier rounds.
  */
 public final class RebalancePlanner {
     /** A move between sites crosses a link, so sites may be further from their shares than nodes. */
@@ -35,6 +36,8 @@ public final class RebalancePlanner {
     private static final int SAMPLE = 64;
 
     /**
+     * What a round of moves must respect.
+     *
      * @param seats the plan in force
      * @param isAvailable whether a node is up and has room
      * @param maxArriving how many slots may be on their way to one node, those of pending moves included
@@ -70,8 +73,9 @@ public final class RebalancePlanner {
     }
 
     /**
-     * About how many copies of slots have yet to be made, if all nodes take part: those on their way, and what nodes will
-     * then still lack of their shares. It is 0 just when nothing is left to do. Planning all rounds would take seconds.
+     * About how many copies of slots have yet to be made, if all nodes take part: those on their way, and what nodes
+     * will then still lack of their shares. It is 0 just when nothing is left to do. Planning all rounds would take
+     * seconds.
      */
     public static int copiesToMake(TileMap map, SeatPlan seats) {
         int underWay = map.moves().entrySet().stream()
@@ -96,7 +100,7 @@ public final class RebalancePlanner {
         return Math.max(1, underWay + lacking);
     }
 
-    /** The usual case, which is told far more quickly than a round is prepared. */
+    /** Whether nothing needs to move. That is the usual case, and is far quicker to tell than a round is to prepare. */
     private static boolean isBalanced(TileMap map, SeatPlan seats) {
         Multiset<List<Member>> table = HashMultiset.create();
         IntStream.range(0, TileMap.SLOTS)
@@ -150,7 +154,7 @@ public final class RebalancePlanner {
         return verdict;
     }
 
-    /** It takes a slot from the two nodes that can best spare it. */
+    /** Moves one slot between two sites, taking it from the two nodes that can best spare it. */
     private RebalanceRound.Verdict moveOne(String giver, String taker) {
         for (Member fullest : fullestFirst(draft.nodesAt(giver))) {
             IntStream slots = draft.slotsOf(fullest).filter(slot -> !draft.isAt(slot, taker));
@@ -199,7 +203,10 @@ public final class RebalancePlanner {
         }
     }
 
-    /** It takes a slot whose twin it shares little with, so that a whole site shares any refill, and of whose period it has little. */
+    /**
+     * Moves one slot to a node. It prefers a slot whose other holder at the site has few slots in common with that
+     * node, so that the whole site shares any re-replication, and a slot of a period of which the node has little.
+     */
     private boolean moveOneTo(Member taker) {
         List<Member> givers = shares.nodesAt(taker.site()).stream()
                 .filter(giver -> isWorthwhile(
@@ -222,7 +229,10 @@ public final class RebalancePlanner {
         return false;
     }
 
-    /** Offers slots until one is fit: a sample at a time, which is as good as all and far quicker, and the cheapest first. */
+    /**
+     * Offers slots until one is fit: a sample at a time, which is as good as all and far quicker, and the cheapest
+     * first.
+     */
     private RebalanceRound.Verdict offerBest(
             IntStream slots, IntToDoubleFunction cost, IntFunction<Optional<List<Member>>> holders) {
         record Priced(int slot, double cost) {}

@@ -9,7 +9,11 @@ import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.federation.Member;
 
-/** The moves that are begun together. It takes only those that could be switched, and only so many for each node. */
+/**
+ * The slot moves that {@link RebalancePlanner} has chosen so far, to be begun together. It accepts a move only if the
+ * next holders that are available meet the copy rule, so that the move could be switched, and limits how many slots are
+ * on their way to each node.
+ */
 final class RebalanceRound {
     enum Verdict {
         TAKEN,

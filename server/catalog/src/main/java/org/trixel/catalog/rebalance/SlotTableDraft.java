@@ -17,7 +17,10 @@ import java.util.stream.IntStream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.federation.Member;
 
-/** A slot table that is being changed, with the counts by which changes are chosen. */
+/**
+ * A mutable copy of the tile map's table of holders, on which {@link RebalancePlanner} works. It keeps up to date the
+ * counts by which moves are chosen: slots by node and by site, by pair of nodes, and by stretch of neighbouring slots.
+ */
 final class SlotTableDraft {
     /** A period's trixels have consecutive slots, and each node should have an even part of every period. */
     private static final int STRETCH = 64;
@@ -46,17 +49,17 @@ final class SlotTableDraft {
         slots().forEach(slot -> set(slot, map.moves().getOrDefault(slot, map.holdersOfSlot(slot))));
     }
 
-    /** All, well scattered. */
+    /** All slots, in an order that scatters neighbours. */
     static IntStream slots() {
         return IntStream.range(0, TileMap.SLOTS).map(SlotTableDraft::slotAt);
     }
 
-    /** In the same order. */
+    /** A node's slots, in the order of {@link #slots}. */
     IntStream slotsOf(Member node) {
         return turnsByNode.getOrDefault(node, new BitSet()).stream().map(SlotTableDraft::slotAt);
     }
 
-    /** Those that the other does not hold as well. */
+    /** A node's slots that another node does not hold as well. */
     IntStream slotsOfButNot(Member node, Member other) {
         BitSet turns = (BitSet) turnsByNode.getOrDefault(node, new BitSet()).clone();
         turns.andNot(turnsByNode.getOrDefault(other, new BitSet()));
@@ -86,7 +89,7 @@ final class SlotTableDraft {
         return new TreeSet<>(slotsBySite.elementSet());
     }
 
-    /** Those that hold a slot, draining ones too. */
+    /** The nodes of a site that hold a slot, draining ones too. */
     List<Member> nodesAt(String site) {
         return slotsByNode.elementSet().stream()
                 .filter(node -> node.site().equals(site))

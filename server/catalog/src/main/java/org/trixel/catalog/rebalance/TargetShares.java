@@ -14,7 +14,10 @@ import java.util.stream.Collectors;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
-/** What share of the slots each site should have, and each node of its site's. Draining nodes have none. */
+/**
+ * The goal of rebalancing: the fraction of all slots that each site should hold, and the fraction of its site's slots
+ * that each node should hold, in proportion to the members' weights. Draining nodes get none.
+ */
 final class TargetShares {
     static final int SITES_OF_A_TILE = 3;
 
@@ -33,7 +36,7 @@ final class TargetShares {
         siteShares = divide(sitesOfASlot(), room);
     }
 
-    /** Those with an active node. */
+    /** The sites that have an active node. */
     Set<String> sites() {
         return nodesBySite.keySet();
     }
@@ -46,7 +49,7 @@ final class TargetShares {
         return Math.min(SITES_OF_A_TILE, sites().size());
     }
 
-    /** Of a slot that lives there. */
+    /** How many holders a slot has at a site, if it is at that site at all. */
     int copiesAt(String site) {
         return Math.min(sites().size() == 1 ? 3 : 2, nodesAt(site).size());
     }

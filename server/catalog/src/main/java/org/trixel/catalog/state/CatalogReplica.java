@@ -39,8 +39,11 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
- * One node's copy of the catalog's state, on disk. It is fed committed entries by Raft, by a peer, or by both at once:
- * an entry that it has already is skipped. It knows nothing of either. Thread-safe.
+ * One node's replica of the catalog's state, on disk. It applies committed log entries in order:
+ * {@link CatalogStateMachine} works out each entry's effect, and the replica writes that atomically, publishes it to
+ * the {@link StateView}, and completes the local call that waits for it. Entries may come from Raft, from a peer, or
+ * from both at once, since one that is applied already is skipped. The whole state can also be exported to a peer, or
+ * replaced with a peer's. Thread-safe.
  */
 public final class CatalogReplica implements AutoCloseable {
     private final KeyValueStore store;
@@ -83,7 +86,11 @@ public final class CatalogReplica implements AutoCloseable {
         return view;
     }
 
-    /** @param log puts a command into the log that feeds this replica */
+    /**
+     * The ingests as this replica knows them.
+     *
+     * @param log puts a command into the log that feeds this replica
+     */
     public IngestRegistry ingests(CommandLog log) {
         return new IngestRegistry(store, log, releaseListeners::add);
     }
@@ -108,6 +115,7 @@ public final class CatalogReplica implements AutoCloseable {
         return head().getIndex();
     }
 
+    /** Applies the next entry. An earlier one is skipped, and a later one is an error. */
     public synchronized void apply(Entry entry) {
         resumeAfterFullDisk();
         if (entry.getIndex() <= index()) {
@@ -156,7 +164,9 @@ public final class CatalogReplica implements AutoCloseable {
         return lastApplyTimes.getOrDefault(costClass, Duration.ZERO);
     }
 
-    /** Completes when this replica applies the proposal, which it does not if a copied state holds it. Cancel it then. */
+    /**
+     * Completes when this replica applies the proposal, which it does not if a copied state holds it. Cancel it then.
+     */
     public CompletableFuture<Long> expect(Proposal proposal) {
         CompletableFuture<Long> outcome = new CompletableFuture<>();
         expected.put(proposal.getId(), outcome);
@@ -217,7 +227,7 @@ public final class CatalogReplica implements AutoCloseable {
         ReserveQuotas.check(store, view, command);
     }
 
-    /** Likewise for a job. */
+    /** Refuses a job for which the voters' disks have no room. */
     public void checkRoom(JobRecord job) {
         ReserveQuotas.checkJob(head(), job);
     }
@@ -227,7 +237,11 @@ public final class CatalogReplica implements AutoCloseable {
         return store.isStalled();
     }
 
-    /** @throws TrixelException once a read has met damage, which only a new start mends */
+    /**
+     * Stops the node if a read has met corruption, which only a restart repairs.
+     *
+     * @throws TrixelException {@code IO_FAILURE} in that case
+     */
     public void checkNotCorrupt() {
         if (store.isCorrupt()) {
             throw new TrixelException(

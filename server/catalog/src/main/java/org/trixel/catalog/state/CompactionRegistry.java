@@ -23,7 +23,11 @@ import org.trixel.protocol.v1.CompactionSource;
 import org.trixel.protocol.v1.CompactionState;
 import org.trixel.protocol.v1.Receipt;
 
-/** The catalog's side of compaction. Writes behave as those of {@link Catalog} do. Thread-safe. */
+/**
+ * The catalog's side of compaction, for the node's maintenance. It holds the settings, finds batches with much dead
+ * space, and commits a compacted batch in place of its sources. {@code CompactionCommands} applies the writes, which
+ * behave as those of {@code Catalog} do. Thread-safe.
+ */
 public final class CompactionRegistry {
 
     private static final CompactionSettings DEFAULTS = CompactionSettings.newBuilder()
@@ -42,7 +46,7 @@ public final class CompactionRegistry {
         this.log = log;
     }
 
-    /** With every setting given. */
+    /** The counters and the settings, with defaults for those that were never set. */
     public CompactionState state() {
         CompactionState stored = view.head().getCompaction();
         return stored.toBuilder()
@@ -55,7 +59,7 @@ public final class CompactionRegistry {
         log.write(Command.newBuilder().setConfigureCompaction(change).build(), timeout);
     }
 
-    /** Some of the batches of which a good part may be left out by now. */
+    /** Some of the batches of which a quarter or more is hidden from every version that is kept. */
     public List<StoredBatch> batchesWithDeadSpace(int limit) {
         long completeThrough = view.version();
         long mapIndex = view.tileMap().index();
@@ -72,11 +76,12 @@ public final class CompactionRegistry {
     }
 
     /**
-     * Puts batch 0 of an id in the place of its sources, and so releases their pieces. Refuses with {@code STALE_INGEST}
-     * if the id was aborted, a source has gone, the halo was widened, or the receipts fall short of the copy rule. A repeat
-     * does nothing.
+     * Puts batch 0 of an id in the place of its sources, and so releases their pieces. Refuses with
+     * {@code STALE_INGEST} if the id was aborted, a source has gone, the halo was widened, or the receipts fall short
+     * of the copy rule. A repeat does nothing.
      *
-     * @param ingestHalo the dataset's when the sources were chosen. The rewrite of a single batch needs none: no halo supplement grows.
+     * @param ingestHalo the dataset's when the sources were chosen. The rewrite of a single batch needs none: no halo
+     *     supplement grows.
      */
     public void commit(
             UUID id,

@@ -29,20 +29,25 @@ import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
 
 /**
- * What the catalog knows of which pieces must be kept, and the writes that release some. Reads may be behind, which only
- * ever keeps a piece longer. Writes behave as those of the catalog do. Thread-safe.
+ * The catalog's record of which pieces a node must keep, with the writes that release them. It gives each ingest's
+ * {@link IngestState}, renews the lease of an ingest that is still running, and aborts one that is not. It also lists
+ * the hinted copies that a node keeps for other nodes, and records their handoff. A node removes a piece only on the
+ * strength of this record.
+ *
+ * <p>Reads may be behind the log, which only ever keeps a piece longer. Writes behave as those of {@code Catalog} do.
+ * Thread-safe.
  */
 public final class IngestRegistry {
-    /** Called on a catalog thread that must not be held up. */
+    /** Hears of released batches, on a catalog thread that must not be held up. */
     public interface Listener {
         /** A batch of this ingest has been released. */
         void released(UUID ingest);
 
-        /** Any batch may have been. */
+        /** The state has skipped entries, as after a copy from a peer, so any batch may have been released. */
         void stateReplaced();
     }
 
-    /** The pieces of one batch that a node holds as a handoff node. */
+    /** The pieces of one batch that a handoff node, or a former holder, keeps until the holders have theirs. */
     public record HintedCopy(long serial, BatchId batch, List<Tile> tiles) {}
 
     private final KeyValueStore store;
@@ -84,7 +89,7 @@ public final class IngestRegistry {
         return record(ingest.serial(), batch).map(record -> DatasetId.parse(record.getDataset()));
     }
 
-    /** The tiles of a committed batch for which a node stands in. Timeless ones are left out. */
+    /** The tiles of a committed batch of which a node keeps hinted copies. Timeless ones are left out. */
     public List<Tile> hintedTiles(Member node, IngestState.Committed ingest, int batch) {
         return store.get(HintedCopyCommands.keyOf(node.name(), ingest.serial(), batch), TileSetProto.parser())
                 .map(TileSetWire::decode)
@@ -115,7 +120,7 @@ public final class IngestRegistry {
         return hintedCopies;
     }
 
-    /** Refuses an ingest that was aborted ({@code STALE_INGEST}). */
+    /** Renews an ingest's lease. Refuses an ingest that was aborted ({@code STALE_INGEST}). */
     public void renew(UUID ingest, Duration timeout) {
         write(Command.newBuilder().setRenew(Command.RenewLease.newBuilder().setIngest(ingest.toString())), timeout);
     }
@@ -125,7 +130,7 @@ public final class IngestRegistry {
         write(Command.newBuilder().setAbort(abortCommand(ingest)), timeout);
     }
 
-    /** Aborts an ingest, unless it has committed or was renewed since it was seen so. */
+    /** Aborts an ingest, unless it has committed, or its lease has been renewed since that state was read. */
     public void abortIfNotRenewed(UUID ingest, IngestState.Open seen, Duration timeout) {
         write(Command.newBuilder().setAbort(abortCommand(ingest).setLease(seen.lease())), timeout);
     }

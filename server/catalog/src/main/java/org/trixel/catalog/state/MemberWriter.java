@@ -11,7 +11,10 @@ import org.trixel.catalog.v1.ProofSet;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
 
-/** The writes that change who the members are. They behave as those of {@link Catalog} do. Thread-safe. */
+/**
+ * The writes that change the {@link MemberRegistry}: a node joins, changes its weight, begins to drain, or leaves.
+ * {@link MemberCommands} applies them, and they behave as the writes of {@code Catalog} do. Thread-safe.
+ */
 public final class MemberWriter {
     private final Supplier<MemberRegistry> registry;
     private final CommandLog log;
@@ -28,7 +31,9 @@ public final class MemberWriter {
         log.write(Command.newBuilder().setJoin(join).build(), timeout);
     }
 
-    /** Changes all of them or none. Refuses a drain that would leave too few for the copy rule ({@code BAD_ARGUMENT}). */
+    /**
+     * Changes all of them or none. Refuses a drain that would leave too few for the copy rule ({@code BAD_ARGUMENT}).
+     */
     public void updateMembers(Collection<Member> members, UnaryOperator<MemberSettings> change, Duration timeout) {
         Command.UpdateMembers.Builder updateMembers;
         do {
@@ -43,8 +48,8 @@ public final class MemberWriter {
     }
 
     /**
-     * Removes all of them or none. Refuses unless they are drained ({@code BAD_ARGUMENT}), and the proofs show that every
-     * slot meets the copy rule ({@code TOO_FEW_COPIES}).
+     * Removes all of them or none. Refuses unless they are drained ({@code BAD_ARGUMENT}), and the proofs show that
+     * every slot meets the copy rule ({@code TOO_FEW_COPIES}).
      */
     public void leave(Collection<Member> members, ProofSet proofs, Duration timeout) {
         Command.Leave.Builder leave = Command.Leave.newBuilder()

@@ -9,7 +9,10 @@ import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.v1.Entry;
 
-/** The latest entries that a replica has applied, kept for its followers. They are bounded in number and in bytes. */
+/**
+ * The tail of the committed log, kept in the replica's store so that any node can serve it to learners, whether or not
+ * it runs Ratis. It is bounded in entries and in bytes; a learner that is further behind copies the whole state.
+ */
 public final class RecentEntries {
     /** Fewer entries are kept if they average more than this. Most have a few hundred bytes, but one may have 8 MiB. */
     public static final long MAX_MEAN_BYTES = 8 << 10;

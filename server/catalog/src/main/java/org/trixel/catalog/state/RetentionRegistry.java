@@ -15,11 +15,14 @@ import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
- * How long versions, jobs and dropped datasets are kept, and the writes that end that. Reads may be behind. Writes
- * behave as those of the catalog do. Thread-safe.
+ * The catalog's side of retention and garbage collection. It reads and sets how long versions and jobs are kept, renews
+ * running jobs, drops datasets, and proposes the entries that remove what has expired. Reads may be behind the log.
+ * Writes behave as those of {@code Catalog} do. Thread-safe.
  */
 public final class RetentionRegistry {
     /**
+     * The retention policy, and the range of versions that it leaves readable.
+     *
      * @param changes how often the policy has been set
      * @param oldestVersion the first that a new job may ask for
      */
@@ -57,7 +60,10 @@ public final class RetentionRegistry {
                 || JobTable.isAnyKept(store, head);
     }
 
-    /** Refused if the policy has been set to something else since it had been set so often. */
+    /**
+     * Sets the policy, by compare-and-set: refuses if it has been set to something else since {@code State.changes} was
+     * {@code changesSeen}.
+     */
     public void setPolicy(RetentionPolicy policy, long changesSeen, Duration timeout) {
         Command.ChangeRetention.Builder retain = Command.ChangeRetention.newBuilder()
                 .setVersionsMillis(policy.versions().toMillis())
@@ -67,8 +73,9 @@ public final class RetentionRegistry {
     }
 
     /**
-     * Returns the version from which the dataset is gone, which is the same for a repeat. Refuses with {@code
-     * WRITE_CONFLICT} if it was ingested into, or dropped and created again, after the version that the client has seen.
+     * Returns the version from which the dataset is gone, which is the same for a repeat. Refuses with
+     * {@code WRITE_CONFLICT} if it was ingested into, or dropped and created again, after the version that the client
+     * has seen.
      */
     public long drop(UUID request, String name, long seenVersion, Duration timeout) {
         Command.Drop.Builder drop = Command.Drop.newBuilder()

@@ -9,7 +9,11 @@ import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.StatePage;
 
-/** Another node's whole state, gathered beside the store so that a transfer which breaks off changes nothing. */
+/**
+ * A state transfer in progress: a peer's whole store, received file by file. The files are gathered beside this node's
+ * store and checked before {@link CatalogReplica#install} swaps them in, so a transfer that breaks off changes nothing.
+ * For one thread.
+ */
 public final class StateCopy implements AutoCloseable {
     private final KeyValueStore.Replacement replacement;
 

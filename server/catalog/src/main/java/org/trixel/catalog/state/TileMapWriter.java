@@ -12,7 +12,12 @@ import org.trixel.catalog.v1.ProofSet;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.ModelWire;
 
-/** The writes that change the tile map. They behave as those of {@link Catalog} do. Thread-safe. */
+/**
+ * The writes that change the {@link TileMap}, for rebalancing and splitting. A slot move or a tile split takes two
+ * steps: {@link #begin} makes it pending, so that the new holders fetch their copies, and {@link #switchOver} puts it
+ * into effect on proof that they have them. {@code TileMapCommands} applies the writes, which behave as those of
+ * {@code Catalog} do. Thread-safe.
+ */
 public record TileMapWriter(CommandLog log) {
     /**
      * Makes moves and splits pending. Refuses with {@code STALE_MAP} unless the map is still the one given.
@@ -35,7 +40,7 @@ public record TileMapWriter(CommandLog log) {
         log.write(Command.newBuilder().setSwitchOver(command).build(), timeout);
     }
 
-    /** Does nothing to those that are no longer pending. */
+    /** Cancels pending changes. Does nothing to those that are no longer pending. */
     public void cancel(List<Integer> slots, List<TileSplit> splits, Duration timeout) {
         log.write(Command.newBuilder().setCancel(pending(slots, splits)).build(), timeout);
     }

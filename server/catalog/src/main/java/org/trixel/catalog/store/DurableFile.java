@@ -18,11 +18,14 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A small file of one message and its CRC32C, replaced whole and synced. */
+/**
+ * A small file that holds one protobuf message and its CRC32C, and is replaced atomically: written beside, synced and
+ * renamed. A node's identity and a voter's checkpoint are kept in such files.
+ */
 public record DurableFile(Path path) {
     private static final Logger LOG = LoggerFactory.getLogger(DurableFile.class);
 
-    /** Empty if the file is absent or damaged: callers must be safe with an empty disk anyway. */
+    /** Empty if the file is absent or corrupt: callers must be safe with an empty disk anyway. */
     public <T> Optional<T> read(Parser<T> parser) {
         try {
             if (!Files.exists(path)) {

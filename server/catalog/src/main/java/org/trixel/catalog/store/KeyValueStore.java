@@ -8,8 +8,9 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
- * Sorted keys and values. Thread-safe. Writes are not synced until {@link #sync()}: a crash may lose the latest, but
- * only whole and from the end. Fails with {@link StoreFailure}.
+ * An ordered key-value store with atomic batches of writes, which holds a replica's state. {@link RocksStore} is the
+ * implementation on disk. Writes are not durable until {@link #sync()}: a crash may lose the latest batches, but only
+ * whole and from the end, and the log then brings them again. Methods fail with {@link StoreFailure}. Thread-safe.
  */
 public interface KeyValueStore extends StoreReader, AutoCloseable {
     interface FileSink {
@@ -57,8 +58,8 @@ public interface KeyValueStore extends StoreReader, AutoCloseable {
     }
 
     /**
-     * Makes a store that a full disk has stopped take writes again, if there is room by now. Returns whether it did; the
-     * write that failed may then have happened after all.
+     * Makes a store that a full disk has stopped take writes again, if there is room by now. Returns whether it did;
+     * the write that failed may then have happened after all.
      *
      * @param isWhole asked before any other thread can read. If it finds earlier writes lost, the store stays closed.
      */

@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes that are made together or not at all. They cannot be read before that. */
+/**
+ * A write batch: puts and removals that {@link KeyValueStore#write} makes atomically. They cannot be read before that.
+ * The effect of each log entry is one such batch. For one thread.
+ */
 public final class PendingWrites {
     /** A null value removes the key. */
     public record Change(StoreKey key, byte @Nullable [] value) {}

@@ -27,7 +27,11 @@ import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A store in RocksDB. */
+/**
+ * The {@link KeyValueStore} in RocksDB. It verifies the whole database as it opens, and moves a corrupt one aside and
+ * starts empty, to be rebuilt from the log or a peer. After a full disk it reopens the database once there is room. Its
+ * files can be exported to a peer, or replaced with a peer's.
+ */
 public final class RocksStore implements KeyValueStore {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
     private static final int WRITE_BUFFER_BYTES = 16 << 20;
@@ -66,7 +70,7 @@ public final class RocksStore implements KeyValueStore {
         }
     }
 
-    /** The log or a peer can refill a damaged store. It is kept aside in case neither does. */
+    /** The log or a peer can rebuild a corrupt store. The old one is kept aside in case neither does. */
     private RocksDB openOrStartAgain() throws RocksDBException, IOException {
         try {
             return openWhole();

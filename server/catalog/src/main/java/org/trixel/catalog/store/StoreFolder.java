@@ -9,7 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 
-/** A database's folder, and those beside it through which whole databases come and go. */
+/**
+ * The folders of a {@link RocksStore}: the database's own, and a sibling for transfers to and from peers. It replaces
+ * the database with a received one by two renames, and undoes a replacement that a crash interrupted.
+ */
 record StoreFolder(Path path) {
     /** Undoes a replacement that a crash interrupted, and clears away all transfers. */
     void prepare() throws IOException {

@@ -11,7 +11,10 @@ import java.util.Arrays;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.result.JobId;
 
-/** A key made of parts, whose bytes sort as the parts do. Immutable. */
+/**
+ * A composite key with an order-preserving encoding: it is built from numbers and texts, and its bytes sort as those
+ * parts do. So all keys with the same first parts form one range, up to {@link #end()}. Immutable.
+ */
 public final class StoreKey {
     private final byte[] bytes;
 

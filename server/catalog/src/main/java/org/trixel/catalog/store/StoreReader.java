@@ -4,7 +4,10 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.Parser;
 import java.util.Optional;
 
-/** The reads of a {@link KeyValueStore} that applying a log entry needs. */
+/**
+ * The point reads and range scans of a {@link KeyValueStore}. Commands see the store through this narrow interface, so
+ * that their reads can be metered and they cannot write to it directly.
+ */
 public interface StoreReader {
     interface Visitor {
         /** Returns whether to go on. */

@@ -16,7 +16,10 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-/** The files of a whole database, on their way to or from another node. Closing removes them. For one thread. */
+/**
+ * A temporary folder with the files of a whole RocksDB database, on their way to or from a peer in a state transfer. It
+ * sends the files in parts, or receives and verifies them. Closing removes the folder. For one thread.
+ */
 record StoreTransfer(Path folder) implements AutoCloseable {
     private static final int PART_BYTES = 1 << 20;
     private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");

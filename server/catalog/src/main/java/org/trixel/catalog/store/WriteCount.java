@@ -8,9 +8,10 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /**
- * Shows whether a database has lost writes from its middle. RocksDB takes a manifest that was cut short for a whole one:
- * it forgets the tables that the lost part named, and replays its log over the hole. So each write says how many there
- * have been, and also adds one to a tally, whose parts are lost with their tables.
+ * Detects that a RocksDB database has lost writes from the middle of its history. RocksDB takes a manifest that was cut
+ * short for a whole one: it forgets the tables that the lost part named, and replays its log over the hole. So each
+ * write stores the number of writes so far, and also adds one to a merged counter, whose increments are lost with their
+ * tables. If the two differ, {@link RocksStore} treats the database as corrupt.
  */
 final class WriteCount {
     static final String OPERATOR = "uint64add";

@@ -19,22 +19,24 @@ import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.Receipt;
 
 /**
- * This node's copy of the catalog. It may be behind, but never goes back, and what it says about a snapshot at or
- * before {@link #version()} is final. Thread-safe.
+ * Read access to this node's replica of the catalog; no read goes to another node. Jobs ask it for the datasets and
+ * batches of their snapshot, ingests for the tile map and the copy rule, and repair for the ingests whose pieces a node
+ * should have. It may be behind the log, but never goes back, and what it says about a snapshot at or before
+ * {@link #version()} is final. Thread-safe.
  */
 public interface CatalogView {
     /** The newest version of an ingest or a delete; 0 before the first. */
     long version();
 
-    /** Of the last log entry that this view has applied; -1 before the first. */
+    /** The index of the last log entry that this view has applied; -1 before the first. */
     long index();
 
-    /** In order of name. */
+    /** The datasets, in order of name. */
     List<Dataset> datasets();
 
     Optional<Dataset> dataset(String name);
 
-    /** A dropped dataset too, for as long as a job may read it. */
+    /** Finds a dropped dataset too, for as long as a job may read it. */
     Optional<Dataset> datasetById(DatasetId id);
 
     /** No job reads an older version, now or later. A unit that was hidden at or before it may be left out for good. */
@@ -48,7 +50,10 @@ public interface CatalogView {
     /** How often that disk's node had started when it registered last; 0 if it never has. */
     long startsOf(Member member);
 
-    /** Without tiles. It counts only while the node has that disk, and has not started again. */
+    /**
+     * A receipt without tiles, for the caller to fill in. It counts only while the node has that disk, and has not
+     * started again.
+     */
     default Receipt.Builder blankReceipt(Member member, String disk) {
         return Receipt.newBuilder().setNode(member.name()).setDisk(disk).setStarts(startsOf(member));
     }
@@ -56,13 +61,13 @@ public interface CatalogView {
     /** The present members. Like the tile map and the copy rule, they change: ask again for each operation. */
     Federation federation();
 
-    /** The one in force, from which the copy rule follows. */
+    /** The seat plan that is in force, from which the copy rule follows. */
     SeatPlan seatPlan();
 
     /** The nodes that hold the catalog's seats, with whichever disk. */
     List<Member> voters();
 
-    /** As it is now. No answer depends on it, but one piece of work should keep to one map. */
+    /** The tile map as it is now. No job's answer depends on it, but one piece of work should keep to one map. */
     TileMap tileMap();
 
     CopyRule copyRule();
@@ -80,8 +85,8 @@ public interface CatalogView {
     List<StoredBatch> batches(DatasetId dataset, TimeRange times, long snapshot);
 
     /**
-     * The newest version's {@link #batches}, for maintenance: one in memory at a time, in no useful order, until the visitor
-     * returns false. Those that are merged or collected meanwhile may be missed. The visitor must not wait.
+     * The newest version's {@link #batches}, for maintenance: one in memory at a time, in no useful order, until the
+     * visitor returns false. Those that are merged or collected meanwhile may be missed. The visitor must not wait.
      */
     void visitBatches(DatasetId dataset, TimeRange times, Predicate<StoredBatch> visitor);
 
@@ -92,20 +97,21 @@ public interface CatalogView {
     TimeRange firstPage(DatasetId dataset, TimeRange times);
 
     /**
-     * Of the first buckets that lie wholly within a range, in order. There is none for a swath, or for a bucket that is empty
-     * or has changed since the snapshot: ask for its {@link #batches}. Fails as that does.
+     * The statistics of the first buckets that lie wholly within a range, in order. There are none for a swath, or for
+     * a bucket that is empty or has changed since the snapshot: ask for its {@link #batches}. Fails as that does.
      */
     List<BucketStatistics> bucketStatistics(DatasetId dataset, TimeRange times, long snapshot, int limit);
 
     /**
-     * The ingests that follow a serial, in order, whether or not they have been replaced since. Deletes, and ingests of no
-     * cells, are left out. If they are large there may be fewer than the limit: only an empty list marks the end.
+     * The ingests that follow a serial (the log index of a commit), in order, whether or not they have been replaced
+     * since. Deletes, and ingests of no cells, are left out. If they are large there may be fewer than the limit: only
+     * an empty list marks the end.
      */
     List<Ingest> ingestsAfter(long serial, int limit);
 
     /**
-     * At least those ingests, in order, that have a piece or a halo supplement in the period of one of some base tiles. Those of
-     * datasets that no job can read any more are left out.
+     * At least those ingests, in order, that have a piece or a halo supplement in the period of one of some base tiles.
+     * Those of datasets that no job can read any more are left out.
      */
     Stream<Ingest> ingestsAround(List<Tile> baseTiles);
 
@@ -121,10 +127,16 @@ public interface CatalogView {
     /** What a dataset holds at the newest version. */
     Summary summary(String name);
 
-    /** @param batches at least one. Those of a large ingest are read as they are reached, unless they have gone by then. */
+    /**
+     * The batches that one commit or one compaction made.
+     *
+     * @param batches at least one. Those of a large ingest are read as they are reached, unless they have gone by then.
+     */
     record Ingest(long serial, DatasetId dataset, Iterable<StoredBatch> batches) {}
 
     /**
+     * The size and extent of a dataset at the newest version.
+     *
      * @param times from the first live step to just past the last; for a swath, the times of the batches with a live
      *     granule. Empty if the dataset is empty or timeless.
      * @param cells of a partly replaced batch, its live units' share is counted, which for a swath is an estimate

@@ -8,9 +8,16 @@ import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 
-/** One batch of a committed ingest, or one that compaction made of several. Thread-safe. */
+/**
+ * The catalog's record of one batch: a part of a committed ingest that was cut at once, or the result of compacting
+ * several. A batch has one piece for each tile of its {@link #footprint}, so scans and repair learn from it which
+ * pieces must exist. It also says which of its units (time steps or granules) are visible at a snapshot. Thread-safe.
+ */
 public interface StoredBatch {
-    /** As it is committed, counting the leaves of split tiles. Tiles are expanded for one batch at a time. */
+    /**
+     * The most tiles that a batch may have as it is committed, counting the leaves of split tiles. Tiles are expanded
+     * for one batch at a time.
+     */
     int MAX_TILES = 1 << 18;
 
     BatchId id();
@@ -18,16 +25,16 @@ public interface StoredBatch {
     /** The log index of the entry that made it. With its number, this is its place in the catalog. */
     long serial();
 
-    /** That added its first unit. Those of a merged batch came with different versions. */
+    /** The version that added its first unit. The units of a compacted batch came with different versions. */
     long version();
 
     /** The halo that its pieces were cut with. */
     Halo halo();
 
-    /** Holds every cell's time, and every step's bounds. */
+    /** A range that holds every cell's time, and every step's bounds. */
     TimeRange times();
 
-    /** One for each period in which it owns cells. */
+    /** The times of the cells that it owns, which are those outside halos, for each period that has any. */
     List<OwnedTimes> ownedTimes();
 
     long cells();
@@ -35,7 +42,7 @@ public interface StoredBatch {
     /** The size of one copy of all its pieces. */
     long bytes();
 
-    /** In bytes. For a merged batch, the sum of its sources'. */
+    /** The size of its largest piece, in bytes. For a compacted batch, the sum of its sources' largest. */
     long largestPiece();
 
     /** An estimate of what this object keeps alive: from hundreds of bytes to megabytes. */
@@ -49,12 +56,20 @@ public interface StoredBatch {
     /** Every tile for which it has a piece, be it only of halo cells. */
     List<Tile> footprint();
 
-    /** Whether a tile, or the one that it was split from, is in the footprint. It then has a piece, which may be empty. */
+    /**
+     * Whether a tile, or the one that it was split from, is in the footprint. It then has a piece, which may be empty.
+     */
     boolean has(Tile tile);
 
-    /** Whether a unit, named by its index in the ingest, is committed and neither replaced nor deleted at a snapshot, which the view must have reached. */
+    /**
+     * Whether a unit, named by its index in the ingest, is committed and neither replaced nor deleted at a snapshot,
+     * which the view must have reached.
+     */
     boolean isVisible(int unit, long snapshot);
 
-    /** Those who keep the piece of a tile, or of one around it, as a hinted copy. One may have handed it back since. */
+    /**
+     * The nodes that keep the piece of a tile, or of a tile around it, as a hinted copy. One may have handed it off
+     * since.
+     */
     List<Member> handoffNodes(Tile tile);
 }

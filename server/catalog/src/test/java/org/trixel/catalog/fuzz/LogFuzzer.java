@@ -12,15 +12,17 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.testing.RandomSearch;
 
 /**
- * Structure-aware fuzzing of the catalog's state machine. It mutates valid commands of every kind, and puts them straight
- * into the log, past the checks that a proposing node makes. Each entry is named before it is applied, so the last line
- * of a run that died says which one killed it.
+ * Structure-aware fuzzing of the catalog's state machine. It mutates valid commands of every kind, and puts them
+ * straight into the log, past the checks that a proposing node makes. Each entry is named before it is applied, so the
+ * last line of a run that died says which one killed it.
  */
 final class LogFuzzer {
     enum Strategy {
         /** Enlarges each two fields of each command together, to find costs that are the product of two sizes. */
         PAIRS,
-        /** Piles up random mutations, up to the largest command that the log takes, on the state that earlier ones left. */
+        /**
+         * Piles up random mutations, up to the largest command that the log takes, on the state that earlier ones left.
+         */
         HISTORIES
     }
 

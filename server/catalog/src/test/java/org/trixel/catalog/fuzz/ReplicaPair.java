@@ -31,7 +31,10 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.time.TimeRange;
 
-/** Two replicas of one log, one of which is restarted now and then. It counts what each entry costs, apart from the meter. */
+/**
+ * Two replicas of one log, one of which is restarted now and then. It counts what each entry costs, apart from the
+ * meter.
+ */
 final class ReplicaPair implements AutoCloseable {
     /** Garbage included, and so a measure of work that does not depend on the machine's load. */
     private static final long MAX_ALLOCATED_BYTES = 32L << 30;

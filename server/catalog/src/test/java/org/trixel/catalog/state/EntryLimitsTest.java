@@ -45,7 +45,9 @@ import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.SplitSettingsProto;
 
-/** What one entry may cost, and what many may leave behind. {@code LogFuzzTest} looks for the cases that are not here. */
+/**
+ * What one entry may cost, and what many may leave behind. {@code LogFuzzTest} looks for the cases that are not here.
+ */
 class EntryLimitsTest {
     private static final BatchManifest EMPTY_BATCH = BatchManifest.newBuilder()
             .addUnits(0)

@@ -15,8 +15,9 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.trixel.catalog.placement.VoterSeat;
 
 /**
- * Refuses Raft messages that are meant for another seat. Ratis never looks at whom a message is for, and a node's old
- * and new seats have the same address: without this, a leader counts an emptied disk's replies for the old seat too.
+ * A gRPC interceptor that refuses Raft messages meant for another seat. Ratis never checks which server a message is
+ * for, and a node's old and new seats have the same address. Without this, a leader would count the replies of a wiped
+ * disk for the old seat too.
  */
 public record AddresseeGuard(VoterSeat seat) implements ServerInterceptor {
     @Override

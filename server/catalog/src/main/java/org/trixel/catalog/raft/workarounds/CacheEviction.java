@@ -4,8 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 
 /**
- * The thread with which Ratis trims its cache of log entries. To close the log, Ratis takes the log's lock and then waits
- * for that thread to end. If the thread wants the lock just then, neither ever goes on. So it has to end earlier.
+ * Avoids a deadlock as Ratis closes its log, by first stopping the thread with which Ratis evicts cached entries. Ratis
+ * takes the log's lock and then waits for that thread to end; if the thread wants the lock just then, neither ever goes
+ * on. {@code RatisStateMachine} calls this as it closes.
  */
 public final class CacheEviction {
     private CacheEviction() {}

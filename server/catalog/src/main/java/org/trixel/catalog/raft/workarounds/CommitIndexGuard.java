@@ -8,9 +8,10 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 
 /**
- * Keeps a voter from committing an entry that it has not compared with its leader's. A request with no previous entry
- * vouches only for the entries in it, but Ratis counts one more. So a heartbeat would commit whatever first entry a deposed
- * leader had left, which could then never be replaced.
+ * A gRPC interceptor that keeps a voter from committing an entry that it has not compared with its leader's. An append
+ * with no previous entry proves a match only for the entries in it, but Ratis counts one more. So a heartbeat would
+ * commit whatever first entry a deposed leader had left, which could then never be replaced. The guard lowers the
+ * commit index of such a request to its last entry.
  */
 public final class CommitIndexGuard implements ServerInterceptor {
     @Override

@@ -12,9 +12,10 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 
 /**
- * Where a voter's log differs from its leader's, has the leader go back at once to what the voter knows to be committed.
- * Ratis would go back one entry a round trip, sending all later ones each time, and a leader that was cut off under load
- * leaves dozens. The index in such a reply is only a hint: every append is still checked.
+ * Fast log backtracking, as a gRPC interceptor. Where this voter's log conflicts with the leader's, it rewrites the
+ * reply so that the leader goes back at once to the voter's last committed entry. Ratis would go back one entry a round
+ * trip, sending all later ones each time, and a leader that was cut off under load leaves dozens. The index in such a
+ * reply is only a hint: every append is still checked.
  */
 public final class FastLogBacktracking implements ServerInterceptor {
     private final Supplier<Optional<RaftLog>> log;

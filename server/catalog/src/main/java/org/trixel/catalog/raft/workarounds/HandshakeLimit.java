@@ -12,8 +12,9 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslHandler;
 import org.trixel.protocol.rpc.ConnectionLimit;
 
 /**
- * Caps the connections to the Raft port that have not finished their TLS handshake, which only a node can. Netty ends each
- * after 10 s, but in that time a stranger could use up the process's files.
+ * A Netty handler that caps the connections to the Raft port that have not finished their TLS handshake, which only a
+ * node of the federation can finish. Netty closes each after 10 s, but in that time an attacker could use up the
+ * process's file descriptors.
  */
 public final class HandshakeLimit extends ChannelInboundHandlerAdapter {
     private final ConnectionLimit limit;
@@ -22,7 +23,7 @@ public final class HandshakeLimit extends ChannelInboundHandlerAdapter {
         limit = ConnectionLimit.forAnonymous(port.config()::setAutoRead);
     }
 
-    /** Of the kind that Ratis would choose for its event loops. */
+    /** A listening channel with this limit, of the kind that suits Ratis's event loops. */
     public static ServerChannel newServerChannel() {
         ServerChannel port = Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
         port.pipeline().addLast(new HandshakeLimit(port));

@@ -20,14 +20,15 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats a pre-vote that was granted already, without Ratis. Ratis puts off its own candidacy whenever it grants one,
- * so voters that can send but not hear, and ask again and again, would keep all others from standing. A pre-vote binds
- * nobody, so no answer here can harm the log.
+ * A gRPC interceptor that answers a repeated pre-vote request from a cache, if this voter has granted it before, so
+ * that Ratis does not see it. Ratis restarts its election timer whenever it grants a pre-vote. So candidates that can
+ * send but not receive, and ask again and again, would keep all other voters from standing. A pre-vote binds nobody, so
+ * no answer here can harm the log.
  */
 public final class PreVoteCache implements ServerInterceptor {
     private record Grant(RequestVoteRequestProto request, RequestVoteReplyProto reply) {}
 
-    /** By candidate, since a leader was last heard. */
+    /** The pre-votes granted since a leader was last heard, by candidate. */
     private final Map<ByteString, Grant> grants = new ConcurrentHashMap<>();
 
     private final Supplier<Optional<RaftServer.Division>> division;

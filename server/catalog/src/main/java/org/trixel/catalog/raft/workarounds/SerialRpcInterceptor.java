@@ -18,9 +18,10 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /**
- * Lets Raft messages into Ratis one at a time. Ratis checks an append under its lock but adds it to the log outside, and
- * a healed network delivers old and new streams at once. Then two appends collide, or a vote is given between an
- * append's check and its entries. A turn does not include the sync, so appends still share those.
+ * A gRPC interceptor that lets Raft messages into Ratis one at a time. Ratis checks an append under its lock but adds
+ * it to the log outside, and a healed network delivers old and new streams at once. Then two appends collide, or a vote
+ * is given between an append's check and its entries. The lock is not held for an append's own sync, so appends still
+ * share syncs. But a message that Ratis would mishandle while the log has unsynced entries first waits for those.
  */
 public final class SerialRpcInterceptor implements ServerInterceptor {
     private static final Duration SYNC_TIMEOUT = Duration.ofSeconds(3);

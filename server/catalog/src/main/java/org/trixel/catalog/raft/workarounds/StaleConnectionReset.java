@@ -10,8 +10,9 @@ import org.apache.ratis.server.RaftServer;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
- * Replaces Ratis's connections to voters that have long been silent. Both gRPC and TCP back off for up to two minutes
- * during an outage, and the catalog would stay down that much longer than its nodes.
+ * Makes Ratis reconnect to voters that have long been silent. Both gRPC and TCP back off for up to two minutes during
+ * an outage, and the catalog would stay down that much longer than its nodes. {@code MembershipManager} calls it
+ * periodically, through {@code RaftVoter}.
  */
 public final class StaleConnectionReset {
     private static final Duration SILENCE = Duration.ofSeconds(8);

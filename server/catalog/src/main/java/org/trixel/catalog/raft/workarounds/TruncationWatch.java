@@ -4,9 +4,10 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.statemachine.StateMachine;
 
 /**
- * Knows whether the log has been truncated since it was last synced. Until that sync, Ratis takes an entry for synced if
- * the one that it replaces was. It syncs before it answers only if no further entry is queued, so {@link SerialRpcInterceptor} holds
- * those back.
+ * Tracks whether the Raft log has been truncated since it was last synced. Until that sync, Ratis takes a new entry for
+ * synced if the one that it replaces was, and so could acknowledge an entry that is not on disk. Ratis syncs before it
+ * answers only if no further entry is queued, so {@link SerialRpcInterceptor} asks this class when to hold further
+ * appends back.
  */
 public final class TruncationWatch implements StateMachine.DataApi {
     private static final long NONE = Long.MAX_VALUE;

@@ -7,11 +7,17 @@ import org.trixel.catalog.state.tables.TimeIndex;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.protocol.ModelWire;
 
-/** The end of a batch. Its record is what obliges nodes to keep its pieces, so removing that releases them all. */
+/**
+ * Removes a batch from the catalog, for compaction and garbage collection: its record, its index rows and its hinted
+ * copies. The record is what obliges nodes to keep the batch's pieces, so this releases them all to be swept.
+ */
 final class BatchRemoval {
     private BatchRemoval() {}
 
-    /** No version that is kept may need it. Its ingest stays known, so that a late repeat cannot commit again. */
+    /**
+     * The caller must know that no kept version needs the batch. Its ingest stays known, so that a late repeat cannot
+     * commit again.
+     */
     static void remove(StateTransition transition, BatchRecord batch) {
         int number = batch.getId().getNumber();
         transition.pendingWrites().remove(BatchTable.keyOf(batch.getSerial(), number));

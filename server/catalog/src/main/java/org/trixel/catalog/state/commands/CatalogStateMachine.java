@@ -26,15 +26,21 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 
 /**
- * The state machine proper: from a state and an entry, the next state. Every node must come to the same, so nothing
- * here may read a clock, draw a number or depend on the order of a hash table. Nor may it take time or memory without
- * bound: see {@link EntryBudget}.
+ * The catalog's replicated state machine: from a state and a log entry, it computes the next state. It advances the
+ * log's clock, dispatches the entry's command to the class for its kind, and returns the writes for
+ * {@code CatalogReplica} to make. A refused command takes no effect, and the refusal goes to its caller.
+ *
+ * <p>Every node must come to the same state, so nothing here may read a clock, draw a random number or depend on the
+ * order of a hash table. Time is the <i>log's clock</i>, which is summed from the timestamps that leaders put on
+ * entries. Nor may an entry take time or memory without bound: see {@link EntryBudget}.
  */
 public final class CatalogStateMachine {
     /** The most that one stamp moves the log's clock, so that a leader's clock may jump without ageing jobs by much. */
     private static final long MAX_TICK_MILLIS = 600_000;
 
     /**
+     * The effect of one entry, which has yet to be written.
+     *
      * @param value what the command returns, such as a version, unless it was refused
      * @param kind what may have changed: nothing after a refusal
      * @param refusal a {@link TrixelException}, or {@link CostClasses.ClassExceeded}
@@ -55,7 +61,11 @@ public final class CatalogStateMachine {
         this.store = store;
     }
 
-    /** @param before as published, which is up to date on the thread that applies entries */
+    /**
+     * Works out an entry's effect, and writes nothing.
+     *
+     * @param before the state as it is published, which is up to date on the thread that applies entries
+     */
     public Outcome apply(StateView before, Entry entry, EntryBudget budget) {
         Head head = advance(before.head(), entry);
         TileMap map = before.tileMap();

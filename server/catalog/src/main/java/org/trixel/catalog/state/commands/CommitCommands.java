@@ -41,7 +41,15 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 
-/** One commit or delete: which of a dataset's units it adds, and which it hides from its version on. */
+/**
+ * Applies the commit of an ingest, or a delete, by multiversion concurrency control. The change takes the next version.
+ * A commit records its batches and points each of its units (time steps or granules) at them. A unit that is replaced
+ * or deleted is not removed: its old batch records the version from which it is <i>hidden</i>, so older snapshots still
+ * read it.
+ *
+ * <p>{@link ManifestCheck} and {@link WriteConflicts} decide whether the change is allowed, and a repeat of a request
+ * gets its first version. An instance serves one entry, and keeps the dataset's totals and indexes in step.
+ */
 final class CommitCommands {
     private static final int HEAP_BYTES_A_LOSING_BATCH = 256;
     private static final int HEAP_BYTES_A_LOSS = 24;
@@ -92,7 +100,7 @@ final class CommitCommands {
         });
     }
 
-    /** Moves the sources' units to a merged batch, and removes the sources. */
+    /** For compaction: moves the sources' units to the compacted batch, and removes the sources. */
     static void replace(StateTransition transition, Dataset dataset, List<BatchRecord> sources, BatchRecord merged) {
         CommitCommands commitCommands = new CommitCommands(transition, dataset);
         for (BatchRecord source : sources) {
@@ -121,7 +129,8 @@ final class CommitCommands {
     }
 
     /**
-     * A repeat gets the same version, even if its dataset has been dropped since.
+     * Makes a change unless its id has taken effect already. A repeat gets the same version, even if its dataset has
+     * been dropped since.
      *
      * @param change takes the next version, and returns how many units it replaced or deleted
      */

@@ -16,7 +16,11 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 
-/** Gathers the record of a merged batch from those of its sources. Each unit remembers what its own ingest said of it. */
+/**
+ * Builds the record of a compacted batch from the records of its sources, for {@link CompactionCommands}. Each unit
+ * keeps the version, times and count of cells that its own ingest gave it, and the version that hid it, so every
+ * snapshot sees the same units as before.
+ */
 final class CompactedRecord {
     private final BatchRecord.Builder merged;
     private final SortedSet<Tile> footprint = new TreeSet<>();

@@ -29,8 +29,9 @@ import org.trixel.protocol.v1.CompactionSource;
 import org.trixel.protocol.v1.CompactionState;
 
 /**
- * The entry that puts one batch in the place of several. It uses up no version, and every version that is kept holds the
- * same cells as before. Like a commit, it needs receipts that meet the copy rule, and ends a lease.
+ * Applies the commit of a compaction, which puts one batch in the place of several, and changes to compaction's
+ * settings. A compaction takes no new version, and every version that is kept holds the same cells as before. Like the
+ * commit of an ingest, it needs receipts that meet the copy rule, and ends a lease.
  */
 record CompactionCommands(StateTransition transition, DatasetCommands datasets) {
     private static final Duration MAX_QUIET = Duration.ofDays(365);

@@ -14,7 +14,12 @@ import org.trixel.catalog.v1.ProofSet;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.v1.CompletenessProof;
 
-/** Which nodes are known to have all that they should in which slots, of the batches made up to some log entry. */
+/**
+ * Evaluates completeness proofs. A proof is a node's statement that it has every piece that it should have, of the
+ * batches made up to some log entry, except in the slots that it lists. Copies are released only on such proof: this
+ * class says whether a slot move or a tile split may be switched, and whether a slot is safe without a node that
+ * leaves. The state machine has the last word, but a node may ask first, to see whether a change is worth proposing.
+ */
 public final class CompletenessProofs {
     private final CopyRule copyRule;
     private final Map<String, BitSet> incomplete = new HashMap<>();
@@ -29,7 +34,10 @@ public final class CompletenessProofs {
         }
     }
 
-    /** Leaves out those of nodes that have restarted or lost their disks since, and all if the map has changed. */
+    /**
+     * The proofs that still count: not those of nodes that have restarted or lost their disks since, and none if the
+     * tile map has changed.
+     */
     static CompletenessProofs stillValid(StateTransition transition, ProofSet set) {
         boolean isCurrent = set.getLogIndex() >= transition.map().index()
                 && set.getLogIndex() < transition.head().getIndex();

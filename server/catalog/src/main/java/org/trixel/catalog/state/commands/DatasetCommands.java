@@ -24,7 +24,11 @@ import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DatasetProto;
 
-/** The commands that create and drop datasets, and widen their halos. */
+/**
+ * Applies the commands that create and drop datasets, and that widen their halos. A widening takes two entries: the
+ * first makes later ingests store the wider halo, and the second lets jobs rely on it, once the older batches have
+ * their halo supplements. An instance serves one entry.
+ */
 final class DatasetCommands {
     private final StateTransition transition;
     private final Map<String, Dataset> known;
@@ -58,7 +62,7 @@ final class DatasetCommands {
         return known;
     }
 
-    /** Takes a version of its own, as a delete does. */
+    /** Drops a dataset. That takes a version of its own, as a delete does. */
     long drop(Command.Drop drop) {
         Optional<Long> earlier = DropTable.ofRequest(transition.store(), drop.getName(), drop.getRequest());
         if (earlier.isPresent()) {

@@ -22,8 +22,10 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 
 /**
- * One entry's share of collection: it forgets old jobs, moves the horizon, and removes what nobody can read any more.
- * The share is bounded, since it holds up the log on every node.
+ * Incremental garbage collection of the catalog, one log entry's share at a time. It forgets expired jobs, advances the
+ * {@link VersionHorizon}, and removes the batches and dropped datasets that no job can read any more, which releases
+ * their pieces to be swept. The share is bounded, since it holds up the log on every node; the maintenance controller
+ * proposes further entries while there is more to do.
  */
 final class GarbageCollection {
     private static final int JOBS_AT_ONCE = 1024;
@@ -125,7 +127,9 @@ final class GarbageCollection {
         return rows.stream().reduce((_, later) -> later);
     }
 
-    /** The row ends in a serial and a number. Its batch may have gone already, with its dataset or into a merged one. */
+    /**
+     * The row ends in a serial and a number. Its batch may have gone already, with its dataset or into a merged one.
+     */
     private void removeBatch(StoreKey row) {
         store.get(BatchTable.keyOf(row.numberFromEnd(1), row.numberFromEnd(0)), BatchRecord.parser())
                 .ifPresent(batch -> BatchRemoval.remove(transition, batch));

@@ -23,15 +23,20 @@ import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
 
 /**
- * The copies that handoff nodes must keep: listed by a commit or by a change of the tile map, and struck off by a handoff
- * that rechecks the copy rule.
+ * The catalog's side of hinted handoff: the list of copies that nodes must keep for tiles that they do not hold. A
+ * commit adds the copies that handoff nodes took while a holder was down or full. A switch of the tile map adds the
+ * former holders' copies of batches that its proofs do not cover. A handoff command removes a copy from the list, and
+ * so lets it be swept, once every holder has given a receipt and the holders alone meet the copy rule.
  */
 public record HintedCopyCommands(StateTransition transition) {
     public static StoreKey keyOf(String node, long serial, int number) {
         return CatalogTable.HINTED_COPIES.key.and(node).and(serial).and(number);
     }
 
-    /** Every node keeps timeless tiles for good, so those are not listed. A batch of long steps has both kinds. */
+    /**
+     * Lists a batch's hinted copies by node. Every node keeps timeless tiles for good, so those are not listed. A batch
+     * of long steps has both kinds.
+     */
     void index(BatchRecordOrBuilder batch) {
         for (BatchRecord.HandoffNode handoffNode : batch.getHandoffNodesList()) {
             List<Tile> lent = transition.tiles().decode(handoffNode.getTiles()).stream()
@@ -64,7 +69,9 @@ public record HintedCopyCommands(StateTransition transition) {
                 .put(BatchTable.keyOf(batch.getSerial(), batch.getId().getNumber()), after.build());
     }
 
-    /** Leaves as they are the tiles that fall short, without harm to the others. */
+    /**
+     * Ends the hinted copies that the receipts allow. Tiles that fall short stay listed, without harm to the others.
+     */
     long handoff(Command.Handoff handoff) {
         String node = handoff.getNode();
         if (handoff.getMapIndex() != transition.map().index()) {
@@ -103,7 +110,7 @@ public record HintedCopyCommands(StateTransition transition) {
         return ImmutableMap.copyOf(Maps.transformValues(copies, TileRuns::new));
     }
 
-    /** Other handoff nodes do not count, since they may be handing back at the same time. */
+    /** Other handoff nodes do not count, since they may be handing their copies off at the same time. */
     private boolean isSafeWithItsHolders(Tile leaf, Map<String, TileRuns> copies) {
         List<Member> holders = transition.map().holders(leaf);
         transition.budget().chargeSteps(2L * holders.size());

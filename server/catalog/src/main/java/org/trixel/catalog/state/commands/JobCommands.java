@@ -28,11 +28,16 @@ import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
- * Confirmed jobs. Each is kept for a while by the log's clock, counted from its confirmation or its last renewal. As
- * long as it is, it <i>pins</i> its snapshot and its datasets, and nothing that it can read is collected.
+ * Applies the confirmation of jobs. Confirming a job stores its record and fixes its snapshot, which is the newest
+ * version at that place in the log unless the job asked for another. Any node can then run the job from that record. A
+ * job is kept for the retention time by the log's clock, counted from its confirmation or its last renewal. Meanwhile
+ * it <i>pins</i> its snapshot and its datasets, so that nothing that it can read is collected.
  */
 public final class JobCommands {
-    /** Beyond one for each new job, so that a backlog shrinks without holding up a write. */
+    /**
+     * How many expired jobs a confirmation forgets beyond one for each new job, so that a backlog shrinks without
+     * holding up a write.
+     */
     private static final int FORGOTTEN_AT_ONCE = 64;
 
     /** Every node stores every job. Those with large regions could otherwise fill all disks within their day. */
@@ -113,7 +118,7 @@ public final class JobCommands {
         return head.getVersion();
     }
 
-    /** Returns whether it came upon any. */
+    /** Forgets expired jobs, up to a limit. Returns whether any job was due. */
     static boolean forgetOld(StateTransition transition, int most) {
         return forgetOld(transition, Set.of(), most);
     }

@@ -13,8 +13,10 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * An ingest ends in a commit or in an abort, whichever the log has first, and for good. Until then its client renews a
- * lease, and each renewal voids the aborts that were proposed without knowing of it. No clock has a say here.
+ * Applies the renewal of an ingest's lease, and its abort. An ingest ends in a commit or in an abort, whichever the log
+ * has first, and for good. Until then its client renews a lease. A node that sees no renewal for long proposes an abort
+ * that names the lease it saw, and the abort is ignored if the lease was renewed meanwhile. So no clock decides
+ * anything here.
  */
 public final class LeaseCommands {
     private LeaseCommands() {}
@@ -52,7 +54,7 @@ public final class LeaseCommands {
         return transition.head().getVersion();
     }
 
-    /** Refuses an ingest that was aborted. */
+    /** Ends an ingest's lease, as it commits or aborts. Refuses an ingest that was aborted before. */
     static void end(StateTransition transition, UUID ingest) {
         checkNotAborted(transition.store(), ingest);
         transition.pendingWrites().remove(key(CatalogTable.LEASES, ingest));

@@ -25,7 +25,11 @@ import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.OwnedTimesProto;
 
-/** Decides whether an ingest may commit, and turns its manifest into the records that are kept. */
+/**
+ * Validates an ingest's manifest, the list of its units, batches and receipts, as {@link CommitCommands} applies its
+ * commit. The units and tiles must suit the dataset, the halo must still be wide enough, and the receipts must pass
+ * {@link ReceiptCheck}. The result is the record that the catalog keeps for each batch.
+ */
 final class ManifestCheck {
     private final Tiling tiling;
     private final MeteredTiles tiles;
@@ -37,7 +41,7 @@ final class ManifestCheck {
         this.receipts = new ReceiptCheck(transition);
     }
 
-    /** The records lack only their version. */
+    /** Returns a record for each batch. The caller adds its version, its serial and the names of its units. */
     List<BatchRecord.Builder> check(IngestManifest manifest, Dataset dataset) {
         int unitCount = checkUnits(manifest, dataset);
         Halo halo = ModelWire.decode(manifest.getHalo());

@@ -21,12 +21,16 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
 
-/** The commands that change the {@link MemberRegistry}. None of them moves data, and none ever weakens the copy rule. */
+/**
+ * Applies the commands that change the {@link MemberRegistry}: a node joins, changes its weight or drains, or leaves;
+ * or the next {@link SeatPlan} comes into force. None of them moves data, and none ever weakens the copy rule. A node
+ * may leave only once it is drained, and {@link CompletenessProofs} show that every slot is safe without it.
+ */
 public record MemberCommands(StateTransition transition, MemberRegistry memberRegistry) {
-    /** What a command returns that was made for an older roll. */
+    /** The result of an update that was made for an older registry, and so did nothing. */
     public static final long OUTDATED = -1;
 
-    /** Those that have left stay on the roll, which is one row and is kept on the heap. */
+    /** Nodes that have left stay in the registry, which is one row and is kept on the heap. */
     private static final int MAX_NODES_EVER = 10_000;
 
     long join(Command.Join join) {

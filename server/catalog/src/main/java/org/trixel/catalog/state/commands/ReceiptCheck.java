@@ -23,8 +23,11 @@ import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
 
 /**
- * Holds one manifest's receipts against the copy rule. They may be for tiles that have been split or moved since:
- * such copies count, and become hinted copies. Its batches mostly name the same disks and sets of nodes, so verdicts are kept.
+ * Checks the receipts of a commit or a compaction against the {@code CopyRule}, leaf by leaf. A receipt is a node's
+ * statement that it has synced some pieces, and counts only if that node has not restarted or changed its disk since. A
+ * copy on a node that is not the tile's holder counts too, also if the tile has been split or moved meanwhile, and
+ * becomes a hinted copy. One manifest's batches mostly name the same disks and sets of nodes, so an instance caches its
+ * verdicts.
  */
 final class ReceiptCheck {
     private static final int MAX_VERDICTS_KEPT = 1 << 14;
@@ -44,7 +47,7 @@ final class ReceiptCheck {
         members.forEach(member -> numbers.put(member.name(), numbers.size()));
     }
 
-    /** Returns the handoff nodes. */
+    /** Returns the nodes that have hinted copies. Refuses with {@code STALE_INGEST} if any leaf has too few copies. */
     List<BatchRecord.HandoffNode> check(List<Tile> footprint, List<Receipt> receipts) {
         Map<Tile, BitSet> copiesByTile = new HashMap<>();
         List<Tile> leaves = transition.tiles().leaves(map, footprint);
@@ -70,7 +73,7 @@ final class ReceiptCheck {
         return handoffNodes;
     }
 
-    /** Returns the tiles for which the node stands in. */
+    /** Notes a node's copies, and returns the tiles of which they are hinted copies. */
     private List<Tile> noteCopies(int node, List<Receipt> receipts, Map<Tile, BitSet> copiesByTile) {
         List<Tile> lent = new ArrayList<>();
         for (Receipt receipt : receipts) {

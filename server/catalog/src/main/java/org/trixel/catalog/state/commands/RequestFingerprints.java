@@ -14,8 +14,9 @@ import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 
 /**
- * A request's id is an idempotency key, and is kept with a fingerprint of what was asked, so that another request under
- * the same id is not taken for a repeat. Fingerprints leave out all that may differ between honest tries.
+ * Detects the reuse of an idempotency key. A request's id is kept with a fingerprint, a hash of what was asked, so that
+ * a different request under the same id is refused rather than taken for a repeat. A fingerprint leaves out whatever
+ * may differ between honest retries.
  */
 public final class RequestFingerprints {
     private RequestFingerprints() {}

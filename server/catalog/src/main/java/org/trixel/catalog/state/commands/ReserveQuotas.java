@@ -13,10 +13,11 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
- * Quotas on what clients may add to the catalog while the disks are full, so that it cannot use up their reserve. Voters
- * report full disks through the log, so every node decides alike. Each kind of command has a quota of its own, so that a
- * flood of jobs stops no delete. A command is checked before it is proposed, since the log takes room too, and again when
- * it is applied.
+ * Quotas on what clients may add to the catalog while the voters' disks are nearly full, so that the catalog cannot use
+ * up their reserve of free space. They are in force once the voters that have room and keep up are no majority. Voters
+ * report full disks through the log ({@code DiskReporter}), so every node decides alike. Each kind of command has a
+ * quota of its own, so that a flood of jobs stops no delete. A command is checked before it is proposed, since the log
+ * takes room too, and again when it is applied.
  */
 public final class ReserveQuotas {
     private static final int RESERVE_SHARE_OF_JOBS = 16;
@@ -44,8 +45,8 @@ public final class ReserveQuotas {
     }
 
     /**
-     * Refuses a command that may not be stored now. A repeat passes, so that its client learns that it took effect. Jobs
-     * share their commands, and are checked one by one.
+     * Refuses a command that may not be stored now. A repeat passes, so that its client learns that it took effect.
+     * Jobs share their commands, and are checked one by one.
      */
     public static void check(KeyValueStore store, StateView view, Command command) {
         HeadOrBuilder head = view.head();
@@ -62,7 +63,7 @@ public final class ReserveQuotas {
         }
     }
 
-    /** Also for a command that is then refused, which may leave a row too. */
+    /** Charges a command to its quota, even one that is then refused, since a refusal may leave a row too. */
     static void charge(StateView before, Head.Builder head, Command command) {
         if (isCharged(before, command)) {
             add(head, command.getKindCase(), bytesOf(command));

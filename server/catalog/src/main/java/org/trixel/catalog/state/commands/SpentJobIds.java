@@ -14,8 +14,9 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 
 /**
- * The ids of jobs that were forgotten soon after their confirmation. A late repeat of the submission would otherwise
- * confirm the id at a newer snapshot, and the chunks that were kept or delivered under it would mix two versions.
+ * Tombstones for the ids of jobs that expired soon after their confirmation, under a short retention. A late repeat of
+ * the submission would otherwise confirm the id again at a newer snapshot, and the chunks that were kept or delivered
+ * under it would mix two versions.
  */
 final class SpentJobIds {
     /** No submission is on its way for longer. A job that is kept this long guards its id by itself. */

@@ -28,8 +28,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.protocol.ModelWire;
 
 /**
- * The commands that change the tile map. A change is begun, its new places are filled, and it is switched on proof of
- * that. Only the switch releases copies. Each returns the map's index.
+ * Applies the commands that change the {@link TileMap}, by moving slots and splitting tiles in two phases.
+ * {@link #begin} makes a change pending, so that its new holders fetch their copies. {@link #switchOver} puts it into
+ * effect if {@link CompletenessProofs} show that they have them, and only that releases the old copies. Each command
+ * returns the map's index.
  */
 record TileMapCommands(StateTransition transition) {
     /** Bounds the work of one entry. Proofs that are older than so many batches must be gathered again. */
@@ -125,7 +127,7 @@ record TileMapCommands(StateTransition transition) {
         return transition.map().index();
     }
 
-    /** The proofs say nothing of a later batch, so it stays where it is until it is handed back. */
+    /** The proofs say nothing of a later batch, so its former holders keep it as hinted copies until their handoff. */
     private void addHintedCopiesOnFormerHolders(BatchRecord batch, TileMap before) {
         Map<String, List<Tile>> hintedCopies = new TreeMap<>();
         List<Tile> leaves = transition.tiles().leaves(before, transition.tiles().decode(batch.getFootprint()));

@@ -21,10 +21,10 @@ import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 
 /**
- * Optimistic concurrency control for one ingest, delete or drop. A write names a version that its client had seen when
- * it last asked, and is refused if it would undo anything newer. A request can be held up for any time, at a frozen node
- * say, but only a client that is still waiting can raise that version. So a write that was given up on cannot later
- * overwrite a newer one.
+ * Optimistic concurrency control for one ingest, delete or drop. A write names the version that its client had seen
+ * when it last asked, and is refused with {@code WRITE_CONFLICT} if it would undo anything newer. A request can be held
+ * up for any time, at a frozen node say, but only a client that is still waiting can raise that version. So a write
+ * that was given up on cannot later overwrite a newer one.
  */
 final class WriteConflicts {
     /** An ingest that has missed more deletes than this is refused unread, which costs its client one more try. */
@@ -59,14 +59,17 @@ final class WriteConflicts {
                 .put(CatalogTable.TOMBSTONES.key.and(dataset.id()).and(version), units.build());
     }
 
-    /** For a unit that the write would replace or remove. */
+    /** Refuses the write if a unit that it would replace or remove is newer than the version seen. */
     void checkUnit(UnitRecord unit) {
         if (unit.getVersion() > seenVersion) {
             throw conflict();
         }
     }
 
-    /** Deletes need no such check, since two of them have the same effect in either order. */
+    /**
+     * Refuses an ingest of a unit that was deleted after the version seen. Deletes need no such check, since two of
+     * them have the same effect in either order.
+     */
     void checkTombstones(IngestManifest manifest) {
         StoreKey prefix = CatalogTable.TOMBSTONES.key.and(dataset.id());
         List<DeleteRequest> missed = new ArrayList<>();

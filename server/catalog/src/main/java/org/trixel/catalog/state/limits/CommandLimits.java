@@ -9,7 +9,10 @@ import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipt;
 
-/** The limits that a command can be held to without the state: before it enters the log, and again when it is applied. */
+/**
+ * The size limits on a command that can be checked without the state, such as the length of its names and the number of
+ * its batches. {@link ProposalCodec} checks them before the command enters the log, and again when it is applied.
+ */
 public final class CommandLimits {
     /** As for a file's name. Each batch that has cells of a granule repeats its name. */
     public static final int MAX_GRANULE_BYTES = 255;

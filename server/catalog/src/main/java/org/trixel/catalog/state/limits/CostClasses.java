@@ -7,9 +7,10 @@ import org.trixel.catalog.v1.CostClass;
 import org.trixel.catalog.v1.Proposal;
 
 /**
- * A multilevel feedback queue for the log. What a command costs depends on the state that it meets, so nobody knows it
- * beforehand. A proposal therefore declares a class, which allows it so much work, and by which the leader admits it. One
- * that needs more changes nothing, and its writer proposes it again in the next class.
+ * The classes of a multilevel feedback queue for log entries. What a command costs depends on the state that it meets,
+ * so nobody knows it beforehand. A proposal therefore declares a class, which limits its {@link EntryBudget}, and by
+ * which the leader admits it ({@code ProposalLanes}). An entry that needs more changes nothing, and
+ * {@code CommandWriter} proposes it again in the next class.
  */
 public final class CostClasses {
     /** Some milliseconds: a shared write of jobs, or an ingest of a few dozen global steps. */
@@ -18,7 +19,9 @@ public final class CostClasses {
     /** About a tenth of a second. */
     private static final long MAX_MEDIUM_STEPS = 1 << 22;
 
-    /** A guess, which only saves tries. A manifest expands into many rows, and other commands are stored as they are. */
+    /**
+     * A guess, which only saves tries. A manifest expands into many rows, and other commands are stored as they are.
+     */
     private static final int STEPS_A_MANIFEST_BYTE = 4;
 
     /** The outcome of an entry that needed more work than its class allows. Never of one in the largest class. */
@@ -37,7 +40,10 @@ public final class CostClasses {
                 .build();
     }
 
-    /** It has an id of its own, so that the outcome of a late copy of the last try is not taken for its own. */
+    /**
+     * The same command in the next class. It has a new id, so that the outcome of a late duplicate of the last try is
+     * not taken for its own.
+     */
     public static Proposal nextTry(Proposal exceeded) {
         return exceeded.toBuilder()
                 .setId(ByteString.copyFromUtf8(UUID.randomUUID().toString()))

@@ -18,8 +18,8 @@ import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.DatasetProto;
 
 /**
- * Validates a dataset as it is created, since cutters and scans rely on it without looking again. It also bounds the
- * datasets' size, one by one and together: every node keeps them all on its heap.
+ * Validates a dataset's definition as it is created, since ingests and scans rely on it without checking again. It also
+ * bounds the size of the definitions, one by one and together, because every node keeps them all on its heap.
  */
 public final class DatasetCheck {
     /** Rows and columns together. A global grid of one arc second has 1.94 million. */
@@ -28,7 +28,7 @@ public final class DatasetCheck {
     static final int MAX_DATASETS = 10_000;
     static final long MAX_HEAP_BYTES_OF_ALL = 128 << 20;
 
-    /** Of all but the axes, as a message. */
+    /** The size of the definition as a message, without its axes. */
     private static final int MAX_DESCRIPTION_BYTES = 1 << 20;
 
     /** Of a name or units, which results and messages repeat. NetCDF allows a name 256 bytes. */
@@ -65,7 +65,11 @@ public final class DatasetCheck {
         return dataset;
     }
 
-    /** @param kept all that are on the heap, the dropped ones that jobs may still read too */
+    /**
+     * Refuses a new dataset that would take the federation past its limits on all datasets together.
+     *
+     * @param kept all that are on the heap, the dropped ones that jobs may still read too
+     */
     public static void checkRoomFor(Dataset dataset, Collection<Dataset> kept) {
         long bytes = heapBytes(dataset)
                 + kept.stream().mapToLong(DatasetCheck::heapBytes).sum();

@@ -6,9 +6,10 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * Meters one log entry. Every node applies every entry, and again after a restart, so one that needed too much would stop
- * them all for good. Work and heap are therefore charged before they are spent, in units that are the same on every
- * machine, and an entry that runs out is refused by all alike. Changing a limit or a price changes the {@code StateFormat}.
+ * Deterministic metering of one log entry, like gas in a blockchain. Every node applies every entry, and again after a
+ * restart, so one that needed too much would stop them all for good. Work (in <i>steps</i>) and heap are therefore
+ * charged before they are spent, in units that are the same on every machine, and an entry that runs out is refused by
+ * all nodes alike. Changing a limit or a price changes the {@code StateFormat}.
  */
 public final class EntryBudget {
     /** A step is about what it takes to look up one tile. */
@@ -17,7 +18,9 @@ public final class EntryBudget {
     /** Of what an entry holds until it is written: its parsed command, and its changes. A node may have only 1 GiB. */
     static final long MAX_HEAP_BYTES = 320 << 20;
 
-    /** Datasets and splits may take this much. What they take beyond it, an entry has less: the three share one heap. */
+    /**
+     * Datasets and splits may take this much. What they take beyond it, an entry has less: the three share one heap.
+     */
     private static final long MAX_FREE_RESIDENT_BYTES = 88 << 20;
 
     private static final int STEPS_A_ROW = 16;
@@ -78,8 +81,8 @@ public final class EntryBudget {
     }
 
     /**
-     * Whether maintenance should leave the rest to the next entry. It must stop by itself, well within the budget: if it were
-     * refused, the next entry would meet the same rows and be refused too.
+     * Whether maintenance should leave the rest to the next entry. It must stop by itself, well within the budget: if
+     * it were refused, the next entry would meet the same rows and be refused too.
      */
     public boolean isMaintenanceShareSpent() {
         return steps > Math.min(MAX_STEPS / MAINTENANCE_SHARE, classSteps / 2)

@@ -4,7 +4,10 @@ import java.util.Optional;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 
-/** Charges an entry for each row that it reads, before the row is parsed. */
+/**
+ * A {@link StoreReader} that charges an {@link EntryBudget} for each row that it reads, before the row is parsed.
+ * Commands read through one, which {@code StateTransition} gives them.
+ */
 public record MeteredReader(StoreReader store, EntryBudget budget) implements StoreReader {
     @Override
     public Optional<byte[]> get(StoreKey key) {

@@ -12,7 +12,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.TileSetProto;
 
-/** Expands sets of tiles for one entry, at a charge: a few bytes can name a great many, and each may have been split. */
+/**
+ * Decodes and encodes sets of tiles for one log entry, and charges its {@link EntryBudget} for them. A few bytes of
+ * runs can name a great many tiles, and each of those may have been split into many leaves.
+ */
 public record MeteredTiles(EntryBudget budget) {
     /** Finding a leaf's holders takes a walk down from its base tile. */
     private static final int STEPS_A_SPLIT_TILE = 16;

@@ -19,11 +19,14 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.ParsedSize;
 
-/** Wraps commands for the log. Large ones are compressed, since a leader sends each to every voter. */
+/**
+ * Serialises a {@link Command} into a {@link Proposal} for the log, and back, checking its size and its
+ * {@link CommandLimits} both ways. Large commands are compressed, since the leader sends each to every voter.
+ */
 public final class ProposalCodec {
-    /** Of a command as it lies in the log. */
+    /** The largest command as it lies in the log, after any compression. */
     public static final int MAX_PACKED_BYTES = 8 << 20;
-    /** Before it is compressed. */
+    /** The largest command before it is compressed. */
     public static final int MAX_BYTES = 32 << 20;
 
     private static final int GZIP_FROM_BYTES = 16 << 10;

@@ -9,8 +9,10 @@ import java.util.function.Supplier;
 import org.trixel.model.error.TrixelException;
 
 /**
- * A search reads many rows, at different moments. One that a merge interrupts could find both the sources and the merged
- * batch, or neither, so it is repeated. The lock only keeps a long search from being interrupted for ever. Thread-safe.
+ * Optimistic reads, as with a seqlock, for searches that race with a compaction. A search reads many rows at different
+ * moments, so it could find both a compaction's sources and its result, or neither. {@link StateView} therefore repeats
+ * a search during which a compaction committed. The repeat holds a read lock, only so that a long search cannot be
+ * starved. Thread-safe.
  */
 public final class CompactionReadGuard {
     private final LongSupplier lastCompaction;

@@ -14,10 +14,11 @@ import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.DatasetProto;
 
 /**
- * What a view keeps in memory of {@link DropTable}, by id.
+ * The dropped datasets that {@link StateView} keeps in memory, loaded from the {@link DropTable}, so that jobs which
+ * were confirmed before a drop can still finish.
  *
- * @param readable those that jobs may still read
- * @param isAnyLeft whether any has yet to be cleared away
+ * @param readable the dropped datasets that jobs may still read, by id
+ * @param isAnyLeft whether any dropped dataset still has rows for garbage collection to remove
  */
 record DroppedDatasets(Map<DatasetId, Dataset> readable, boolean isAnyLeft) {
     /** @param known gives a dataset as it was when it was dropped, if that is at hand */

@@ -21,8 +21,9 @@ import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.DatasetId;
 
 /**
- * Reads ingests for the walks of repair and maintenance, in bounded heap, since no budget charges those. Nothing is cached: a
- * walk over all batches would only push out those that jobs read.
+ * Pages through committed ingests and their batches in log order, for the walks of repair and maintenance. A page takes
+ * a bounded amount of heap, since no memory budget covers those walks. Nothing is cached: a walk over all batches would
+ * only evict the ones that jobs read.
  */
 public record IngestPages(KeyValueStore store, StateView view) {
     /** A page ends with the batch that takes it past this, even within an ingest. */
@@ -52,7 +53,9 @@ public record IngestPages(KeyValueStore store, StateView view) {
                 .toList();
     }
 
-    /** The ingests up to a serial whose batches a search of the time index visits, in order. It may be run many times. */
+    /**
+     * The ingests up to a serial whose batches a search of the time index visits, in order. It may be run many times.
+     */
     Stream<Ingest> foundBy(Consumer<TimeIndex.Visitor> search, long lastSerial) {
         return LongStream.iterate(0, first -> first <= lastSerial, first -> first + SERIALS_A_SEARCH)
                 .flatMap(first -> serials(search, first, Math.min(lastSerial, first + SERIALS_A_SEARCH - 1)))

@@ -19,8 +19,9 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 
 /**
- * A batch in memory. Nothing tells it when its units are hidden: it reads its record again when asked about a snapshot
- * that may know more. So it can be cached, or held by a scan, for any time.
+ * A {@link StoredBatch} decoded from its catalog record. It needs no invalidation: when it is asked about a snapshot,
+ * or under a tile map, that is newer than its record, it reads the record again if that may have changed. So it can be
+ * cached, or held by a scan, for any time. Thread-safe.
  */
 public final class LoadedBatch implements StoredBatch {
     static final int FIXED_HEAP_BYTES = 320;
@@ -29,10 +30,10 @@ public final class LoadedBatch implements StoredBatch {
 
     private record HandoffNode(Member member, TileRuns tiles) {}
 
-    /** Only a change to the tile map adds to them. */
+    /** The batch's hinted copies as of one tile map. Only a change to the map adds to them. */
     private record HintedCopies(long mapIndex, List<HandoffNode> handoffNodes) {}
 
-    /** Has every hiding up to a version, and perhaps later ones. */
+    /** For each unit, the version that hid it, or 0. It is complete up to one version, and may know of later ones. */
     private record Hidings(long completeThrough, long[] hiddenAt) {}
 
     private final StateView view;
@@ -48,7 +49,7 @@ public final class LoadedBatch implements StoredBatch {
     private volatile HintedCopies hintedCopies;
     private final long largestPiece;
     private final int[] units;
-    /** For each unit; empty unless the batch was merged. */
+    /** For each unit, the version that added it. Empty unless compaction made the batch. */
     private final long[] addedAt;
 
     private volatile Hidings hidings;

@@ -67,9 +67,13 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
- * Reads the state without a lock. The store may be a little ahead of the published head, so every answer is cut to a
- * version; and what is true of a version stays true, so no cache is ever invalidated. A merge changes only which
- * batches hold it, and answers from before a merge are not used after it.
+ * The {@link CatalogView} of a replica: snapshot reads of the store, which do not wait for the thread that applies
+ * entries. After each entry, {@code CatalogReplica} publishes the head, the datasets, the members and the tile map here
+ * as one immutable value. Batches are read from the store on demand, and cached. Thread-safe.
+ *
+ * <p>The store may be a little ahead of the published head, so every answer is cut to a version. What is true of a
+ * version stays true, so no cache is ever invalidated. A compaction changes only which batches hold a version's cells,
+ * and answers that were cached before it are not used after it.
  */
 public final class StateView implements CatalogView {
     private static final long CACHED_BATCH_BYTES = 48 << 20;
@@ -79,7 +83,10 @@ public final class StateView implements CatalogView {
     private static final int CACHED_PAGES = 4096;
     private static final int SEARCH_STRIPES = 256;
 
-    /** Each makes a copy of a record that may have tens of megabytes, however small the request that names its id. */
+    /**
+     * How many job records are read at once. A record may have tens of megabytes, however small the request that names
+     * it.
+     */
     private static final int MAX_JOB_READS = 2;
 
     private record Published(
@@ -118,7 +125,10 @@ public final class StateView implements CatalogView {
             .maximumWeight(CACHED_ANSWER_BYTES)
             .weigher((Search _, Answer answer) -> Ints.saturatedCast(answer.heapBytes()))
             .build();
-    /** Many scans of a job ask the same, at once. A loading cache would hand one's lack of memory on to the others. */
+    /**
+     * Many scans of a job make the same search at once. A loading cache would pass one scan's lack of memory on to the
+     * others.
+     */
     private final Striped<Lock> searches = Striped.lock(SEARCH_STRIPES);
     /** Pages may end with any bucket, so one that is out of date does no harm. */
     private final com.google.common.cache.Cache<Paging, TimeRange> firstPages = CacheBuilder.newBuilder()
@@ -228,7 +238,7 @@ public final class StateView implements CatalogView {
         return published.datasets();
     }
 
-    /** Those that jobs may still read. */
+    /** The dropped datasets that jobs may still read. */
     public Collection<Dataset> droppedDatasets() {
         return published.dropped().readable().values();
     }
@@ -478,8 +488,8 @@ public final class StateView implements CatalogView {
     }
 
     /**
-     * Asked of the store, and only after the search: an entry that removes a batch says so in the same write, so a search
-     * that has missed one is refused, and never reads as empty.
+     * Asked of the store, and only after the search: an entry that removes a batch says so in the same write, so a
+     * search that has missed one is refused, and never reads as empty.
      */
     private void checkNotCollected(DatasetId dataset, long snapshot) {
         VersionHorizon.checkKept(storedHead(), snapshot);

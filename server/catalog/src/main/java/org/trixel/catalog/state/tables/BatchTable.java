@@ -5,6 +5,10 @@ import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Totals;
 import org.trixel.model.dataset.DatasetId;
 
+/**
+ * Access to the records of committed batches, and to each dataset's totals over them. A batch is keyed by its
+ * <i>serial</i>, the log index of the entry that made it, and by its number within that entry.
+ */
 public final class BatchTable {
     private BatchTable() {}
 

@@ -19,8 +19,10 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.TileSetProto;
 
 /**
- * A row for each grid and bucket, with sums over the batches that have a live unit. Even the footprints are summed, as a
- * count for each trixel, so a batch can be taken out again exactly. A row speaks only for the versions since it changed.
+ * Incrementally maintained {@link BucketStatistics}, so that a job over a long time can be planned without loading its
+ * batches. There is a row for each grid dataset and time bucket, with sums over the batches that have a live unit. Even
+ * the batches' sets of tiles are summed, as a count for each trixel, so a batch can be subtracted again exactly. A row
+ * is valid only for the versions since it last changed. An instance gathers one entry's changes to one dataset.
  */
 public final class BucketStatisticsTable {
     private static final int HEAP_BYTES_A_BUCKET = 160;

@@ -2,7 +2,11 @@ package org.trixel.catalog.state.tables;
 
 import org.trixel.catalog.store.StoreKey;
 
-/** The layout of the store. A key begins with its table's number, which must never change. "Dataset" is its id. */
+/**
+ * The tables of the catalog's key-value store, each described as key → value. A key begins with its table's number,
+ * which must never change. In a key, "dataset" is a dataset's id, "serial" is the log index of the entry that made a
+ * batch, and "clock" is the log's clock, in milliseconds.
+ */
 public enum CatalogTable {
     /** The one {@code Head}. */
     HEAD(1),
@@ -32,7 +36,7 @@ public enum CatalogTable {
     LEASES(13),
     /** Ingest id → nothing, for those that may never commit. */
     ABORTED_INGESTS(14),
-    /** Node, serial, batch number → the {@code TileSetProto} for which it still stands in. */
+    /** Node, serial, batch number → the {@code TileSetProto} of which the node still keeps hinted copies. */
     HINTED_COPIES(15),
     /** Tile → {@code SplitRecord}. */
     SPLITS(16),
@@ -74,7 +78,9 @@ public enum CatalogTable {
     TOMBSTONES(51),
     /** Request id and dataset name → why it was refused. */
     REFUSALS(42),
-    /** Index → {@code Entry}, for the latest. From here on, tables are no part of the state, and differ between nodes. */
+    /**
+     * Index → {@code Entry}, for the latest. From here on, tables are no part of the state, and differ between nodes.
+     */
     RECENT_ENTRIES(100),
     /** The one row of the oldest recent entry's index, and the bytes of them all. */
     RECENT_EXTENT(101);

@@ -12,6 +12,10 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.DatasetWire;
 
+/**
+ * Reads the definitions of datasets from the store. Every node keeps them all in memory, by name, so loading reuses the
+ * decoded objects that have not changed.
+ */
 public final class DatasetTable {
     private DatasetTable() {}
 
@@ -40,7 +44,9 @@ public final class DatasetTable {
         return datasets;
     }
 
-    /** Plans and ingests keep the dataset as they found it. A schema may take 24 MiB, so no change of halo may copy it. */
+    /**
+     * Plans and ingests keep the dataset as they found it. A schema may take 24 MiB, so no change of halo may copy it.
+     */
     private static Dataset sharingWith(@Nullable Dataset before, Dataset stored) {
         if (before == null
                 || !before.schema().equals(stored.schema())

@@ -8,8 +8,9 @@ import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
 
 /**
- * Finds the batches that are worth rewriting: those that still have a live unit, and so are never collected whole, but of
- * which a quarter is hidden from every version that is kept.
+ * An index of the batches that are worth rewriting by compaction to reclaim space. These still have a live unit, so
+ * garbage collection never removes them, but a quarter or more of their units are replaced or deleted in every version
+ * that is kept.
  *
  * <p>A row: the version that completed that quarter, serial, batch number → nothing.
  */
@@ -30,7 +31,10 @@ public final class DeadSpaceIndex {
         keyOf(batch).ifPresent(pendingWrites::remove);
     }
 
-    /** The longest waiting first, until the visitor returns false. */
+    /**
+     * Visits the batches whose dead quarter is at or before the horizon, the oldest first, until the visitor returns
+     * false.
+     */
     public static void visit(KeyValueStore store, long horizon, Predicate<BatchRecord> visitor) {
         store.scan(
                 CatalogTable.DEAD_SPACE.key,

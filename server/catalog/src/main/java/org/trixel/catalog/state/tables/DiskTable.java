@@ -8,7 +8,11 @@ import org.trixel.catalog.v1.Registration;
 import org.trixel.model.federation.Federation;
 import org.trixel.protocol.v1.Receipt;
 
-/** Which disk each node has. A disk that was once replaced never counts again. */
+/**
+ * Each node's current disk incarnation and count of starts, which the node registers whenever it starts. They work as
+ * fencing tokens: a receipt or a completeness proof counts only if it names the current ones, so a node that may have
+ * lost data is not taken to have it. A disk that was once replaced never counts again.
+ */
 public final class DiskTable {
     private DiskTable() {}
 

@@ -16,9 +16,10 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * Datasets that were dropped. Each is first kept for the jobs that read it, then condemned and cleared away. A small
- * record stays for good, so that its id is never used again and late repeats of its drop do nothing. Nothing
- * walks over those records, since a client can make any number.
+ * The records of dropped datasets. A dropped dataset is first kept for the jobs that read it. When none does, garbage
+ * collection marks it <i>condemned</i>, after which reads are refused, and removes its rows. A small tombstone stays
+ * for good, so that its id is never used again and late repeats of the drop do nothing. Nothing walks over the
+ * tombstones, since a client can make any number.
  */
 public final class DropTable {
     private DropTable() {}
@@ -64,7 +65,7 @@ public final class DropTable {
                 store.number(CatalogTable.GENERATIONS.key.and(name)).orElse(0L));
     }
 
-    /** The ids of those that still have rows to remove. */
+    /** The ids of the dropped datasets that still have rows to remove. */
     public static List<DatasetId> uncleared(StoreReader store) {
         List<DatasetId> ids = new ArrayList<>();
         store.scan(

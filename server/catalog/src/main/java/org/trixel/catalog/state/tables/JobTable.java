@@ -10,6 +10,10 @@ import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.result.JobId;
 import org.trixel.protocol.v1.JobRecord;
 
+/**
+ * Reads the records of confirmed jobs, and the snapshots that they pin against garbage collection. {@code JobCommands}
+ * writes them.
+ */
 public final class JobTable {
     private JobTable() {}
 

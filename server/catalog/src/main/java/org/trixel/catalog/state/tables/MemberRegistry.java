@@ -13,9 +13,11 @@ import org.trixel.model.federation.MemberSettings;
 import org.trixel.model.tile.Tiling;
 
 /**
- * Who the members are, and the seat plan that is in force.
+ * The federation's membership as the catalog records it: the nodes with their settings, the nodes that have left, and
+ * the seat plan that is in force. It is stored as one row, which is absent until the first change to the initial
+ * members. {@code MemberCommands} changes it. Immutable.
  *
- * @param index of the entry that changed it last; 0 if none has
+ * @param index the index of the log entry that changed it last; 0 if none has
  */
 public record MemberRegistry(long index, Federation federation, SeatPlan seats) {
     public static MemberRegistry load(KeyValueStore store, Federation initialMembers) {

@@ -11,8 +11,9 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * Makes final the refusal of a request that names a dataset. Such a request may enter the log again at any time, and
- * must not then take effect on a dataset that has been created or dropped meanwhile.
+ * Remembers that a create was refused because its dataset existed, or a drop or a delete because its dataset did not,
+ * so that a repeat is refused alike. Such a request may enter the log again at any time, and must not then take effect
+ * on a dataset that has been created or dropped meanwhile.
  */
 public final class RefusalTable {
     private RefusalTable() {}
@@ -23,7 +24,7 @@ public final class RefusalTable {
         });
     }
 
-    /** All that a refused command leaves behind. */
+    /** The only write that a refused command makes: the record of its refusal, if that is of a kind to remember. */
     public static PendingWrites record(Command command, TrixelException refusal) {
         PendingWrites pendingWrites = new PendingWrites();
         keyOf(command)

@@ -4,9 +4,15 @@ import org.trixel.catalog.v1.Head;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** The version of the stored state's layout. A node that misread a state could take live pieces for released ones. */
+/**
+ * The format version of the stored state. A node refuses a store, or a peer's copy, in any other format: if it misread
+ * the state, it could take live pieces for released ones and remove them.
+ */
 public final class StateFormat {
-    /** Rises with any change to {@link CatalogTable}, to the stored messages or to what entries do that older code would misread. */
+    /**
+     * Rises with any change to {@link CatalogTable}, to the stored messages or to what entries do that older code would
+     * misread.
+     */
     public static final int CURRENT = 5;
 
     private StateFormat() {}

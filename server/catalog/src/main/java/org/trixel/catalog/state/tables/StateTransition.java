@@ -13,7 +13,12 @@ import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Head;
 
-/** What one entry does to the state. Nothing is written until the entry is done with, so a refusal leaves no trace. */
+/**
+ * The transaction in which one log entry is applied. A command reads the state from before the entry through it, and
+ * gathers its writes, the next head and the next tile map in it. Reads and writes are charged to the entry's
+ * {@link EntryBudget}. Nothing is written until the command has finished, so a command that is refused half way changes
+ * nothing, and a command cannot read its own writes.
+ */
 public final class StateTransition {
     private final StoreReader store;
     private final EntryBudget budget;
@@ -38,7 +43,10 @@ public final class StateTransition {
         return store;
     }
 
-    /** Reads and changes are charged by themselves. Anything else that grows with the command or the state must be. */
+    /**
+     * The entry's budget. Reads and writes are charged automatically; the caller must charge any other work that grows
+     * with the command or the state.
+     */
     public EntryBudget budget() {
         return budget;
     }
@@ -55,7 +63,7 @@ public final class StateTransition {
         return pendingWrites;
     }
 
-    /** The ingests that lose a batch. */
+    /** The ingests of which this entry releases a batch. */
     public Set<UUID> released() {
         return released;
     }

@@ -16,7 +16,10 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.protocol.ModelWire;
 
-/** The tile map's rows: all in which it differs from the bootstrap's. */
+/**
+ * Stores the {@link TileMap} as its differences from the initial map: a row for each split, for each slot that has
+ * moved, and for each pending move. The same messages carry those changes in commands.
+ */
 public final class TileMapTable {
     private TileMapTable() {}
 

@@ -8,7 +8,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.TileSetProto;
 
-/** A sorted set of tiles in one array, since many thousands of footprints are cached. Immutable. */
+/**
+ * A run-length encoded set of tiles in one array, searched by bisection. It is compact because the footprints (the sets
+ * of tiles) of many thousands of batches are cached. Immutable.
+ */
 public final class TileRuns {
     /** A run is its period's start and end, its first trixel, and how many follow. */
     private static final int WIDTH = 4;

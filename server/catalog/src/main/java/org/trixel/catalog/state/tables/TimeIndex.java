@@ -20,12 +20,12 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 
 /**
- * Finds a dataset's batches by time. They are sorted by their start, but within <i>span classes</i>: class n has those
- * that last less than 2^n ms. A search then has to begin only that much early, and one long batch does not slow the
- * search among short ones.
+ * An interval index that finds a dataset's batches by time, which is how a job finds the batches to scan. Batches are
+ * sorted by their start, but within <i>span classes</i>: class n has those that last less than 2^n ms. A search then
+ * has to begin only that much early, and one long batch does not slow the search among short ones.
  *
- * <p>A row: dataset, span class, start, serial, batch number → end, its version, the version that hid the batch's last unit,
- * and the start and end of its live units' times.
+ * <p>A row: dataset, span class, start, serial, batch number → end, the batch's version, the version that hid its last
+ * unit, and the start and end of its live units' times.
  */
 public final class TimeIndex {
     public interface Visitor {
@@ -64,7 +64,9 @@ public final class TimeIndex {
         search(store, dataset, range, (version, goneAt) -> version <= snapshot && goneAt > snapshot, visitor);
     }
 
-    /** The earliest time by which more than so many batches of one span class have started in a range, or else its end. */
+    /**
+     * The earliest time by which more than so many batches of one span class have started in a range, or else its end.
+     */
     public static long startAfter(KeyValueStore store, DatasetId dataset, TimeRange range, int batches) {
         AtomicLong end = new AtomicLong(range.end());
         for (long classes = BatchTable.totals(store, dataset).getSpanClasses(); classes != 0; classes &= classes - 1) {
@@ -80,7 +82,10 @@ public final class TimeIndex {
         return end.get();
     }
 
-    /** Visits at least the batches, hidden ones too, that have a piece in a period or may be given a halo supplement there. */
+    /**
+     * Visits at least the batches, hidden ones too, that have a piece in a period or may be given a halo supplement
+     * there.
+     */
     public static void searchAround(KeyValueStore store, Dataset dataset, TimeRange period, Visitor visitor) {
         long reach = Math.max(
                 dataset.ingestHalo().millis(),

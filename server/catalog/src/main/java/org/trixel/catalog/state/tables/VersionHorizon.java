@@ -14,9 +14,10 @@ import org.trixel.model.time.Durations;
 import org.trixel.model.time.RetentionPolicy;
 
 /**
- * Which versions are kept. Two marks move forward, by the log's clock and by entries alone, so that no job can slip in
- * between. The <i>oldest version</i> is the first that a new job may ask for, and depends only on age. The
- * <i>horizon</i> follows it as far as the jobs that are kept allow, and nothing can be read before it.
+ * The low watermarks of garbage collection, which say which versions are kept. The <i>oldest version</i> is the first
+ * that a new job may ask for, and depends only on age and the retention policy. The <i>horizon</i> follows it as far as
+ * the snapshots of kept jobs allow, and no version before the horizon can be read. Both move only forward, by the log's
+ * clock and in log entries, so no job can be confirmed at a version that is being collected.
  */
 public final class VersionHorizon {
     private static final int VERSIONS_AT_ONCE = 8192;
@@ -31,7 +32,10 @@ public final class VersionHorizon {
                         Duration.ofMillis(expiry.getVersionsMillis()), Duration.ofMillis(expiry.getJobsMillis()));
     }
 
-    /** A repeat that comes late must not undo a later change: a shorter time would remove data for good. */
+    /**
+     * Sets the retention policy. A repeat that comes late must not undo a later change: a shorter time would remove
+     * data for good.
+     */
     public static long changeRetention(StateTransition transition, Command.ChangeRetention retain) {
         RetentionPolicy wanted = new RetentionPolicy(
                 Duration.ofMillis(retain.getVersionsMillis()), Duration.ofMillis(retain.getJobsMillis()));
@@ -49,7 +53,10 @@ public final class VersionHorizon {
         return head.getVersion();
     }
 
-    /** Returns whether it stopped short. Jobs that this entry forgets still hold the horizon back, until the next. */
+    /**
+     * Advances both watermarks, and returns whether it stopped short. Jobs that this entry forgets hold the horizon
+     * back until the next entry.
+     */
     public static boolean advance(StateTransition transition, Collection<DatasetId> datasets) {
         Expiry.Builder expiry = transition.head().getExpiryBuilder();
         long madeBy = transition.head().getClockMillis()

@@ -1,0 +1,79 @@
+/**
+ * Workarounds for faults and gaps of Apache Ratis 3.3.0. Most are gRPC interceptors, which {@code RaftSettings}
+ * installs in front of Ratis's server. Read {@link SerialRpcInterceptor} first. They rest on behaviour that Ratis does
+ * not promise, so at every upgrade go through the lists below. If a test passes without its workaround, and Ratis's
+ * source shows the fault mended, remove the workaround and keep the test. The stories are in
+ * {@code journal/catalog.md}, {@code ratis-log.md}, {@code deaf-voters.md} and {@code starved-catalog.md}.
+ *
+ * <h2>Safety</h2>
+ *
+ * <ul>
+ *   <li>{@link SerialRpcInterceptor}. Ratis checks an append under its lock but adds it to the log outside,
+ *       acknowledges entries that it is sent again before they are synced, and drops queued writes to install a
+ *       snapshot. Shown by {@code RacingAppendsTest}. Recheck that an append still enters the log on the thread that
+ *       received it, and that a vote is still served in {@code onHalfClose}.
+ *   <li>{@link TruncationWatch}. Ratis does not lower its synced index when it truncates the log, so it acknowledges
+ *       the replacing entries before they are on disk. Shown by
+ *       {@code RacingAppendsTest.entriesThatReplaceOthersAreNotAcknowledgedBeforeTheyAreSynced}. Recheck that Ratis
+ *       calls {@code DataApi.truncate} as it queues a truncation, and {@code DataApi.flush} as it begins a sync.
+ *   <li>{@link CommitIndexGuard}. Ratis takes an append without a previous entry for one that follows entry 0, so a
+ *       heartbeat can commit a deposed leader's first entry. Shown by {@code CommitIndexGuardTest}. Recheck how a
+ *       follower bounds the leader's commit index.
+ *   <li>{@link AddresseeGuard}. Ratis never checks which server a message is for. Shown by
+ *       {@code LostDisksTest.aNewDiskDoesNotAnswerForItsOldSeat}. Recheck that the guard names every kind of request
+ *       between servers: it lets other kinds pass.
+ * </ul>
+ *
+ * <h2>Liveness</h2>
+ *
+ * <ul>
+ *   <li>{@link PreVoteCache}. Ratis restarts its election timer whenever it grants a pre-vote. Shown by
+ *       {@code DeafVotersTest}. Recheck that timer, that a vote is still served in {@code onHalfClose}, and that a
+ *       reply still carries the voter's last entry.
+ *   <li>{@link FastLogBacktracking}. A leader goes back only one entry a round trip where a follower's log differs.
+ *       Shown by {@code FastLogBacktrackingTest}. Recheck that the leader still resumes at the {@code nextIndex} of an
+ *       {@code INCONSISTENCY} reply; the test looks only at the reply.
+ *   <li>{@link CacheEviction}. Closing the log can deadlock with the thread that evicts its cache. Shown by
+ *       {@code ClosingVoterTest}. Recheck the thread's name: if that changes, the workaround silently does nothing.
+ *   <li>{@link StaleConnectionReset}. Ratis leaves reconnection to gRPC, which backs off for up to two minutes. This
+ *       was found in the source, and no test singles it out. Recheck that {@code RaftServerRpc.handleException} still
+ *       replaces the connection when it is told to reconnect.
+ *   <li>{@link HandshakeLimit}. Ratis accepts any number of connections that never finish their TLS handshake. Shown by
+ *       {@code test_silent_connections_are_evicted}, in the end-to-end tests' {@code hostile/test_connections.py}.
+ *       Recheck that Ratis still uses epoll where that is available and NIO elsewhere, since the server channel must
+ *       match its event loops.
+ * </ul>
+ *
+ * <h2>Private fields that are set by reflection</h2>
+ *
+ * <p>Ratis cannot change its timeouts while it runs, so {@code raft.AdaptiveTimeouts} replaces two fields. If one is
+ * renamed, it throws a {@code LinkageError}: for the first as a voter starts, and for the second as a leader takes on a
+ * follower. Recheck that Ratis still reads each at every use, rather than keeping a copy. {@code StarvedVotersTest}
+ * covers both.
+ *
+ * <ul>
+ *   <li>{@code RaftServerImpl.divisionProperties}, for the election timeouts.
+ *   <li>{@code LeaderStateImpl.stagingTimeout}, for the time in which a new voter must answer.
+ * </ul>
+ *
+ * <h2>Workarounds in other packages</h2>
+ *
+ * <ul>
+ *   <li>{@code raft.PacedAppender} overrides four methods of Ratis's {@code GrpcLogAppender}, since a starved leader
+ *       sends more messages than it can handle ({@code StarvedVotersTest}). Recheck that Ratis still takes null for
+ *       "nothing to send".
+ *   <li>{@code raft.RatisStateMachine} declines a snapshot that would end before the log does, since Ratis would move
+ *       its writer back but keep the later entries ({@code SnapshotNoticeTest}).
+ *   <li>{@code raft.LogFiles} reads the segment files with Ratis's internal classes, and {@code raft.LogReplay} knows
+ *       their folder. They tell a torn write from corruption, and remove a log that ends before its checkpoint
+ *       ({@code DamagedLogTest}, {@code LoneNodeTest}).
+ *   <li>{@code raft.RaftSettings} turns off the chaining of appends, by which one failure fails all later ones
+ *       ({@code RacingAppendsTest.oneFailedAppendDoesNotFailTheNext}), and the shutdown after a pause of a minute.
+ *   <li>{@code membership.PendingReconfiguration} times out a configuration change that Ratis would wait for without
+ *       end, and {@code membership.VoterAssignment} transfers leadership when Ratis has stopped serving a voter
+ *       ({@code DeadVotersTest}).
+ *   <li>{@code membership.StuckLogWatchdog} restarts a follower that takes no entries for any other reason
+ *       ({@code StuckLogTest}).
+ * </ul>
+ */
+package org.trixel.catalog.raft.workarounds;
