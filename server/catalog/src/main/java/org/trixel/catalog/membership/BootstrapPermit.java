@@ -51,7 +51,7 @@ public record BootstrapPermit(Path file) {
             }
         } catch (IOException e) {
             LOG.warn(
-                    "Delete {}, or this node may found a second federation if it loses its disk: {}",
+                    "Delete {}, or this node may bootstrap a second federation if it loses its disk: {}",
                     file,
                     e.toString());
         }

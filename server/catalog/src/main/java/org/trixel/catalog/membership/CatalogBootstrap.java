@@ -129,7 +129,7 @@ final class CatalogBootstrap {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "Node %s has an empty disk, and no node that it knows belongs to a federation. If nodes have joined"
-                            + " since its configuration was written, give it the current one. To found a new, empty"
+                            + " since its configuration was written, give it the current one. To bootstrap a new, empty"
                             + " federation instead, make %s an empty file, and start the node again.",
                     node.self(),
                     permit.file());

@@ -7,7 +7,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CommandWriter;
-import org.trixel.catalog.state.commands.ReserveQuotas;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
 import org.trixel.model.error.TrixelException;

@@ -75,9 +75,9 @@ final class PendingReconfiguration {
                 .mapToLong(seat -> acknowledged.getOrDefault(seat.id(), -1L))
                 .max()
                 .orElse(-1);
-        long leastIndex = Math.max(committedAtStart, furthest - VoterAssignment.MAX_ENTRIES_BEHIND);
+        long minIndex = Math.max(committedAtStart, furthest - VoterAssignment.MAX_ENTRIES_BEHIND);
         List<VoterSeat> behind = newcomers.stream()
-                .filter(seat -> acknowledged.getOrDefault(seat.id(), -1L) < leastIndex)
+                .filter(seat -> acknowledged.getOrDefault(seat.id(), -1L) < minIndex)
                 .toList();
         return behind.isEmpty() ? newcomers : behind;
     }

@@ -26,7 +26,7 @@ final class ReconfigurationPlanner {
     private final Map<VoterSeat, Duration> silences;
     private final Map<String, Integer> vacancies;
 
-    /** Those of draining nodes, and those that their sites have too many; the most silent first. */
+    /** The seats that must go: those of draining nodes, and each site's surplus. The silent ones come first. */
     private final List<VoterSeat> leaving = new ArrayList<>();
 
     ReconfigurationPlanner(

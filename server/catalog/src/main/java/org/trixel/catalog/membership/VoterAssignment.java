@@ -99,7 +99,7 @@ final class VoterAssignment {
             return false;
         }
         LOG.warn(
-                "Passing the lead to {}, since Ratis has stopped serving a voter.",
+                "Transferring leadership to {}, since Ratis has stopped serving a voter.",
                 successor.get().id());
         change = PendingReconfiguration.withoutNewcomers(leader.transferLeadership(successor.get()));
         return true;
@@ -108,11 +108,11 @@ final class VoterAssignment {
     /** Returns whether it began a change. */
     private boolean replaceLostVoters(RaftVoter leader) throws InterruptedException, IOException {
         List<VoterSeat> seats = leader.seats();
-        Map<VoterSeat, Member> heirs = chooseReplacements(seats, leader.silences());
-        Map<Member, VoterSeat> accepted = offerSeats(List.copyOf(heirs.values()));
-        Map<VoterSeat, VoterSeat> successors = heirs.entrySet().stream()
-                .filter(heir -> accepted.containsKey(heir.getValue()))
-                .map(heir -> Map.entry(heir.getKey(), accepted.get(heir.getValue())))
+        Map<VoterSeat, Member> replacements = chooseReplacements(seats, leader.silences());
+        Map<Member, VoterSeat> accepted = offerSeats(List.copyOf(replacements.values()));
+        Map<VoterSeat, VoterSeat> successors = replacements.entrySet().stream()
+                .filter(replacement -> accepted.containsKey(replacement.getValue()))
+                .map(replacement -> Map.entry(replacement.getKey(), accepted.get(replacement.getValue())))
                 // The voters that stay must be a majority by themselves.
                 .limit((seats.size() - 1) / 2)
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
@@ -139,20 +139,20 @@ final class VoterAssignment {
                 reconfigurationPlanner.successorOf(node.identity().seat());
         if (nextLeader.isPresent()) {
             LOG.info(
-                    "Passing the lead to {}, before this seat is given up.",
+                    "Transferring leadership to {}, before this seat is given up.",
                     nextLeader.get().id());
             change = PendingReconfiguration.withoutNewcomers(leader.transferLeadership(nextLeader.get()));
             return;
         }
-        List<Member> heirs = new ArrayList<>();
+        List<Member> replacements = new ArrayList<>();
         for (Map.Entry<String, Integer> vacant :
                 reconfigurationPlanner.vacancies().entrySet()) {
             liveSpares(vacant.getKey(), seats.stream().map(this::nodeOf).toList(), 0).stream()
                     .limit(vacant.getValue())
-                    .forEach(heirs::add);
+                    .forEach(replacements::add);
         }
         List<VoterSeat> next = reconfigurationPlanner.step(
-                List.copyOf(offerSeats(heirs).values()), node.identity().seat());
+                List.copyOf(offerSeats(replacements).values()), node.identity().seat());
         if (!next.equals(seats)) {
             LOG.info(
                     "Changing the seats to {}.",
@@ -162,12 +162,12 @@ final class VoterAssignment {
     }
 
     /** Returns the seats of those that run Ratis by now. */
-    private Map<Member, VoterSeat> offerSeats(List<Member> heirs) throws InterruptedException {
+    private Map<Member, VoterSeat> offerSeats(List<Member> replacements) throws InterruptedException {
         Map<Member, VoterSeat> accepted = new LinkedHashMap<>();
-        peers.offerSeats(heirs).forEach((heir, answer) -> {
-            VoterSeat seat = new VoterSeat(heir.name(), answer.getDisk());
+        peers.offerSeats(replacements).forEach((replacement, answer) -> {
+            VoterSeat seat = new VoterSeat(replacement.name(), answer.getDisk());
             if (answer.getRunsRaft() && isRegistered(seat)) {
-                accepted.put(heir, seat);
+                accepted.put(replacement, seat);
             }
         });
         return accepted;
@@ -176,7 +176,7 @@ final class VoterAssignment {
     private Map<VoterSeat, Member> chooseReplacements(List<VoterSeat> seats, Map<VoterSeat, Duration> silences)
             throws InterruptedException {
         List<Member> voters = seats.stream().map(this::nodeOf).toList();
-        Map<VoterSeat, Member> heirs = new HashMap<>();
+        Map<VoterSeat, Member> replacements = new HashMap<>();
         Map<String, List<Member>> sparesBySite = new HashMap<>();
         Set<Member> back = candidatesAmong(seats.stream()
                         .filter(this::hasNewDisk)
@@ -186,7 +186,7 @@ final class VoterAssignment {
         for (VoterSeat seat : seats) {
             Duration overdue = silences.getOrDefault(seat, Duration.ZERO).minus(maxSilence);
             if (back.contains(nodeOf(seat))) {
-                heirs.put(seat, nodeOf(seat));
+                replacements.put(seat, nodeOf(seat));
             } else if (overdue.isPositive()) {
                 String site = nodeOf(seat).site();
                 if (!sparesBySite.containsKey(site)) {
@@ -194,11 +194,11 @@ final class VoterAssignment {
                 }
                 List<Member> spares = sparesBySite.getOrDefault(site, List.of());
                 if (!spares.isEmpty()) {
-                    heirs.put(seat, spares.removeFirst());
+                    replacements.put(seat, spares.removeFirst());
                 }
             }
         }
-        return heirs;
+        return replacements;
     }
 
     /**
@@ -207,10 +207,10 @@ final class VoterAssignment {
     private List<Member> liveSpares(String site, List<Member> voters, long turn) throws InterruptedException {
         List<Member> spares = new ArrayList<>(node.federation().membersAt(site));
         spares.removeIf(spare -> voters.contains(spare) || !node.federation().isActive(spare));
-        long leastIndex = node.replica().index() - MAX_ENTRIES_BEHIND;
+        long minIndex = node.replica().index() - MAX_ENTRIES_BEHIND;
         Map<Member, Description> answers = candidatesAmong(spares);
         spares.removeIf(spare -> Optional.ofNullable(answers.get(spare))
-                .filter(answer -> answer.getRegistered() && answer.getIndex() >= leastIndex)
+                .filter(answer -> answer.getRegistered() && answer.getIndex() >= minIndex)
                 .filter(answer -> isRegistered(new VoterSeat(spare.name(), answer.getDisk())))
                 .isEmpty());
         Collections.rotate(spares, (int) -turn);

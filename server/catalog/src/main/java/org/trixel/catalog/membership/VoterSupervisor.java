@@ -69,8 +69,8 @@ final class VoterSupervisor implements AutoCloseable {
         Map<Member, Description> ours = Maps.filterValues(
                 answers,
                 answer -> answer.getBootstrapId().equals(node.identity().bootstrapId()));
-        Collection<Description> witnesses = ours.values();
-        if (unfit || witnesses.stream().anyMatch(Description::getAskerIsRolledBack)) {
+        Collection<Description> peerAnswers = ours.values();
+        if (unfit || peerAnswers.stream().anyMatch(Description::getAskerIsRolledBack)) {
             return distrust("Its peers remember a later start than it does");
         }
         // Waiting for these costs nothing: a vote is of no use until a majority is up.
@@ -80,7 +80,7 @@ final class VoterSupervisor implements AutoCloseable {
         }
         VoterSeat seat = node.identity().seat();
         Path seatFolder = folder.resolve(seat.disk());
-        long acknowledged = witnesses.stream()
+        long acknowledged = peerAnswers.stream()
                 .mapToLong(Description::getAskerAcknowledged)
                 .reduce(node.replica().head().getAcknowledgedOrDefault(seat.id(), -1), Math::max);
         Bootstrap bootstrap = node.identity().bootstrap().orElseThrow();

@@ -78,7 +78,7 @@ public final class CatalogNodeContext {
     public TrixelException unrecoverableError(String reason) {
         return new TrixelException(
                 ErrorCode.IO_FAILURE,
-                "The catalog on node %s is damaged, and no node that it knows has another. %s. If nodes have joined since"
+                "The catalog on node %s is corrupt, and no node that it knows has another. %s. If nodes have joined since"
                         + " its configuration was written, give it the current one. If not, restore its data folder from a"
                         + " backup.",
                 self,

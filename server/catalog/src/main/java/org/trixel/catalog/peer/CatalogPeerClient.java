@@ -69,7 +69,7 @@ public final class CatalogPeerClient {
     public boolean sampleHasNews(Predicate<Description> isNews) throws InterruptedException {
         List<Member> contacts = new ArrayList<>(contacts());
         if (contacts.size() <= SAMPLE_SIZE) {
-            // A survey of all costs no more.
+            // Asking them all costs no more.
             return true;
         }
         Collections.shuffle(contacts.subList(1, contacts.size()));

@@ -22,7 +22,7 @@ import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
  * Group commit for job confirmations and read barriers: concurrent calls of {@code Catalog.confirm} and
- * {@code Catalog.sync} share one log entry. A job joins only a write that has not been sent yet, so its snapshot is
+ * {@code Catalog.sync} batch one log entry. A job joins only a write that has not been sent yet, so its snapshot is
  * never older than its arrival. Several writes may be under way, so a job waits for another's round trip only when many
  * arrive at once. Thread-safe.
  */
@@ -87,26 +87,26 @@ public final class JobWriteBatcher {
     }
 
     private synchronized List<Waiter> nextBatch() {
-        List<Waiter> share = new ArrayList<>();
-        while (!waiting.isEmpty() && share.size() < MAX_JOBS_PER_WRITE) {
-            share.add(waiting.remove());
+        List<Waiter> batch = new ArrayList<>();
+        while (!waiting.isEmpty() && batch.size() < MAX_JOBS_PER_WRITE) {
+            batch.add(waiting.remove());
         }
-        if (share.isEmpty()) {
+        if (batch.isEmpty()) {
             writesUnderWay--;
         }
-        return share;
+        return batch;
     }
 
     private void writeWhileAnyWait() {
-        for (List<Waiter> share; !(share = nextBatch()).isEmpty(); ) {
+        for (List<Waiter> batch; !(batch = nextBatch()).isEmpty(); ) {
             try {
-                Duration longest = Collections.max(share.stream()
+                Duration timeout = Collections.max(batch.stream()
                         .map(waiter -> waiter.idleTimeout().left())
                         .toList());
-                var _ = writer.applyAsLong(confirm(share.stream().flatMap(waiter -> waiter.job().stream())), longest);
-                share.forEach(waiter -> waiter.written().complete(null));
+                var _ = writer.applyAsLong(confirm(batch.stream().flatMap(waiter -> waiter.job().stream())), timeout);
+                batch.forEach(waiter -> waiter.written().complete(null));
             } catch (RuntimeException e) {
-                share.forEach(waiter -> waiter.written().completeExceptionally(e));
+                batch.forEach(waiter -> waiter.written().completeExceptionally(e));
             }
         }
     }

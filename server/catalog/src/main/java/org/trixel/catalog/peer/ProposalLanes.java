@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.trixel.catalog.state.limits.CostClasses;
 import org.trixel.catalog.v1.CostClass;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;

@@ -59,8 +59,8 @@ final class InitialPlacement {
             int count = members.size();
             int turn = turns.getOrDefault(site, 0);
             holders.add(members.get(turn % count));
-            for (int twin = 0; twin < Math.min(copiesPerSite, count) - 1; twin++) {
-                int distance = 1 + (turn / count + twin) % (count - 1);
+            for (int other = 0; other < Math.min(copiesPerSite, count) - 1; other++) {
+                int distance = 1 + (turn / count + other) % (count - 1);
                 holders.add(members.get((turn + distance) % count));
             }
         }

@@ -21,7 +21,7 @@ final class LogFiles {
 
     /**
      * @param acknowledged the index up to which this seat is remembered to hold the log
-     * @throws IOException if the log is damaged, or has lost entries that were acknowledged
+     * @throws IOException if the log is corrupt, or has lost entries that were acknowledged
      */
     static void prepare(RaftStorage storage, long checkpoint, long acknowledged) throws IOException {
         List<LogSegmentPath> segments = LogSegmentPath.getLogSegmentPaths(storage);
@@ -67,9 +67,9 @@ final class LogFiles {
                         CorruptionPolicy.EXCEPTION,
                         null,
                         visitor.andThen(entry -> indices.accept(entry.getIndex())));
-            } catch (IOException damage) {
+            } catch (IOException corruption) {
                 if (!segment.equals(segments.getLast()) || Math.max(-1, indices.getMax()) < checkpoint) {
-                    throw damage;
+                    throw corruption;
                 }
             }
         }

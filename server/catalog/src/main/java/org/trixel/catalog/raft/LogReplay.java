@@ -21,7 +21,7 @@ import org.trixel.catalog.v1.Bootstrap;
 public final class LogReplay {
     private LogReplay() {}
 
-    /** Returns whether the replica is there now. If not, the log is purged or damaged, and only a peer can help. */
+    /** Returns whether the replica is there now. If not, the log is purged or corrupt, and only a peer can help. */
     public static boolean reachCheckpoint(Bootstrap bootstrap, Path folder, CatalogReplica replica) {
         Optional<TermIndex> place = new RaftCheckpoint(folder).place();
         if (place.isEmpty() || replica.index() >= place.get().getIndex()) {

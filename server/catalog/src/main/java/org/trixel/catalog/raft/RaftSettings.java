@@ -59,7 +59,7 @@ public record RaftSettings(
                 .build();
     }
 
-    Parameters parameters(VoterSeat seat, RatisStateMachine feeder) {
+    Parameters parameters(VoterSeat seat, RatisStateMachine stateMachine) {
         Parameters parameters = new Parameters();
         parameters.put(PacedRpcType.HEALTH_PARAMETER, health, LocalHealth.class);
         GrpcConfigKeys.TLS.setConf(
@@ -72,10 +72,10 @@ public record RaftSettings(
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (server, _) -> server.channelFactory(HandshakeLimit::newServerChannel)
-                        .intercept(new PreVoteCache(feeder::division))
-                        .intercept(new FastLogBacktracking(feeder::log))
+                        .intercept(new PreVoteCache(stateMachine::division))
+                        .intercept(new FastLogBacktracking(stateMachine::log))
                         .intercept(new CommitIndexGuard())
-                        .intercept(new SerialRpcInterceptor(feeder::log, feeder.data()))
+                        .intercept(new SerialRpcInterceptor(stateMachine::log, stateMachine.data()))
                         .intercept(new AddresseeGuard(seat)));
         return parameters;
     }
@@ -129,7 +129,8 @@ public record RaftSettings(
         Log.setPreallocatedSize(properties, SizeInBytes.valueOf(Math.min(retention.segmentBytes(), 1 << 20)));
         // By default a write torn by a crash aborts every later start. LogFiles sees to it that no more is cut off.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
-        // By default each append is chained to the one before, so one failure fails all later ones. See Turnstile.
+        // By default each append is chained to the one before, so one failure fails all later ones.
+        // SerialRpcInterceptor keeps them in order instead.
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.setSegmentCacheNumMax(properties, 2);
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(32 << 20));

@@ -73,12 +73,12 @@ public final class RaftVoter implements AutoCloseable {
     private final AtomicLong calls = new AtomicLong();
 
     private RaftVoter(
-            CatalogView view, RaftServer server, RaftGroupId group, RatisStateMachine feeder, LocalHealth health)
+            CatalogView view, RaftServer server, RaftGroupId group, RatisStateMachine stateMachine, LocalHealth health)
             throws IOException {
         this.view = view;
         this.server = server;
         this.division = server.getDivision(group);
-        this.stateMachine = feeder;
+        this.stateMachine = stateMachine;
         this.staleConnectionReset = new StaleConnectionReset(division, health);
     }
 
@@ -86,7 +86,7 @@ public final class RaftVoter implements AutoCloseable {
      * Starts Ratis on the log in a folder.
      *
      * @param acknowledged the index up to which peers remember this seat to hold the log
-     * @throws IOException also if the log is damaged, or does not reach that index
+     * @throws IOException also if the log is corrupt, or does not reach that index
      */
     public static RaftVoter start(
             RaftSettings settings,
@@ -98,7 +98,7 @@ public final class RaftVoter implements AutoCloseable {
             throws IOException, InterruptedException {
         Files.createDirectories(folder);
         RaftGroupId group = RaftGroupId.valueOf(UUID.fromString(bootstrap.getId()));
-        RatisStateMachine feeder =
+        RatisStateMachine stateMachine =
                 new RatisStateMachine(replica, new RaftCheckpoint(folder), settings.retention(), acknowledged);
         List<RaftPeer> initialMembers = bootstrap.getSeatsList().stream()
                 .map(VoterSeat::parse)
@@ -110,14 +110,14 @@ public final class RaftVoter implements AutoCloseable {
                 .setServerId(RaftPeerId.valueOf(seat.id()))
                 .setGroup(RaftGroup.valueOf(group, isInitialMember ? initialMembers : List.of()))
                 .setProperties(settings.properties(folder))
-                .setParameters(settings.parameters(seat, feeder))
-                .setStateMachine(feeder)
+                .setParameters(settings.parameters(seat, stateMachine))
+                .setStateMachine(stateMachine)
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         try {
             server.start();
             AdaptiveTimeouts.install(server.getDivision(group), settings.health());
-            return new RaftVoter(replica.view(), server, group, feeder, settings.health());
+            return new RaftVoter(replica.view(), server, group, stateMachine, settings.health());
         } catch (IOException | RuntimeException e) {
             // Ratis would leave its port and its lock behind if it were closed by an interrupted thread.
             boolean interrupted = Thread.interrupted();

@@ -50,20 +50,20 @@ public final class RebalancePlanner {
     private final HolderChooser chooser;
     private final RebalanceRound round;
 
-    private RebalancePlanner(TileMap map, Constraints terms) {
-        nextSeats = terms.seats().next(map.federation());
+    private RebalancePlanner(TileMap map, Constraints constraints) {
+        nextSeats = constraints.seats().next(map.federation());
         shares = new TargetShares(map.federation());
         draft = new SlotTableDraft(map);
-        chooser = new HolderChooser(shares, draft, terms.isAvailable());
-        round = new RebalanceRound(map, draft, terms, nextSeats.copyRule());
+        chooser = new HolderChooser(shares, draft, constraints.isAvailable());
+        round = new RebalanceRound(map, draft, constraints, nextSeats.copyRule());
     }
 
     /** Each slot that should begin to move now, with its next holders. */
-    public static SortedMap<Integer, List<Member>> nextRound(TileMap map, Constraints terms) {
-        if (isBalanced(map, terms.seats())) {
+    public static SortedMap<Integer, List<Member>> nextRound(TileMap map, Constraints constraints) {
+        if (isBalanced(map, constraints.seats())) {
             return new TreeMap<>();
         }
-        RebalancePlanner rebalancePlanner = new RebalancePlanner(map, terms);
+        RebalancePlanner rebalancePlanner = new RebalancePlanner(map, constraints);
         // Sharing a site's slots out among its nodes is wasted on those that are about to leave the site.
         if (!rebalancePlanner.balanceSites()) {
             SlotTableDraft.slots().forEach(rebalancePlanner::fixHolders);
@@ -215,9 +215,10 @@ public final class RebalancePlanner {
         for (Member giver : fullestFirst(givers)) {
             IntStream slots = draft.slotsOfButNot(giver, taker);
             IntToDoubleFunction crowding = slot -> {
-                List<Member> twins = RebalanceRound.absentFrom(List.of(giver), draft.holdersAt(slot, giver.site()));
-                return draft.inCommon(taker, twins)
-                        - draft.inCommon(giver, twins)
+                List<Member> otherHolders =
+                        RebalanceRound.absentFrom(List.of(giver), draft.holdersAt(slot, giver.site()));
+                return draft.inCommon(taker, otherHolders)
+                        - draft.inCommon(giver, otherHolders)
                         + draft.near(taker, slot)
                         - draft.near(giver, slot);
             };

@@ -29,10 +29,10 @@ final class RebalanceRound {
     private final Multiset<Member> arriving = HashMultiset.create();
     private final SortedMap<Integer, List<Member>> moves = new TreeMap<>();
 
-    RebalanceRound(TileMap map, SlotTableDraft draft, RebalancePlanner.Constraints terms, CopyRule nextRule) {
+    RebalanceRound(TileMap map, SlotTableDraft draft, RebalancePlanner.Constraints constraints, CopyRule nextRule) {
         this.map = map;
         this.draft = draft;
-        this.constraints = terms;
+        this.constraints = constraints;
         this.nextRule = nextRule;
         map.moves().forEach((slot, next) -> arriving.addAll(absentFrom(map.holdersOfSlot(slot), next)));
     }

@@ -246,7 +246,7 @@ public final class CatalogReplica implements AutoCloseable {
         if (store.isCorrupt()) {
             throw new TrixelException(
                     ErrorCode.IO_FAILURE,
-                    "The catalog's state is damaged on this node's disk. Start the node again, and it will rebuild that.");
+                    "The catalog's state is corrupt on this node's disk. Start the node again, and it will rebuild that.");
         }
     }
 

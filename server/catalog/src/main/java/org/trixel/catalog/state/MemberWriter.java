@@ -19,8 +19,8 @@ public final class MemberWriter {
     private final Supplier<MemberRegistry> registry;
     private final CommandLog log;
 
-    MemberWriter(Supplier<MemberRegistry> roll, CommandLog log) {
-        this.registry = roll;
+    MemberWriter(Supplier<MemberRegistry> registry, CommandLog log) {
+        this.registry = registry;
         this.log = log;
     }
 

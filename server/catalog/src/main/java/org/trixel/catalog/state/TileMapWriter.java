@@ -3,7 +3,6 @@ package org.trixel.catalog.state;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.catalog.state.tables.TileMapTable;

@@ -34,7 +34,7 @@ public record DurableFile(Path path) {
             byte[] file = Files.readAllBytes(path);
             byte[] message = Arrays.copyOf(file, Math.max(0, file.length - Integer.BYTES));
             if (message.length == 0 || !Arrays.equals(file, withChecksum(message))) {
-                LOG.warn("{} is damaged, and counts as lost.", path);
+                LOG.warn("{} is corrupt, and counts as lost.", path);
                 return Optional.empty();
             }
             return Optional.of(parser.parseFrom(message));

@@ -79,7 +79,7 @@ public final class RocksStore implements KeyValueStore {
                 throw e;
             }
             Path aside = folder.resolveSibling(folder.getFileName() + "-damaged-" + System.currentTimeMillis());
-            LOG.error("The catalog's state is damaged ({}). Moving it to {}.", e.getMessage(), aside);
+            LOG.error("The catalog's state is corrupt ({}). Moving it to {}.", e.getMessage(), aside);
             Files.move(folder, aside);
             return openWhole();
         }

@@ -57,7 +57,7 @@ record StoreTransfer(Path folder) implements AutoCloseable {
             WriteCount.check(database);
             return Optional.ofNullable(database.get(row.bytes()));
         } catch (RocksDBException e) {
-            throw new IOException("The copy of the catalog is damaged: " + e.getMessage(), e);
+            throw new IOException("The copy of the catalog is corrupt: " + e.getMessage(), e);
         }
     }
 

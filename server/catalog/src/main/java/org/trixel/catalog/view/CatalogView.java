@@ -86,7 +86,7 @@ public interface CatalogView {
 
     /**
      * The newest version's {@link #batches}, for maintenance: one in memory at a time, in no useful order, until the
-     * visitor returns false. Those that are merged or collected meanwhile may be missed. The visitor must not wait.
+     * visitor returns false. Those that are compacted or collected meanwhile may be missed. The visitor must not wait.
      */
     void visitBatches(DatasetId dataset, TimeRange times, Predicate<StoredBatch> visitor);
 

@@ -97,7 +97,7 @@ class CatalogReplicaTest {
             behind.apply(log.entries.getFirst());
 
             assertThatThrownBy(() -> copy(log.replica, behind, CatalogReplicaTest::withRottenTables))
-                    .hasMessageContaining("damaged");
+                    .hasMessageContaining("corrupt");
             assertThatThrownBy(() -> copy(
                             log.replica,
                             behind,

@@ -101,15 +101,15 @@ final class CommitCommands {
     }
 
     /** For compaction: moves the sources' units to the compacted batch, and removes the sources. */
-    static void replace(StateTransition transition, Dataset dataset, List<BatchRecord> sources, BatchRecord merged) {
+    static void replace(StateTransition transition, Dataset dataset, List<BatchRecord> sources, BatchRecord compacted) {
         CommitCommands commitCommands = new CommitCommands(transition, dataset);
         for (BatchRecord source : sources) {
             BatchRemoval.remove(transition, source);
             commitCommands.count(source, -1);
         }
-        commitCommands.put(merged);
-        new HintedCopyCommands(transition).index(merged);
-        commitCommands.relocate(sources, merged);
+        commitCommands.put(compacted);
+        new HintedCopyCommands(transition).index(compacted);
+        commitCommands.relocate(sources, compacted);
         commitCommands.finish(transition.head().getVersion());
     }
 
@@ -222,19 +222,19 @@ final class CommitCommands {
     }
 
     /** A unit may be in several of the sources, and in other batches besides. */
-    private void relocate(List<BatchRecord> sources, BatchRecord merged) {
+    private void relocate(List<BatchRecord> sources, BatchRecord compacted) {
         Set<List<Long>> gone = sources.stream()
                 .map(source -> List.of(source.getSerial(), (long) source.getId().getNumber()))
                 .collect(Collectors.toSet());
         Map<ByteString, List<UnitRecord.Place>> arrivals = new LinkedHashMap<>();
         StoreKey prefix = CatalogTable.UNITS.key.and(dataset.id());
-        for (int unit = 0; unit < merged.getUnitsCount(); unit++) {
-            if (merged.getHiddenAt(unit) == 0) {
-                StoreKey key = merged.getGranulesCount() > 0
-                        ? prefix.and(merged.getGranules(unit))
-                        : prefix.and(merged.getSteps(unit));
+        for (int unit = 0; unit < compacted.getUnitsCount(); unit++) {
+            if (compacted.getHiddenAt(unit) == 0) {
+                StoreKey key = compacted.getGranulesCount() > 0
+                        ? prefix.and(compacted.getGranules(unit))
+                        : prefix.and(compacted.getSteps(unit));
                 arrivals.computeIfAbsent(key.toByteString(), _ -> new ArrayList<>())
-                        .add(place(merged, unit));
+                        .add(place(compacted, unit));
             }
         }
         arrivals.forEach((row, places) -> {

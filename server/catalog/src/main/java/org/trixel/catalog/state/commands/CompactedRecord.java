@@ -22,19 +22,19 @@ import org.trixel.protocol.TileSetWire;
  * snapshot sees the same units as before.
  */
 final class CompactedRecord {
-    private final BatchRecord.Builder merged;
+    private final BatchRecord.Builder compacted;
     private final SortedSet<Tile> footprint = new TreeSet<>();
     private final Map<TimeRange, TimeRange> ownedTimes = new TreeMap<>(Comparator.comparingLong(TimeRange::start));
 
     CompactedRecord(BatchRecord like) {
-        merged = BatchRecord.newBuilder().setDataset(like.getDataset()).setHalo(like.getHalo());
+        compacted = BatchRecord.newBuilder().setDataset(like.getDataset()).setHalo(like.getHalo());
     }
 
     /** @param places of the units that are kept, among the source's */
     void add(BatchRecord source, List<Integer> places, List<Tile> itsFootprint) {
         checkArgument(
-                source.getDataset().equals(merged.getDataset())
-                        && source.getHalo().equals(merged.getHalo()),
+                source.getDataset().equals(compacted.getDataset())
+                        && source.getHalo().equals(compacted.getHalo()),
                 "its batches differ in dataset or halo");
         checkArgument(!places.isEmpty(), "it keeps nothing of a batch");
         places.forEach(place -> addUnit(source, place));
@@ -43,8 +43,8 @@ final class CompactedRecord {
         source.getOwnedTimesList().stream()
                 .map(ModelWire::decode)
                 .forEach(owned -> ownedTimes.merge(owned.period(), owned.times(), TimeRange::span));
-        merged.setBytes(merged.getBytes() + source.getBytes() * places.size() / source.getUnitsCount());
-        merged.setLargestPiece(merged.getLargestPiece() + source.getLargestPiece());
+        compacted.setBytes(compacted.getBytes() + source.getBytes() * places.size() / source.getUnitsCount());
+        compacted.setLargestPiece(compacted.getLargestPiece() + source.getLargestPiece());
     }
 
     List<Tile> footprint() {
@@ -53,12 +53,13 @@ final class CompactedRecord {
 
     /** It lacks its id, its serial and its handoff nodes. */
     BatchRecord.Builder toRecord() {
-        List<BatchRecord.Origin> origins = merged.getOriginsList();
+        List<BatchRecord.Origin> origins = compacted.getOriginsList();
         TimeRange times = origins.stream()
                 .map(origin -> ModelWire.decode(origin.getTimes()))
                 .reduce(TimeRange::span)
                 .orElseThrow();
-        return merged.clone()
+        return compacted
+                .clone()
                 .setVersion(origins.stream()
                         .mapToLong(BatchRecord.Origin::getVersion)
                         .min()
@@ -75,13 +76,14 @@ final class CompactedRecord {
     }
 
     private void addUnit(BatchRecord source, int place) {
-        merged.addUnits(merged.getUnitsCount())
+        compacted
+                .addUnits(compacted.getUnitsCount())
                 .addHiddenAt(source.getHiddenAt(place))
                 .addOrigins(originOf(source, place));
         if (source.getGranulesCount() > 0) {
-            merged.addGranules(source.getGranules(place));
+            compacted.addGranules(source.getGranules(place));
         } else {
-            merged.addSteps(source.getSteps(place));
+            compacted.addSteps(source.getSteps(place));
         }
     }
 

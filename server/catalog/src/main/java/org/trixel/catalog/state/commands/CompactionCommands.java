@@ -37,10 +37,10 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
     private static final Duration MAX_QUIET = Duration.ofDays(365);
 
     private static final int HEAP_BYTES_A_RECORD_BYTE = 16;
-    /** Its origin in the merged record, and its new place. */
+    /** Its origin in the compacted record, and its new place. */
     private static final int HEAP_BYTES_A_UNIT = 384;
 
-    /** A unit that was hidden while the pieces were being built is hidden in the merged batch too. */
+    /** A unit that was hidden while the pieces were being built is hidden in the compacted batch too. */
     long compact(Command.Compact compact) {
         UUID id = UUID.fromString(compact.getId());
         if (LeaseCommands.stateOf(transition.store(), id) instanceof IngestState.Committed) {
@@ -53,13 +53,13 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
         CompactedRecord union = new CompactedRecord(sources.getFirst());
         Streams.forEachPair(
                 sources.stream(), compact.getSourcesList().stream(), (batch, source) -> add(union, batch, source));
-        BatchRecord merged = union.toRecord()
+        BatchRecord compacted = union.toRecord()
                 .setId(ModelWire.encode(new BatchId(id, 0)))
                 .setSerial(transition.head().getIndex())
                 .addAllHandoffNodes(new ReceiptCheck(transition).check(union.footprint(), compact.getReceiptsList()))
                 .build();
-        CommitCommands.replace(transition, dataset, sources, merged);
-        note(id, sources, merged);
+        CommitCommands.replace(transition, dataset, sources, compacted);
+        note(id, sources, compacted);
         return transition.head().getVersion();
     }
 
@@ -67,7 +67,9 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
         if (compact.hasIngestHalo()
                 && !ModelWire.decode(compact.getIngestHalo()).covers(dataset.ingestHalo())) {
             throw new TrixelException(
-                    ErrorCode.STALE_INGEST, "The halo of dataset '%s' was widened during the merge.", dataset.name());
+                    ErrorCode.STALE_INGEST,
+                    "The halo of dataset '%s' was widened during the compaction.",
+                    dataset.name());
         }
     }
 
@@ -83,7 +85,7 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
     }
 
     private List<BatchRecord> sources(List<CompactionSource> named) {
-        checkArgument(!named.isEmpty(), "it merges nothing");
+        checkArgument(!named.isEmpty(), "it compacts nothing");
         checkArgument(
                 named.stream().map(CompactionSource::getId).distinct().count() == named.size(), "it has a batch twice");
         return named.stream().map(this::recordOf).toList();
@@ -97,7 +99,7 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
                 .filter(batch -> batch.getId().equals(source.getId()))
                 .orElseThrow(() -> new TrixelException(
                         ErrorCode.STALE_INGEST,
-                        "The batch of entry %d was merged or collected meanwhile.",
+                        "The batch of entry %d was compacted or collected meanwhile.",
                         source.getSerial()));
     }
 
@@ -125,7 +127,7 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
         union.add(batch, places, transition.tiles().decode(batch.getFootprint()));
     }
 
-    private void note(UUID id, List<BatchRecord> sources, BatchRecord merged) {
+    private void note(UUID id, List<BatchRecord> sources, BatchRecord compacted) {
         Head.Builder head = transition.head();
         transition
                 .pendingWrites()
@@ -133,12 +135,12 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
                         CatalogTable.INGEST_IDS.key.and(id.toString()),
                         IngestRecord.newBuilder()
                                 .setVersion(head.getVersion())
-                                .setSerial(merged.getSerial())
+                                .setSerial(compacted.getSerial())
                                 .build());
         CompactionState.Builder state =
-                head.setLastCompaction(merged.getSerial()).getCompactionBuilder();
+                head.setLastCompaction(compacted.getSerial()).getCompactionBuilder();
         state.setBatchesMade(state.getBatchesMade() + 1)
                 .setBatchesReplaced(state.getBatchesReplaced() + sources.size())
-                .setBytesWritten(state.getBytesWritten() + merged.getBytes());
+                .setBytesWritten(state.getBytesWritten() + compacted.getBytes());
     }
 }

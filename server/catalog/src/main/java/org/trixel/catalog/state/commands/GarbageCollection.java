@@ -128,7 +128,7 @@ final class GarbageCollection {
     }
 
     /**
-     * The row ends in a serial and a number. Its batch may have gone already, with its dataset or into a merged one.
+     * The row ends in a serial and a number. Its batch may have gone already, with its dataset or into a compacted one.
      */
     private void removeBatch(StoreKey row) {
         store.get(BatchTable.keyOf(row.numberFromEnd(1), row.numberFromEnd(0)), BatchRecord.parser())

@@ -39,10 +39,10 @@ public record HintedCopyCommands(StateTransition transition) {
      */
     void index(BatchRecordOrBuilder batch) {
         for (BatchRecord.HandoffNode handoffNode : batch.getHandoffNodesList()) {
-            List<Tile> lent = transition.tiles().decode(handoffNode.getTiles()).stream()
+            List<Tile> hinted = transition.tiles().decode(handoffNode.getTiles()).stream()
                     .filter(tile -> !tile.isTimeless())
                     .toList();
-            if (!lent.isEmpty()) {
+            if (!hinted.isEmpty()) {
                 transition
                         .pendingWrites()
                         .put(
@@ -50,7 +50,7 @@ public record HintedCopyCommands(StateTransition transition) {
                                         handoffNode.getNode(),
                                         batch.getSerial(),
                                         batch.getId().getNumber()),
-                                TileSetWire.encode(lent));
+                                TileSetWire.encode(hinted));
             }
         }
     }

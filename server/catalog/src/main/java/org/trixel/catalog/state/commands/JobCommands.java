@@ -119,11 +119,11 @@ public final class JobCommands {
     }
 
     /** Forgets expired jobs, up to a limit. Returns whether any job was due. */
-    static boolean forgetOld(StateTransition transition, int most) {
-        return forgetOld(transition, Set.of(), most);
+    static boolean forgetOld(StateTransition transition, int limit) {
+        return forgetOld(transition, Set.of(), limit);
     }
 
-    private static boolean forgetOld(StateTransition transition, Collection<JobId> spared, int most) {
+    private static boolean forgetOld(StateTransition transition, Collection<JobId> spared, int limit) {
         Head.Builder head = transition.head();
         RetentionPolicy policy = VersionHorizon.policy(head);
         long keptFrom =
@@ -153,7 +153,7 @@ public final class JobCommands {
                     .filter(renewed -> renewed >= keptFrom)
                     .ifPresentOrElse(renewed -> queue(transition, id, renewed, place), () -> forget(transition, id));
             head.setForgottenMillis(age.numberFromEnd(2));
-            return met.get() < most && !transition.budget().isMaintenanceShareSpent();
+            return met.get() < limit && !transition.budget().isMaintenanceShareSpent();
         });
         return met.get() > 0;
     }

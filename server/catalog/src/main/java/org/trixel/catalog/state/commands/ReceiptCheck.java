@@ -60,9 +60,9 @@ final class ReceiptCheck {
                 .collect(Collectors.groupingBy(Receipt::getNode, TreeMap::new, Collectors.toList()));
         List<BatchRecord.HandoffNode> handoffNodes = new ArrayList<>();
         byNode.forEach((node, its) -> {
-            List<Tile> lent = noteCopies(numbers.get(node), its, copiesByTile);
-            if (!lent.isEmpty()) {
-                TileSetProto tiles = transition.tiles().encode(lent);
+            List<Tile> hinted = noteCopies(numbers.get(node), its, copiesByTile);
+            if (!hinted.isEmpty()) {
+                TileSetProto tiles = transition.tiles().encode(hinted);
                 handoffNodes.add(BatchRecord.HandoffNode.newBuilder()
                         .setNode(node)
                         .setTiles(tiles)
@@ -75,19 +75,19 @@ final class ReceiptCheck {
 
     /** Notes a node's copies, and returns the tiles of which they are hinted copies. */
     private List<Tile> noteCopies(int node, List<Receipt> receipts, Map<Tile, BitSet> copiesByTile) {
-        List<Tile> lent = new ArrayList<>();
+        List<Tile> hinted = new ArrayList<>();
         for (Receipt receipt : receipts) {
             for (Tile tile : transition.tiles().decode(receipt.getTiles())) {
                 BitSet copies = copiesByTile.get(tile);
                 if (copies != null && !copies.get(node)) {
                     copies.set(node);
                     if (!map.holds(members.get(node), tile)) {
-                        lent.add(tile);
+                        hinted.add(tile);
                     }
                 }
             }
         }
-        return lent;
+        return hinted;
     }
 
     private boolean isCurrent(Receipt receipt) {

@@ -44,14 +44,14 @@ final class SpentJobIds {
         }
     }
 
-    static void removeOld(StateTransition transition, int most) {
+    static void removeOld(StateTransition transition, int limit) {
         StoreKey before = CatalogTable.SPENT_JOB_AGES.key.and(transition.head().getClockMillis() - KEPT.toMillis());
         AtomicInteger removed = new AtomicInteger();
         transition.store().scan(CatalogTable.SPENT_JOB_AGES.key, before, (age, id) -> {
             transition.pendingWrites().remove(age);
             transition.pendingWrites().remove(CatalogTable.SPENT_JOB_IDS.key.and(new String(id, UTF_8)));
             ReserveQuotas.chargeJobs(transition.head(), -BYTES_AN_ID);
-            return removed.incrementAndGet() < most;
+            return removed.incrementAndGet() < limit;
         });
     }
 }

@@ -37,11 +37,11 @@ public final class CompactionReadGuard {
         return found.get();
     }
 
-    public void write(Runnable merge) {
+    public void write(Runnable compaction) {
         Lock held = lock.writeLock();
         held.lock();
         try {
-            merge.run();
+            compaction.run();
         } finally {
             held.unlock();
         }

@@ -400,11 +400,11 @@ public final class StateView implements CatalogView {
     @Override
     public List<BucketStatistics> bucketStatistics(DatasetId dataset, TimeRange times, long snapshot, int limit) {
         VersionHorizon.checkKept(headAt(snapshot), snapshot);
-        List<BucketStatistics> outlines = BucketStatisticsTable.search(store, dataset, times, snapshot, limit);
-        if (!outlines.isEmpty()) {
+        List<BucketStatistics> statistics = BucketStatisticsTable.search(store, dataset, times, snapshot, limit);
+        if (!statistics.isEmpty()) {
             checkNotCollected(dataset, snapshot);
         }
-        return outlines;
+        return statistics;
     }
 
     @Override

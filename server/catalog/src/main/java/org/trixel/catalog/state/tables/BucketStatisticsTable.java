@@ -69,17 +69,17 @@ public final class BucketStatisticsTable {
 
     public static List<BucketStatistics> search(
             KeyValueStore store, DatasetId dataset, TimeRange times, long snapshot, int limit) {
-        List<BucketStatistics> outlines = new ArrayList<>();
+        List<BucketStatistics> statistics = new ArrayList<>();
         store.scan(keyOf(dataset, times.start()), keyOf(dataset, times.end()), (key, value) -> {
             BucketStatisticsRecord row = KeyValueStore.parse(value, BucketStatisticsRecord.parser());
             if (row.getEnd() <= times.end() && row.getVersion() <= snapshot) {
                 TimeRange bucket = new TimeRange(key.numberFromEnd(0), row.getEnd());
-                outlines.add(new BucketStatistics(
+                statistics.add(new BucketStatistics(
                         bucket, row.getCells(), row.getBytes(), trixel -> countOf(row, trixel) > 0));
             }
-            return outlines.size() < limit;
+            return statistics.size() < limit;
         });
-        return outlines;
+        return statistics;
     }
 
     /** @param sign 1 to add the batch, or -1 to take it out */

@@ -56,13 +56,13 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
     }
 
     private static MemberRegistry decode(MemberRegistryRecord record, Tiling tiling) {
-        Map<String, MemberSettings> standings = record.getMembersList().stream()
+        Map<String, MemberSettings> settings = record.getMembersList().stream()
                 .filter(member -> !settingsOf(member).equals(MemberSettings.DEFAULT))
                 .collect(Collectors.toUnmodifiableMap(MemberRecord::getName, MemberRegistry::settingsOf));
         Federation federation = new Federation(
                 record.getMembersList().stream().map(MemberRegistry::memberOf).toList(),
                 tiling,
-                standings,
+                settings,
                 record.getGoneList().stream().map(MemberRegistry::memberOf).toList());
         return new MemberRegistry(record.getIndex(), federation, new SeatPlan(record.getSeatsBySiteMap()));
     }

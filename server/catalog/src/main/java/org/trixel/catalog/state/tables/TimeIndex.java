@@ -158,17 +158,17 @@ public final class TimeIndex {
     }
 
     /** Looks further and further back, until no batch that starts earlier could end later. */
-    private static TimeRange lastOf(KeyValueStore store, StoreKey prefix, long longest, TimeRange first) {
+    private static TimeRange lastOf(KeyValueStore store, StoreKey prefix, long maxSpan, TimeRange first) {
         AtomicReference<TimeRange> span = new AtomicReference<>(first);
         long from = store.lastKey(prefix).map(key -> key.numberFromEnd(2)).orElse(first.start());
         StoreKey to = prefix.end();
-        for (long step = longest; ; from -= step, step *= 2) {
+        for (long step = maxSpan; ; from -= step, step *= 2) {
             store.scan(prefix.and(from), to, (key, row) -> {
                 liveTimes(row).ifPresent(times -> span.set(span.get().span(times)));
                 return true;
             });
             to = prefix.and(from);
-            if (from + longest <= span.get().end()) {
+            if (from + maxSpan <= span.get().end()) {
                 return span.get();
             }
         }
