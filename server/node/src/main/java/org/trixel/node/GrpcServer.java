@@ -57,7 +57,7 @@ public final class GrpcServer implements AutoCloseable {
             throws IOException {
         ServerServiceDefinition catalogService = catalog.bindService();
         catalogService.getServiceDescriptor().getMethods().forEach(method -> routes.external(method, AccessRole.PEER));
-        routes.external(LinksGrpc.getHaulMethod(), AccessRole.PEER);
+        routes.external(LinksGrpc.getPacedCallMethod(), AccessRole.PEER);
         long heapBytes = Runtime.getRuntime().maxMemory();
         RequestLimits limits = new RequestLimits(heapBytes, heap);
         connections = new InboundConnections(
@@ -85,7 +85,7 @@ public final class GrpcServer implements AutoCloseable {
                 .addService(define(PeersGrpc.getServiceDescriptor(), routes))
                 .addService(ServerServiceDefinition.builder(LinksGrpc.getServiceDescriptor())
                         .addMethod(
-                                LinksGrpc.getHaulMethod(),
+                                LinksGrpc.getPacedCallMethod(),
                                 (call, _) -> wanScheduler.serve(
                                         call, (Principal.Peer) AuthInterceptor.caller(), routes, limits))
                         .build())

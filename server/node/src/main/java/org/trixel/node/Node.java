@@ -99,7 +99,7 @@ public final class Node implements AutoCloseable {
                 heap,
                 routes));
         gossip.announce(CrashReporter.recorded(dir));
-        own(new InitialRetention(catalog, config.firstRetention()));
+        own(new InitialRetention(catalog, config.initialRetention()));
         own(new GrpcServer(
                 config.listen(),
                 self,

@@ -35,7 +35,7 @@ import org.trixel.protocol.security.TokenHashes;
  * @param listen the address that it binds
  * @param repairMbit what its whole site may send to one other site for repairs, in Mbit/s
  * @param sweepAfter how long an ingest's client may be silent before its pieces are removed
- * @param firstRetention what the catalog is told if nobody has set its retention yet; from then on the catalog decides
+ * @param initialRetention what the catalog is told if nobody has set its retention yet; from then on the catalog decides
  * @param allowSmall whether it may start in a federation that cannot survive the loss of a site and two more nodes
  */
 public record NodeConfig(
@@ -48,7 +48,7 @@ public record NodeConfig(
         JobLimits limits,
         double repairMbit,
         Duration sweepAfter,
-        RetentionPolicy firstRetention,
+        RetentionPolicy initialRetention,
         boolean allowSmall) {
 
     public static final double DEFAULT_REPAIR_MBIT = 400;
@@ -147,7 +147,7 @@ public record NodeConfig(
                 limits,
                 repairMbit,
                 sweepAfter,
-                firstRetention,
+                initialRetention,
                 allowSmall);
     }
 
@@ -209,8 +209,8 @@ public record NodeConfig(
                         limits.crossSiteBytes(),
                         repairMbit,
                         Durations.format(sweepAfter.toMillis()),
-                        Durations.format(firstRetention.versions().toMillis()),
-                        Durations.format(firstRetention.jobs().toMillis()),
+                        Durations.format(initialRetention.versions().toMillis()),
+                        Durations.format(initialRetention.jobs().toMillis()),
                         allowSmall,
                         members.initialMembers().members(),
                         members.joined(),

@@ -179,7 +179,7 @@ public final class ParcelReplicator {
         for (Member relay : relays) {
             try {
                 if (!network.isSuspect(relay) && ++tries <= MAX_RELAYS_TRIED) {
-                    network.linkBudget().note(site, request.getSerializedSize());
+                    network.repairRateLimiter().recordForegroundBytes(site, request.getSerializedSize());
                     parcelReceipts.add(network.call(relay, PeersGrpc.getRelayMethod(), request));
                     return Optional.empty();
                 }

@@ -32,23 +32,23 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     /** How many neighbours of a doubtful node are checked too. If they fail, so are theirs, until the site is known. */
     private static final int NEIGHBOURS_CHECKED = 4;
 
-    private static final Duration FIRST_RECHECK = Duration.ofMillis(250);
-    private static final Duration SLOWEST_RECHECK = Duration.ofSeconds(2);
+    private static final Duration MIN_RECHECK_INTERVAL = Duration.ofMillis(250);
+    private static final Duration MAX_RECHECK_INTERVAL = Duration.ofSeconds(2);
 
     private final Member self;
     private final Dialer dialer;
     private final RpcRoutes routes;
-    private final RepairRateLimiter linkBudget;
+    private final RepairRateLimiter repairRateLimiter;
     private final Map<Member, NodeConnection> connections = new ConcurrentHashMap<>();
     private final Set<Member> beingChecked = ConcurrentHashMap.newKeySet();
     private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
     private final Map<Member, Long> lastCheckNanos = new ConcurrentHashMap<>();
     private volatile Supplier<Federation> members;
-    private volatile Lanes lanes = (_, _) -> Optional.empty();
+    private volatile ChannelSelector channelSelector = (_, _) -> Optional.empty();
     private volatile boolean closed;
 
     /** Says which calls have a channel of their own. The others share one socket to each node with the catalog. */
-    public interface Lanes {
+    public interface ChannelSelector {
         Optional<Channel> channelFor(Member to, MethodDescriptor<?, ?> method);
 
         default Duration lag() {
@@ -63,7 +63,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         this.self = self;
         this.dialer = dialer;
         this.routes = routes;
-        this.linkBudget = new RepairRateLimiter(() -> repairBytesPerSecond
+        this.repairRateLimiter = new RepairRateLimiter(() -> repairBytesPerSecond
                 / Math.max(1, members.get().membersAt(self.site()).size()));
     }
 
@@ -72,13 +72,13 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         members = catalog::federation;
     }
 
-    public void use(Lanes lanes) {
-        this.lanes = lanes;
+    public void use(ChannelSelector channelSelector) {
+        this.channelSelector = channelSelector;
     }
 
     @Override
     public Duration lag() {
-        return lanes.lag();
+        return channelSelector.lag();
     }
 
     @Override
@@ -108,7 +108,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         }
         try {
             connection(to).stream(
-                    lanes.channelFor(to, method).orElse(channel(to)), method, request, repliesAhead, replies);
+                    channelSelector.channelFor(to, method).orElse(channel(to)), method, request, repliesAhead, replies);
             suspects.remove(to);
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.NODE_UNREACHABLE) {
@@ -132,8 +132,8 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     }
 
     @Override
-    public RepairRateLimiter linkBudget() {
-        return linkBudget;
+    public RepairRateLimiter repairRateLimiter() {
+        return repairRateLimiter;
     }
 
     public Channel channel(Member member) {
@@ -158,7 +158,8 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         for (int step = 0; index >= 0 && step <= NEIGHBOURS_CHECKED; step++) {
             Member neighbour = site.get((index + step) % site.size());
             Long last = lastCheckNanos.get(neighbour);
-            if (!neighbour.equals(self) && (last == null || System.nanoTime() - last > SLOWEST_RECHECK.toNanos())) {
+            if (!neighbour.equals(self)
+                    && (last == null || System.nanoTime() - last > MAX_RECHECK_INTERVAL.toNanos())) {
                 check(neighbour);
             }
         }
@@ -178,7 +179,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     }
 
     private void pingUntilItAnswers(Member member) {
-        Duration pause = FIRST_RECHECK;
+        Duration pause = MIN_RECHECK_INTERVAL;
         for (int failures = 0; !closed && !members.get().hasLeft(member); failures++) {
             try {
                 InterruptibleWaits.join(connection(member).ping());
@@ -192,7 +193,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
                     LOG.warn("{}", e.getMessage());
                 }
                 InterruptibleWaits.sleep(pause);
-                pause = Collections.min(List.of(pause.multipliedBy(2), SLOWEST_RECHECK));
+                pause = Collections.min(List.of(pause.multipliedBy(2), MAX_RECHECK_INTERVAL));
             }
         }
     }

@@ -72,7 +72,7 @@ public final class JobTrafficCounter {
     private void count(Member to, Traffic.Builder traffic) {
         if (!network.isAtThisSite(to)) {
             checkState(traffic.getRaw() == 0, "Raw cells may not go to %s, which is at another site", to);
-            network.linkBudget().note(to.site(), UsageCounters.total(traffic.build()));
+            network.repairRateLimiter().recordForegroundBytes(to.site(), UsageCounters.total(traffic.build()));
             add(Usage.newBuilder().setCrossSite(traffic).build());
         } else if (!to.equals(network.self())) {
             add(Usage.newBuilder().setWithinSite(traffic).build());

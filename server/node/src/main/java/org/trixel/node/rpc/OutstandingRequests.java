@@ -18,7 +18,7 @@ public final class OutstandingRequests {
     /** How much longer than another's a favourite's backlog may be. */
     private static final double FAVOUR = 1.25;
 
-    private final Multiset<Member> owed = ConcurrentHashMultiset.create();
+    private final Multiset<Member> outstanding = ConcurrentHashMultiset.create();
 
     /**
      * @param key decides the item's favourite
@@ -30,16 +30,16 @@ public final class OutstandingRequests {
         }
         Member favourite = holders.get(Hashing.consistentHash(key * 0x9E3779B97F4A7C15L, holders.size()));
         return holders.stream()
-                .min(Comparator.<Member>comparingDouble(node ->
-                                dealt.applyAsInt(node) + owed.count(node) * (node.equals(favourite) ? 1 : FAVOUR))
+                .min(Comparator.<Member>comparingDouble(node -> dealt.applyAsInt(node)
+                                + outstanding.count(node) * (node.equals(favourite) ? 1 : FAVOUR))
                         .thenComparing(node -> !node.equals(favourite)));
     }
 
     void asked(Member node, int items) {
-        owed.add(node, items);
+        outstanding.add(node, items);
     }
 
     void settled(Member node, int items) {
-        owed.remove(node, items);
+        outstanding.remove(node, items);
     }
 }

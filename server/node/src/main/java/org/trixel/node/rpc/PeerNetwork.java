@@ -25,7 +25,7 @@ public interface PeerNetwork {
     /** Whether the node has lately failed to answer. Only a hint: a wrong guess may cost time, never an answer. */
     boolean isSuspect(Member member);
 
-    RepairRateLimiter linkBudget();
+    RepairRateLimiter repairRateLimiter();
 
     /** What a shortage of processors at this node adds to a round trip, of late. */
     default Duration lag() {

@@ -29,7 +29,7 @@ public final class RepairRateLimiter {
     }
 
     /** Notes bytes of a job or an ingest. */
-    public synchronized void note(String site, long bytes) {
+    public synchronized void recordForegroundBytes(String site, long bytes) {
         links.computeIfAbsent(site, _ -> new Link()).othersBytes += bytes;
     }
 

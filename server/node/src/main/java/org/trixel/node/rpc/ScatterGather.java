@@ -42,7 +42,7 @@ public final class ScatterGather<T> {
     private static final Logger LOG = LoggerFactory.getLogger(ScatterGather.class);
     private static final Duration PAUSE = Duration.ofMillis(300);
     /** Slowness alone sends work to another site only when it has lasted this many times too long. */
-    private static final int PATIENCE_BEFORE_CROSSING = 5;
+    private static final int CROSS_SITE_HEDGE_FACTOR = 5;
 
     /**
      * Retries are batched: the items that one node lacks wait so long for the other calls to end. Otherwise each call's
@@ -95,7 +95,7 @@ public final class ScatterGather<T> {
     }
 
     /** Has a second node race each one that falls behind. The loser's task is interrupted. */
-    public ScatterGather<T> hedgedAt(StragglerDetector stragglerDetector) {
+    public ScatterGather<T> hedgedBy(StragglerDetector stragglerDetector) {
         this.stragglerDetector = stragglerDetector;
         return this;
     }
@@ -111,7 +111,7 @@ public final class ScatterGather<T> {
      *
      * @param keyOf the same at every node, so that an item has one favourite holder
      */
-    public ScatterGather<T> beside(OutstandingRequests outstandingRequests, ToIntFunction<T> keyOf) {
+    public ScatterGather<T> balancedBy(OutstandingRequests outstandingRequests, ToIntFunction<T> keyOf) {
         this.keyOf = keyOf;
         this.outstandingRequests = outstandingRequests;
         return this;
@@ -173,7 +173,7 @@ public final class ScatterGather<T> {
                     .elapsed()
                     .dividedBy(Math.round(network.health().factor()));
             if (stragglerDetector != null && stragglerDetector.isLate(quiet)) {
-                boolean mayCross = stragglerDetector.isLate(quiet.dividedBy(PATIENCE_BEFORE_CROSSING));
+                boolean mayCross = stragglerDetector.isLate(quiet.dividedBy(CROSS_SITE_HEDGE_FACTOR));
                 List<Item> late = attempt.items.stream()
                         .filter(item -> !item.answered && item.askedBy.getLast() == attempt)
                         .toList();

@@ -17,9 +17,9 @@ public final class CarrierThreads implements AutoCloseable {
     private static final String PARALLELISM = "jdk.virtualThreadScheduler.parallelism";
 
     /** A virtual thread keeps its carrier during a disk read or sync. With one core, that must not hold up pings. */
-    private static final int FEWEST = 16;
+    private static final int MIN_CARRIERS = 16;
 
-    private static final int MOST = 4096;
+    private static final int MAX_CARRIERS = 4096;
 
     private final VirtualThreadSchedulerMXBean scheduler =
             ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
@@ -28,7 +28,7 @@ public final class CarrierThreads implements AutoCloseable {
 
     /** Has an effect only before the first virtual thread starts. */
     public static void reserve() {
-        int count = Math.max(FEWEST, Runtime.getRuntime().availableProcessors());
+        int count = Math.max(MIN_CARRIERS, Runtime.getRuntime().availableProcessors());
         System.getProperties().putIfAbsent(PARALLELISM, String.valueOf(count));
     }
 
@@ -52,7 +52,7 @@ public final class CarrierThreads implements AutoCloseable {
     private void addUntilItRuns(Thread probe) {
         int usual = scheduler.getParallelism();
         do {
-            scheduler.setParallelism(Math.min(MOST, 2 * scheduler.getParallelism()));
+            scheduler.setParallelism(Math.min(MAX_CARRIERS, 2 * scheduler.getParallelism()));
             // Only new work starts a new carrier.
             Thread.startVirtualThread(() -> {});
         } while (!hasRunInARound(probe));

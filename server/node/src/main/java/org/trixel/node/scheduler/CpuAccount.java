@@ -3,7 +3,7 @@ package org.trixel.node.scheduler;
 /** The time that a kind of work, a user or a job has been charged. Of those in one parent, the least charged runs next. */
 final class CpuAccount {
     /** How far ahead of the busy ones a newcomer starts. Most small jobs end within it. */
-    private static final double HEAD_START_NANOS = 20e6;
+    private static final double NEWCOMER_CREDIT_NANOS = 20e6;
 
     double charged = Double.NEGATIVE_INFINITY;
 
@@ -12,7 +12,7 @@ final class CpuAccount {
 
     /** Being idle saves up no more than the head start. */
     void queueIn(CpuAccount parent) {
-        charged = Math.max(charged, parent.level - HEAD_START_NANOS);
+        charged = Math.max(charged, parent.level - NEWCOMER_CREDIT_NANOS);
     }
 
     void runIn(CpuAccount parent) {

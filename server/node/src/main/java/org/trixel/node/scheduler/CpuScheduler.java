@@ -26,7 +26,7 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
  * its thread until its own comes again.
  */
 public final class CpuScheduler implements AutoCloseable {
-    private static final long NANOS_BETWEEN_LOOKS = 500_000;
+    private static final long NANOS_BETWEEN_CHECKS = 500_000;
 
     /** Long slices of one kind gain nothing by changing places more often, and each change wakes a thread. */
     private static final long MIN_TURN_NANOS = 25_000_000;
@@ -61,7 +61,7 @@ public final class CpuScheduler implements AutoCloseable {
     }
 
     /** Whether even small jobs queue here. Then nodes are late because all are busy, and work done twice does harm. */
-    public synchronized boolean isSwamped() {
+    public synchronized boolean isOverloaded() {
         return waiting.stream().filter(slice -> slice.claim.share.isSmall()).count() > 2L * cores;
     }
 
@@ -192,7 +192,7 @@ public final class CpuScheduler implements AutoCloseable {
         }
 
         void pauseIfDue() {
-            if (nanoClock.getAsLong() - settledAt >= NANOS_BETWEEN_LOOKS && givesWay()) {
+            if (nanoClock.getAsLong() - settledAt >= NANOS_BETWEEN_CHECKS && givesWay()) {
                 while (!InterruptibleWaits.tryAcquire(resumed, STANDSTILL)) {
                     resumeIfAllIsStuck();
                 }

@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** Says whose turn it is: fair queueing among kinds of work, then among a kind's users, then among a user's jobs. */
 final class FairShareQueue {
-    static final Comparator<Claim> NEXT = Comparator.<Claim>comparingDouble(claim -> claim.ofKind.charged)
+    static final Comparator<Claim> NEXT = Comparator.<Claim>comparingDouble(claim -> claim.ofClass.charged)
             .thenComparing(claim -> claim.share.workClass)
             .thenComparingDouble(claim -> claim.ofUser.charged)
             .thenComparingDouble(claim -> claim.share.account.charged);
@@ -20,7 +20,7 @@ final class FairShareQueue {
     private record User(WorkClass workClass, String name) {}
 
     private final CpuAccount all = new CpuAccount();
-    private final Map<WorkClass, CpuAccount> kinds = new EnumMap<>(WorkClass.class);
+    private final Map<WorkClass, CpuAccount> classes = new EnumMap<>(WorkClass.class);
     private final LoadingCache<User, CpuAccount> users = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(MAX_USERS)
@@ -33,27 +33,27 @@ final class FairShareQueue {
 
     final class Claim {
         final JobShare share;
-        private final CpuAccount ofKind;
+        private final CpuAccount ofClass;
         private final CpuAccount ofUser;
 
         private Claim(JobShare share) {
             this.share = share;
-            ofKind = kinds.computeIfAbsent(share.workClass, _ -> new CpuAccount());
+            ofClass = classes.computeIfAbsent(share.workClass, _ -> new CpuAccount());
             ofUser = users.getUnchecked(new User(share.workClass, share.user()));
-            ofKind.queueIn(all);
-            ofUser.queueIn(ofKind);
+            ofClass.queueIn(all);
+            ofUser.queueIn(ofClass);
             share.account.queueIn(ofUser);
         }
 
         /** It starts, or goes on, since nothing that waits comes before it. */
         void hasTurn() {
-            ofKind.runIn(all);
-            ofUser.runIn(ofKind);
+            ofClass.runIn(all);
+            ofUser.runIn(ofClass);
             share.account.runIn(ofUser);
         }
 
         void charge(long nanos) {
-            ofKind.charged += (double) nanos / share.workClass.weight;
+            ofClass.charged += (double) nanos / share.workClass.weight;
             ofUser.charged += nanos;
             share.account.charged += nanos;
         }

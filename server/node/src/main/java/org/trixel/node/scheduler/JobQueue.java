@@ -20,7 +20,7 @@ public final class JobQueue {
     /** Running jobs may last for hours, or wait for a frozen client. So one more starts when none has for this long. */
     private static final Duration STANDSTILL = Duration.ofSeconds(10);
 
-    private static final int LOOKS_A_STANDSTILL = 4;
+    private static final int POLLS_A_STANDSTILL = 4;
 
     private final FairSemaphore small;
     private final FairSemaphore large;
@@ -43,7 +43,7 @@ public final class JobQueue {
         FairSemaphore line = lineOf(share);
         try (FairSemaphore.Ticket ticket = join(line, share.user())) {
             IdleTimeout own = new IdleTimeout(timeout);
-            while (!ticket.await(Comparators.min(timeout, standstill).dividedBy(LOOKS_A_STANDSTILL))) {
+            while (!ticket.await(Comparators.min(timeout, standstill).dividedBy(POLLS_A_STANDSTILL))) {
                 line.nudge(standstill);
                 if (own.isOver() && line.stillFor().compareTo(timeout) >= 0) {
                     throw overloaded(line, share.user());

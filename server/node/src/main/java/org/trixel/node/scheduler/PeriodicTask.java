@@ -40,7 +40,7 @@ public final class PeriodicTask implements AutoCloseable {
         } catch (RuntimeException | OutOfMemoryError e) {
             if (!Thread.currentThread().isInterrupted() && !e.toString().equals(lastFailure)) {
                 lastFailure = e.toString();
-                LOG.warn("The chore '{}' failed, and will be tried again", name, e);
+                LOG.warn("The periodic task '{}' failed, and will be tried again", name, e);
             }
         }
     }

@@ -27,20 +27,20 @@ public final class ScanParallelism {
      * @param lane returns when no tile is left for it to take
      */
     public void run(JobShare share, int tiles, Runnable lane) {
-        int most = Math.clamp(tiles, 1, cores);
+        int maxLanes = Math.clamp(tiles, 1, cores);
         if (share.isSmall()) {
-            TaskGroup.forEach(Collections.nCopies(most, lane), Runnable::run);
+            TaskGroup.forEach(Collections.nCopies(maxLanes, lane), Runnable::run);
             return;
         }
-        Request request = new Request(share.user(), most);
-        try (TaskGroup taskGroup = new TaskGroup(most)) {
+        Request request = new Request(share.user(), maxLanes);
+        try (TaskGroup taskGroup = new TaskGroup(maxLanes)) {
             enter(request);
             while (request.awaitLane()) {
                 taskGroup.start(() -> runThenLeave(request, lane));
             }
             taskGroup.awaitAll();
         } finally {
-            release(request, most);
+            release(request, maxLanes);
         }
     }
 
@@ -70,7 +70,7 @@ public final class ScanParallelism {
     private void shareOut() {
         int part = Math.ceilDiv(cores, Math.max(1, ofLargeJobs.elementSet().size()));
         for (Request request : List.copyOf(wanting)) {
-            while (request.held < request.most && ofLargeJobs.count(request.user) < part) {
+            while (request.held < request.maxLanes && ofLargeJobs.count(request.user) < part) {
                 request.grant();
             }
         }
@@ -78,16 +78,16 @@ public final class ScanParallelism {
 
     private final class Request {
         final String user;
-        final int most;
+        final int maxLanes;
         /** Has a permit for each lane that is to be started, and for each that has ended. */
         final Semaphore news = new Semaphore(0);
 
         int held;
         boolean isEnding;
 
-        Request(String user, int most) {
+        Request(String user, int maxLanes) {
             this.user = user;
-            this.most = most;
+            this.maxLanes = maxLanes;
         }
 
         void grant() {

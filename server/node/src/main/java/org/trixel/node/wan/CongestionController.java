@@ -18,12 +18,12 @@ final class CongestionController {
     private static final double SLICE_SECONDS = 0.004;
     private static final int MIN_SLICE = 4 << 10;
     private static final int MAX_SLICE = 128 << 10;
-    private static final double STEEPEST_GROWTH = 0.5;
-    private static final double DEEPEST_CUT = 0.5;
+    private static final double MAX_GROWTH = 0.5;
+    private static final double MIN_BACKOFF_FACTOR = 0.5;
 
     private final TrafficClass trafficClass;
     private double rate;
-    private double growth = STEEPEST_GROWTH;
+    private double growth = MAX_GROWTH;
     private long freeAtNanos;
     private boolean hasSent;
     private boolean wasHeld;
@@ -31,7 +31,7 @@ final class CongestionController {
 
     CongestionController(TrafficClass trafficClass) {
         this.trafficClass = trafficClass;
-        rate = trafficClass.firstRate;
+        rate = trafficClass.initialRate;
     }
 
     int sliceBytes() {
@@ -45,7 +45,7 @@ final class CongestionController {
      */
     long reserve(int bytes, long nowNanos, double stretch) {
         long start = Math.max(freeAtNanos, nowNanos - CREDIT_NANOS);
-        freeAtNanos = start + (long) (bytes * 1e9 / Math.max(trafficClass.leastRate, rate / stretch));
+        freeAtNanos = start + (long) (bytes * 1e9 / Math.max(trafficClass.minRate, rate / stretch));
         if (bytes <= SMALL_BYTES && start - nowNanos < MAX_DEBT_NANOS) {
             return 0;
         }
@@ -62,14 +62,14 @@ final class CongestionController {
      * @param latestNanos what the last one met, which may have been only a busy machine
      */
     void adjust(long queueNanos, double stretch, long latestNanos) {
-        long longest = trafficClass.longestQueue.toNanos();
+        long maxDelay = trafficClass.maxQueueDelay.toNanos();
         if (wasCut) {
             // This round's ping met the queue from before the cut.
             wasCut = false;
-        } else if (queueNanos > longest) {
+        } else if (queueNanos > maxDelay) {
             cut(stretch);
-        } else if (latestNanos <= longest) {
-            grow(queueNanos > longest / 4);
+        } else if (latestNanos <= maxDelay) {
+            grow(queueNanos > maxDelay / 4);
         }
         hasSent = false;
         wasHeld = false;
@@ -78,16 +78,17 @@ final class CongestionController {
     private void cut(double stretch) {
         growth = 0;
         if (hasSent) {
-            rate = Math.max(trafficClass.leastRate, rate * Math.max(DEEPEST_CUT, trafficClass.kept / stretch));
+            rate = Math.max(
+                    trafficClass.minRate, rate * Math.max(MIN_BACKOFF_FACTOR, trafficClass.backoffFactor / stretch));
             wasCut = true;
         }
     }
 
     private void grow(boolean nearlyFull) {
-        growth = nearlyFull ? 0 : Math.min(STEEPEST_GROWTH, growth + trafficClass.acceleration);
+        growth = nearlyFull ? 0 : Math.min(MAX_GROWTH, growth + trafficClass.acceleration);
         if (wasHeld) {
             // The second term favours slow senders, and so evens out the shares.
-            rate += rate * growth + Math.sqrt(rate * trafficClass.leastRate) / 8;
+            rate += rate * growth + Math.sqrt(rate * trafficClass.minRate) / 8;
         }
     }
 }

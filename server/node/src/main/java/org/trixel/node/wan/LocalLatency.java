@@ -13,7 +13,7 @@ final class LocalLatency {
     /** So a node that is seldom asked seldom pings. */
     private static final int READINGS_PER_PING = 3;
     /** One long pause must not hide a queue for seconds after it. */
-    private static final Duration LONGEST = Duration.ofMillis(200);
+    private static final Duration MAX_DELAY = Duration.ofMillis(200);
     /** What every ping takes, and a link's usual round trip therefore includes. */
     private static final Duration IDLE = Duration.ofMillis(1);
 
@@ -45,7 +45,7 @@ final class LocalLatency {
 
     private synchronized void ended(boolean wasAnswered) {
         long delay = clock.get().minus(IDLE).toNanos() - pingedAtNanos;
-        meanNanos += ((wasAnswered ? Math.clamp(delay, 0, LONGEST.toNanos()) : 0) - meanNanos) / PINGS_AVERAGED;
+        meanNanos += ((wasAnswered ? Math.clamp(delay, 0, MAX_DELAY.toNanos()) : 0) - meanNanos) / PINGS_AVERAGED;
         isPinging = false;
     }
 }

@@ -12,20 +12,20 @@ import org.trixel.protocol.v1.Slice;
 /** The caller's end of a call with one request, which crosses a link in slices. No method blocks. */
 final class PacedCall<Q, R> extends ClientCall<Q, R> {
     private final MethodDescriptor<Q, R> method;
-    private final ClientCall<Slice, Slice> haul;
-    private final TrafficClassQueue trafficClassQueue;
+    private final ClientCall<Slice, Slice> transport;
+    private final PacedSender sender;
     /** Also if the callee has refused the request, which is then sent no further. */
     private volatile boolean ended;
 
-    PacedCall(MethodDescriptor<Q, R> method, ClientCall<Slice, Slice> haul, TrafficClassQueue trafficClassQueue) {
+    PacedCall(MethodDescriptor<Q, R> method, ClientCall<Slice, Slice> transport, PacedSender sender) {
         this.method = method;
-        this.haul = haul;
-        this.trafficClassQueue = trafficClassQueue;
+        this.transport = transport;
+        this.sender = sender;
     }
 
     @Override
     public void start(Listener<R> listener, Metadata headers) {
-        haul.start(
+        transport.start(
                 new Listener<>() {
                     private ByteString reply = ByteString.EMPTY;
 
@@ -36,7 +36,7 @@ final class PacedCall<Q, R> extends ClientCall<Q, R> {
                             listener.onMessage(method.parseResponse(reply.newInput()));
                             reply = ByteString.EMPTY;
                         } else {
-                            haul.request(1);
+                            transport.request(1);
                         }
                     }
 
@@ -51,7 +51,7 @@ final class PacedCall<Q, R> extends ClientCall<Q, R> {
 
     @Override
     public void request(int messages) {
-        haul.request(messages);
+        transport.request(messages);
     }
 
     /** On a thread of its own, since the caller's must go on watching whether the node is alive. */
@@ -59,7 +59,7 @@ final class PacedCall<Q, R> extends ClientCall<Q, R> {
     public void sendMessage(Q request) {
         Thread.startVirtualThread(() -> {
             try {
-                trafficClassQueue.send(request, this::send);
+                sender.send(request, this::send);
             } catch (RuntimeException | Error e) {
                 cancel("The request could not be sent", e);
             }
@@ -70,9 +70,9 @@ final class PacedCall<Q, R> extends ClientCall<Q, R> {
         if (ended) {
             throw TrixelException.interrupted();
         }
-        haul.sendMessage(slice.setMethod(method.getFullMethodName()).build());
+        transport.sendMessage(slice.setMethod(method.getFullMethodName()).build());
         if (slice.getLast()) {
-            haul.halfClose();
+            transport.halfClose();
         }
     }
 
@@ -83,6 +83,6 @@ final class PacedCall<Q, R> extends ClientCall<Q, R> {
     @Override
     public synchronized void cancel(@Nullable String message, @Nullable Throwable cause) {
         ended = true;
-        haul.cancel(message, cause);
+        transport.cancel(message, cause);
     }
 }

@@ -23,22 +23,23 @@ enum TrafficClass {
             PeersGrpc.getRelayMethod(), INGEST,
             PeersGrpc.getCopyMethod(), REPAIR);
 
-    final Duration longestQueue;
+    final Duration maxQueueDelay;
     /** When the queue is too long, the part that it keeps of what the link carries for it. */
-    final double kept;
+    final double backoffFactor;
     /** By how much each calm round steepens its growth. */
     final double acceleration;
     /** In bytes a second from one node. Above 0, so that a class is slowed but never stopped. */
-    final double leastRate;
+    final double minRate;
 
-    final double firstRate;
+    final double initialRate;
 
-    TrafficClass(Duration longestQueue, double kept, double acceleration, double leastRate, double firstRate) {
-        this.longestQueue = longestQueue;
-        this.kept = kept;
+    TrafficClass(
+            Duration maxQueueDelay, double backoffFactor, double acceleration, double minRate, double initialRate) {
+        this.maxQueueDelay = maxQueueDelay;
+        this.backoffFactor = backoffFactor;
         this.acceleration = acceleration;
-        this.leastRate = leastRate;
-        this.firstRate = firstRate;
+        this.minRate = minRate;
+        this.initialRate = initialRate;
     }
 
     /** Empty for the small calls, which travel with the catalog's. */

@@ -29,7 +29,7 @@ final class WanLink {
     /** What must have been sent for a round to end early. */
     private static final int ROUND_BYTES = 16 << 10;
     /** For this long, a route that has become longer is taken for a queue. */
-    private static final Duration MEMORY = Duration.ofSeconds(30);
+    private static final Duration BASELINE_WINDOW = Duration.ofSeconds(30);
     /** A busy machine delays some pings, and a full link all of them. */
     private static final int ROUNDS_TO_BELIEVE = 4;
     /** Only the least delayed pings are believed, and they met less than the mean lag. */
@@ -38,7 +38,7 @@ final class WanLink {
     private record Sample(long atNanos, long roundTripNanos) {}
 
     private final Supplier<Duration> clock;
-    private final Map<TrafficClass, CongestionController> throttles = new EnumMap<>(TrafficClass.class);
+    private final Map<TrafficClass, CongestionController> controllers = new EnumMap<>(TrafficClass.class);
     /** Those that no later one has beaten, so the shortest is first. */
     private final Deque<Sample> shortest = new ArrayDeque<>();
 
@@ -55,12 +55,12 @@ final class WanLink {
     WanLink(Supplier<Duration> clock) {
         this.clock = clock;
         for (TrafficClass trafficClass : TrafficClass.values()) {
-            throttles.put(trafficClass, new CongestionController(trafficClass));
+            controllers.put(trafficClass, new CongestionController(trafficClass));
         }
     }
 
     synchronized int sliceBytes(TrafficClass trafficClass) {
-        return throttles.get(trafficClass).sliceBytes();
+        return controllers.get(trafficClass).sliceBytes();
     }
 
     /** Says how long to wait before sending a slice. */
@@ -72,7 +72,7 @@ final class WanLink {
         long now = clock.get().toNanos();
         long overdue = isPinging ? now - pingedAtNanos - usualNanos : 0;
         return Duration.ofNanos(
-                throttles.get(trafficClass).reserve(bytes, now, stretch(Math.max(queueNanos, overdue))));
+                controllers.get(trafficClass).reserve(bytes, now, stretch(Math.max(queueNanos, overdue))));
     }
 
     synchronized boolean isPingDue() {
@@ -106,13 +106,13 @@ final class WanLink {
         long lagNanos = (long) (LAG_SHARE * lagHere.plus(lagThere).toNanos() / 2);
         long now = clock.get().toNanos();
         long roundTrip = now - pingedAtNanos;
-        shortest.removeIf(old -> old.roundTripNanos >= roundTrip || now - old.atNanos > MEMORY.toNanos());
+        shortest.removeIf(old -> old.roundTripNanos >= roundTrip || now - old.atNanos > BASELINE_WINDOW.toNanos());
         shortest.add(new Sample(now, roundTrip));
         usualNanos = shortest.getFirst().roundTripNanos;
         queueNanos = Math.max(0, roundTrip - usualNanos - lagNanos);
         lastQueues.add(queueNanos);
         long standing = Collections.min(lastQueues);
-        throttles
+        controllers
                 .values()
                 .forEach(congestionController -> congestionController.adjust(standing, stretch(standing), queueNanos));
         bytesThisRound = 0;

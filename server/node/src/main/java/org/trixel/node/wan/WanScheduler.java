@@ -35,7 +35,7 @@ import org.trixel.protocol.v1.Slice;
  * Spends the links to other sites on the catalog, jobs, ingests and repair, in that order. Each class has its own
  * sockets, so that none waits in another's buffers, and all but the catalog are paced. Thread-safe.
  */
-public final class WanScheduler implements GrpcNetwork.Lanes, AutoCloseable {
+public final class WanScheduler implements GrpcNetwork.ChannelSelector, AutoCloseable {
     private record Socket(Member to, TrafficClass trafficClass) {}
 
     private final Supplier<Federation> federation;
@@ -59,14 +59,13 @@ public final class WanScheduler implements GrpcNetwork.Lanes, AutoCloseable {
 
     @Override
     public Optional<Channel> channelFor(Member to, MethodDescriptor<?, ?> method) {
-        return laneTo(to, method).map(trafficClassQueue -> {
+        return senderTo(to, method).map(sender -> {
             Channel socket = sockets.computeIfAbsent(
-                    new Socket(to, trafficClassQueue.trafficClass()), _ -> dialer.dial(to.host(), to.port()));
+                    new Socket(to, sender.trafficClass()), _ -> dialer.dial(to.host(), to.port()));
             return new Channel() {
                 @Override
-                public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> hauled, CallOptions options) {
-                    return new PacedCall<>(
-                            hauled, socket.newCall(LinksGrpc.getHaulMethod(), options), trafficClassQueue);
+                public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> carried, CallOptions options) {
+                    return new PacedCall<>(carried, socket.newCall(LinksGrpc.getPacedCallMethod(), options), sender);
                 }
 
                 @Override
@@ -98,12 +97,12 @@ public final class WanScheduler implements GrpcNetwork.Lanes, AutoCloseable {
 
     private <Q, R> void answer(
             Member caller, MethodDescriptor<Q, R> method, Slice request, RpcRoutes routes, Consumer<Slice> replies) {
-        TrafficClassQueue trafficClassQueue = laneTo(caller, method).orElseThrow();
+        PacedSender sender = senderTo(caller, method).orElseThrow();
         routes.answerPeer(
                 caller,
                 method,
                 parseInPlace(method, request.getContent()),
-                reply -> trafficClassQueue.send(reply, slice -> replies.accept(slice.build())));
+                reply -> sender.send(reply, slice -> replies.accept(slice.build())));
     }
 
     /** A parcel's pieces stay slices of the bytes that arrived, so that it is on the heap once. */
@@ -121,9 +120,9 @@ public final class WanScheduler implements GrpcNetwork.Lanes, AutoCloseable {
         }
     }
 
-    private Optional<TrafficClassQueue> laneTo(Member to, MethodDescriptor<?, ?> method) {
+    private Optional<PacedSender> senderTo(Member to, MethodDescriptor<?, ?> method) {
         return TrafficClass.of(method)
-                .flatMap(trafficClass -> linkTo(to.site()).map(link -> new TrafficClassQueue(link, trafficClass)));
+                .flatMap(trafficClass -> linkTo(to.site()).map(link -> new PacedSender(link, trafficClass)));
     }
 
     private Optional<WanLink> linkTo(String site) {

@@ -18,14 +18,14 @@ public final class FakeNetwork implements PeerNetwork {
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
     final LocalHealth health = new LocalHealth();
 
-    private final RepairRateLimiter linkBudget;
+    private final RepairRateLimiter repairRateLimiter;
 
     public FakeNetwork() {
         this(new RepairRateLimiter(() -> 1e9));
     }
 
     public FakeNetwork(RepairRateLimiter repairRateLimiter) {
-        this.linkBudget = repairRateLimiter;
+        this.repairRateLimiter = repairRateLimiter;
     }
 
     private static Member node(String name) {
@@ -48,8 +48,8 @@ public final class FakeNetwork implements PeerNetwork {
     }
 
     @Override
-    public RepairRateLimiter linkBudget() {
-        return linkBudget;
+    public RepairRateLimiter repairRateLimiter() {
+        return repairRateLimiter;
     }
 
     @Override

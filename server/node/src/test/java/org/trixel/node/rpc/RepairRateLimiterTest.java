@@ -17,11 +17,11 @@ class RepairRateLimiterTest {
 
     @Test
     void repairGivesWayToJobsButIsNotStopped() {
-        budget.note("b", 3600);
+        budget.recordForegroundBytes("b", 3600);
         budget.reserve("b", 3600);
         assertThat(budget.reserve("b", 1).toMinutes()).isBetween(115L, 120L);
 
-        budget.note("c", 1L << 40);
+        budget.recordForegroundBytes("c", 1L << 40);
         budget.reserve("c", 3600);
         assertThat(budget.reserve("c", 1).toMinutes()).isBetween(235L, 240L);
     }

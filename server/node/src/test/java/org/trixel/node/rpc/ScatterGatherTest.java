@@ -62,7 +62,7 @@ class ScatterGatherTest {
             task.ask(node, items, answers);
         };
         return new ScatterGather<>(network, replicas, recorded, new IdleTimeout(patience), () -> {})
-                .hedgedAt(new StragglerDetector(Duration.ofMinutes(1)))
+                .hedgedBy(new StragglerDetector(Duration.ofMinutes(1)))
                 .spreadIf(isSpread)
                 .dividedBy(partsOf)
                 .run(ITEMS);
@@ -123,7 +123,7 @@ class ScatterGatherTest {
     }
 
     @Test
-    void aStuckNodeIsRacedByItsTwinAndItsLateAnswerIsNotCounted() {
+    void aStuckNodeIsHedgedByItsSitePeerAndItsLateAnswerIsNotCounted() {
         CompletableFuture<Boolean> twinAnswered = new CompletableFuture<>();
         AtomicInteger twinTasks = new AtomicInteger();
         List<Integer> lacking = run(Duration.ZERO, (node, items, answers) -> {

@@ -97,14 +97,14 @@ class PacedCallTest {
 
     @Test
     void messagesOfAnySizeArriveWholeAndInOrderAndThenTheFailure() {
-        ByteString question = random(3_000_000);
+        ByteString quantileQuery = random(3_000_000);
         handler = (_, request, frames) -> {
-            List.of(frame(request.getQuestion()), JobFrame.getDefaultInstance(), frame(random(10)))
+            List.of(frame(request.getQuantileQuery()), JobFrame.getDefaultInstance(), frame(random(10)))
                     .forEach(frames);
             throw new TrixelException(ErrorCode.DISK_FULL, "No room.");
         };
-        assertThatThrownBy(() -> scan(question)).hasMessage("No room.");
-        assertThat(replies).containsExactly(frame(question), JobFrame.getDefaultInstance(), frame(random(10)));
+        assertThatThrownBy(() -> scan(quantileQuery)).hasMessage("No room.");
+        assertThat(replies).containsExactly(frame(quantileQuery), JobFrame.getDefaultInstance(), frame(random(10)));
     }
 
     @Test
@@ -145,8 +145,9 @@ class PacedCallTest {
         assertThat(wanScheduler.channelFor(near, PeersGrpc.getCopyMethod())).isEmpty();
     }
 
-    private void scan(ByteString question) {
-        ScanRequest request = ScanRequest.newBuilder().setQuestion(question).build();
+    private void scan(ByteString quantileQuery) {
+        ScanRequest request =
+                ScanRequest.newBuilder().setQuantileQuery(quantileQuery).build();
         connection.stream(
                 wanScheduler.channelFor(far, SCAN).orElseThrow(),
                 SCAN,

@@ -397,7 +397,7 @@ public final class PieceFetcher {
             if (!isSameSite) {
                 long bytes =
                         ready.stream().mapToLong(copy -> copy.getPiece().size()).sum();
-                InterruptibleWaits.sleep(network.linkBudget().reserve(caller.site(), bytes));
+                InterruptibleWaits.sleep(network.repairRateLimiter().reserve(caller.site(), bytes));
             }
             replies.accept(CopiedPieces.newBuilder().addAllPieces(ready).build());
         });

@@ -31,26 +31,26 @@ final class ChunkDispatcher {
 
     private final PeerNetwork network;
     private final List<Member> nodes;
-    private final Supplier<Optional<Member>> farMerger;
+    private final Supplier<Optional<Member>> offloadMerger;
     private final Supplier<Optional<MemoryPool.Hold>> relayMemory;
-    private final JobTrafficCounter jobTrafficCounter;
+    private final JobTrafficCounter traffic;
     private final StragglerDetector stragglerDetector = new StragglerDetector(ChronoUnit.FOREVER.getDuration());
 
     /**
-     * @param farMerger for each chunk, a node at another site to try first, if any
+     * @param offloadMerger for each chunk, a node at another site to try first, if any
      * @param relayMemory for the blocks of one call to another node, if there is room
      */
     ChunkDispatcher(
             PeerNetwork network,
             List<Member> nodes,
-            Supplier<Optional<Member>> farMerger,
+            Supplier<Optional<Member>> offloadMerger,
             Supplier<Optional<MemoryPool.Hold>> relayMemory,
-            JobTrafficCounter jobTrafficCounter) {
+            JobTrafficCounter traffic) {
         this.relayMemory = relayMemory;
-        this.farMerger = farMerger;
+        this.offloadMerger = offloadMerger;
         this.network = network;
         this.nodes = nodes;
-        this.jobTrafficCounter = jobTrafficCounter;
+        this.traffic = traffic;
     }
 
     int count() {
@@ -66,14 +66,14 @@ final class ChunkDispatcher {
         BlockingQueue<Optional<RuntimeException>> endings = new LinkedBlockingQueue<>();
         Stopwatch taken = new Stopwatch();
         stragglerDetector.started();
-        try (TaskGroup rivals = new TaskGroup(2)) {
-            rivals.start(() -> endings.add(outcomeFrom(0, request, attempts)));
-            boolean raced = nodes.size() == 1;
+        try (TaskGroup tasks = new TaskGroup(2)) {
+            tasks.start(() -> endings.add(outcomeFrom(0, request, attempts)));
+            boolean isHedged = nodes.size() == 1;
             Optional<RuntimeException> failure;
             while ((failure = InterruptibleWaits.poll(endings, CHECK_INTERVAL)) == null) {
-                if (!raced && stragglerDetector.isLate(taken.elapsed())) {
-                    raced = true;
-                    rivals.start(() -> endings.add(outcomeFrom(1, request, attempts)));
+                if (!isHedged && stragglerDetector.isLate(taken.elapsed())) {
+                    isHedged = true;
+                    tasks.start(() -> endings.add(outcomeFrom(1, request, attempts)));
                 }
             }
             if (failure.isPresent()) {
@@ -96,7 +96,7 @@ final class ChunkDispatcher {
     }
 
     private void mergeFrom(int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
-        if (firstTurn == 0 && trySpilling(request, attempts)) {
+        if (firstTurn == 0 && tryOffloading(request, attempts)) {
             return;
         }
         for (int turn = firstTurn; turn < nodes.size(); turn++) {
@@ -108,12 +108,12 @@ final class ChunkDispatcher {
                 return;
             }
         }
-        jobTrafficCounter.ask(network.self(), PeersGrpc.getMergeMethod(), request, attempts.get());
+        traffic.ask(network.self(), PeersGrpc.getMergeMethod(), request, attempts.get());
     }
 
     /** The other site waits for nothing and decides nothing: whatever it cannot do is done here. */
-    private boolean trySpilling(MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
-        Optional<Member> merger = farMerger.get();
+    private boolean tryOffloading(MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
+        Optional<Member> merger = offloadMerger.get();
         try {
             return merger.isPresent()
                     && tryMerger(
@@ -124,7 +124,7 @@ final class ChunkDispatcher {
             if (Thread.currentThread().isInterrupted() || e.code() == ErrorCode.CANCELLED) {
                 throw e;
             }
-            jobTrafficCounter.countRetry();
+            traffic.countRetry();
             return false;
         }
     }
@@ -136,7 +136,7 @@ final class ChunkDispatcher {
             return false;
         }
         try (var _ = room.get()) {
-            jobTrafficCounter.ask(merger, PeersGrpc.getMergeMethod(), request, frames);
+            traffic.ask(merger, PeersGrpc.getMergeMethod(), request, frames);
             return true;
         } catch (TrixelException e) {
             if (e.code().isRefusal() || e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CANCELLED) {
@@ -148,7 +148,7 @@ final class ChunkDispatcher {
                     request.getChunk(),
                     merger,
                     e.getMessage());
-            jobTrafficCounter.countRetry();
+            traffic.countRetry();
             return false;
         }
     }

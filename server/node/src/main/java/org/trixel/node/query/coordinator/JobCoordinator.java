@@ -50,7 +50,7 @@ public final class JobCoordinator {
     private final CatalogView catalog;
     private final JobAdmission admission;
     private final JobLimits limits;
-    private final JobLeaseRenewer running;
+    private final JobLeaseRenewer leases;
     private final JobQueue queue;
     private final SiteOffload siteOffload;
     private final MemoryPool relays;
@@ -60,7 +60,7 @@ public final class JobCoordinator {
             CatalogView catalog,
             JobAdmission admission,
             JobLimits limits,
-            JobLeaseRenewer running,
+            JobLeaseRenewer leases,
             JobQueue queue,
             SiteOffload siteOffload,
             MemoryPool relays) {
@@ -68,7 +68,7 @@ public final class JobCoordinator {
         this.catalog = catalog;
         this.admission = admission;
         this.limits = limits;
-        this.running = running;
+        this.leases = leases;
         this.queue = queue;
         this.siteOffload = siteOffload;
         this.relays = relays;
@@ -103,15 +103,14 @@ public final class JobCoordinator {
 
     public void fetch(FetchRequest request, Consumer<ResultFrame> replies) {
         Duration wait = Duration.ofMillis(request.getCatalogTimeoutMillis());
-        JobTrafficCounter jobTrafficCounter = new JobTrafficCounter(network);
+        JobTrafficCounter traffic = new JobTrafficCounter(network);
         try (SpeculativeStart early = new SpeculativeStart(replies)) {
             Consumer<JobPlanner.Checked> begin = guess -> {
                 refuseIfFull(guess);
                 if (!guess.record().getDetached()
                         && JobPlan.isSentWhole(guess.record())
                         && request.getDoneChunksCount() == 0) {
-                    early.begin(
-                            guess.record(), out -> deliver(admission.guessed(guess), request, jobTrafficCounter, out));
+                    early.begin(guess.record(), out -> deliver(admission.guessed(guess), request, traffic, out));
                 }
             };
             JobPlan plan = request.hasSubmission()
@@ -124,7 +123,7 @@ public final class JobCoordinator {
                         .build());
                 if (!early.finish(plan.record())) {
                     early.close();
-                    deliver(plan, request, jobTrafficCounter, replies);
+                    deliver(plan, request, traffic, replies);
                 }
             }
         }
@@ -142,18 +141,17 @@ public final class JobCoordinator {
         }
     }
 
-    private void deliver(
-            JobPlan plan, FetchRequest request, JobTrafficCounter jobTrafficCounter, Consumer<ResultFrame> replies) {
+    private void deliver(JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
         Set<Integer> delivered = Set.copyOf(request.getDoneChunksList());
-        ResultDelivery delivery = new ResultDelivery(
-                replies, jobTrafficCounter, limits, plan.chunks().size(), delivered);
+        ResultDelivery delivery =
+                new ResultDelivery(replies, traffic, limits, plan.chunks().size(), delivered);
         mergeAll(
                 plan,
                 MergeRequest.newBuilder()
                         .setTimeoutMillis(request.getTimeoutMillis())
                         .build(),
                 delivered,
-                jobTrafficCounter,
+                traffic,
                 delivery::newAttempt);
     }
 
@@ -161,11 +159,11 @@ public final class JobCoordinator {
             JobPlan plan,
             MergeRequest template,
             Set<Integer> skipped,
-            JobTrafficCounter jobTrafficCounter,
+            JobTrafficCounter traffic,
             IntFunction<Consumer<JobFrame>> attempts) {
         Duration timeout = template.getKeepOnly() ? AHEAD_TIMEOUT : Duration.ofMillis(template.getTimeoutMillis());
-        try (var _ = running.begin(plan.id())) {
-            queue.run(share(plan), timeout, () -> mergeNow(plan, template, skipped, jobTrafficCounter, attempts));
+        try (var _ = leases.begin(plan.id())) {
+            queue.run(share(plan), timeout, () -> mergeNow(plan, template, skipped, traffic, attempts));
         }
     }
 
@@ -173,15 +171,15 @@ public final class JobCoordinator {
             JobPlan plan,
             MergeRequest template,
             Set<Integer> skipped,
-            JobTrafficCounter jobTrafficCounter,
+            JobTrafficCounter traffic,
             IntFunction<Consumer<JobFrame>> attempts) {
         long relayBytes = Math.min(plan.estimate().resultBytes(), MAX_RELAY_BYTES);
         ChunkDispatcher chunkDispatcher = new ChunkDispatcher(
                 network,
                 mergers(plan),
-                () -> farMerger(plan),
+                () -> offloadMerger(plan),
                 () -> relays.tryHold(new Object(), relayBytes),
-                jobTrafficCounter);
+                traffic);
         try (TaskGroup taskGroup = new TaskGroup(Math.min(MAX_CHUNKS_AT_ONCE, chunkDispatcher.count() + 1))) {
             IntStream.range(0, plan.chunks().size())
                     .filter(chunk -> !skipped.contains(chunk))
@@ -201,7 +199,7 @@ public final class JobCoordinator {
     }
 
     /** A small job would lose more on the way than it gains, and a submitted one is looked for where it was kept. */
-    private Optional<Member> farMerger(JobPlan plan) {
+    private Optional<Member> offloadMerger(JobPlan plan) {
         return share(plan).isSmall() || plan.record().getDetached()
                 ? Optional.empty()
                 : siteOffload.mergerFor(plan.estimate());

@@ -14,7 +14,7 @@ import org.trixel.protocol.v1.ResultFrame;
 /** Joins the frames of several mergers into one stream to the client, and holds the job to its limits. Thread-safe. */
 final class ResultDelivery {
     private final Consumer<ResultFrame> client;
-    private final JobTrafficCounter jobTrafficCounter;
+    private final JobTrafficCounter traffic;
     private final JobLimits limits;
     private final int chunkCount;
     private final Map<Integer, Double> fractionsUnderWay = new HashMap<>();
@@ -24,12 +24,12 @@ final class ResultDelivery {
 
     ResultDelivery(
             Consumer<ResultFrame> client,
-            JobTrafficCounter jobTrafficCounter,
+            JobTrafficCounter traffic,
             JobLimits limits,
             int chunkCount,
             Set<Integer> chunksDone) {
         this.client = client;
-        this.jobTrafficCounter = jobTrafficCounter;
+        this.traffic = traffic;
         this.limits = limits;
         this.chunkCount = chunkCount;
         this.chunksDone = new HashSet<>(chunksDone);
@@ -58,7 +58,7 @@ final class ResultDelivery {
     }
 
     private synchronized void accept(int chunk, JobFrame frame) {
-        limits.checkCrossSite(jobTrafficCounter.crossSiteBytes());
+        limits.checkCrossSite(traffic.crossSiteBytes());
         switch (frame.getContentCase()) {
             case BLOCK -> send(ResultFrame.newBuilder().setBlock(frame.getBlock()));
             case DONE -> {
@@ -85,6 +85,6 @@ final class ResultDelivery {
     }
 
     private void send(ResultFrame.Builder frame) {
-        client.accept(frame.setUsage(jobTrafficCounter.drain()).build());
+        client.accept(frame.setUsage(traffic.drain()).build());
     }
 }

@@ -21,7 +21,7 @@ final class SpeculativeStart implements AutoCloseable {
     private static final Duration MAX_HOLD = Duration.ofSeconds(1);
 
     private final Consumer<ResultFrame> client;
-    private final Duration longestHold;
+    private final Duration maxHold;
     private final TaskGroup taskGroup = new TaskGroup(1);
     /** Whether the work stands. The first to say decides: the owner, or the work as it gives up. */
     private final CompletableFuture<Boolean> verdict = new CompletableFuture<>();
@@ -33,9 +33,9 @@ final class SpeculativeStart implements AutoCloseable {
         this(client, MAX_HOLD);
     }
 
-    SpeculativeStart(Consumer<ResultFrame> client, Duration longestHold) {
+    SpeculativeStart(Consumer<ResultFrame> client, Duration maxHold) {
         this.client = client;
-        this.longestHold = longestHold;
+        this.maxHold = maxHold;
     }
 
     /** Only the first guess is worked on. The work must send one frame at a time. */
@@ -64,7 +64,7 @@ final class SpeculativeStart implements AutoCloseable {
     }
 
     private void send(ResultFrame frame) {
-        if (!verdict.isDone() && !InterruptibleWaits.tryAcquire(released, longestHold)) {
+        if (!verdict.isDone() && !InterruptibleWaits.tryAcquire(released, maxHold)) {
             verdict.complete(false);
         }
         if (!verdict.resultNow()) {

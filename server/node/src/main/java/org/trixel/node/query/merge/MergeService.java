@@ -58,7 +58,7 @@ public final class MergeService {
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
 
     /** Until some node has finished its part, the others are late only if the whole job runs slower than this. */
-    private static final long SLOWEST_CELLS_A_MILLISECOND = 2_000;
+    private static final long MIN_CELLS_A_MILLISECOND = 2_000;
 
     /** About what a tile costs here while it is being asked for. */
     private static final int BYTES_A_TILE = 512;
@@ -78,22 +78,22 @@ public final class MergeService {
     private final PeerNetwork network;
     private final CatalogView catalog;
     private final JobPlanner plans;
-    private final ChunkResultCache kept;
+    private final ChunkResultCache results;
     private final JobLimits limits;
     private final CpuScheduler cpu;
     private final MemoryBudget memory;
     private final Duration maxAheadStandstill;
     /** Apart, since small jobs do not wait behind large ones. */
-    private final OutstandingRequests smallBacklogs = new OutstandingRequests();
+    private final OutstandingRequests smallJobRequests = new OutstandingRequests();
 
-    private final OutstandingRequests largeBacklogs = new OutstandingRequests();
+    private final OutstandingRequests largeJobRequests = new OutstandingRequests();
 
     /** @param maxAheadStandstill how long work that nobody waits for may go without progress */
     public MergeService(
             PeerNetwork network,
             CatalogView catalog,
             JobPlanner plans,
-            ChunkResultCache kept,
+            ChunkResultCache results,
             JobLimits limits,
             CpuScheduler cpu,
             MemoryBudget memory,
@@ -101,7 +101,7 @@ public final class MergeService {
         this.network = network;
         this.catalog = catalog;
         this.plans = plans;
-        this.kept = kept;
+        this.results = results;
         this.limits = limits;
         this.cpu = cpu;
         this.memory = memory;
@@ -117,22 +117,22 @@ public final class MergeService {
 
     private void merge(JobPlan plan, Member caller, MergeRequest request, Consumer<JobFrame> replies) {
         int index = request.getChunk();
-        JobTrafficCounter jobTrafficCounter = new JobTrafficCounter(network);
-        Consumer<JobFrame.Builder> out = jobTrafficCounter.replyingTo(caller, replies);
+        JobTrafficCounter traffic = new JobTrafficCounter(network);
+        Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
         if (plan.record().getDetached()) {
             Optional<ChunkResultCache.Chunk> chunk =
-                    kept.computeOnce(plan.id(), plan.snapshot(), index, file -> computeAhead(plan, index, file));
+                    results.computeOnce(plan.id(), plan.snapshot(), index, file -> computeAhead(plan, index, file));
             boolean sent = request.getKeepOnly()
                     || (chunk.isPresent()
                             && chunk.get().replay(frame -> {
-                                jobTrafficCounter.add(frame.getUsage());
+                                traffic.add(frame.getUsage());
                                 out.accept(frame.toBuilder());
                             }));
             if (sent) {
                 return;
             }
         }
-        new Work(plan, Duration.ofMillis(request.getTimeoutMillis()), jobTrafficCounter, out).run(index);
+        new ChunkTask(plan, Duration.ofMillis(request.getTimeoutMillis()), traffic, out).run(index);
     }
 
     /**
@@ -140,16 +140,16 @@ public final class MergeService {
      * waits for a missing replica either: how long to wait is for whoever fetches to say.
      */
     private void computeAhead(JobPlan plan, int index, Consumer<JobFrame> file) {
-        JobTrafficCounter jobTrafficCounter = new JobTrafficCounter(network);
+        JobTrafficCounter traffic = new JobTrafficCounter(network);
         IdleTimeout idleTimeout = new IdleTimeout(maxAheadStandstill);
         Consumer<JobFrame.Builder> out =
-                jobTrafficCounter.replyingTo(network.self(), file.andThen(_ -> idleTimeout.progressed()));
+                traffic.replyingTo(network.self(), file.andThen(_ -> idleTimeout.progressed()));
         BlockingQueue<Boolean> ended = new LinkedBlockingQueue<>();
         try (var _ = plans.hold(plan);
                 TaskGroup taskGroup = new TaskGroup(1)) {
             taskGroup.start(() -> {
                 try {
-                    new Work(plan, Duration.ZERO, jobTrafficCounter, out).run(index);
+                    new ChunkTask(plan, Duration.ZERO, traffic, out).run(index);
                 } finally {
                     ended.add(true);
                 }
@@ -170,19 +170,19 @@ public final class MergeService {
         }
     }
 
-    private final class Work {
+    private final class ChunkTask {
         private final JobPlan plan;
         private final Duration timeout;
-        private final JobTrafficCounter jobTrafficCounter;
+        private final JobTrafficCounter traffic;
         private final Consumer<JobFrame.Builder> out;
         private final JobShare share;
         private final ChunkDone.Builder done = ChunkDone.newBuilder();
         private final IdleTimeout untilProgress = new IdleTimeout(PROGRESS_INTERVAL);
 
-        Work(JobPlan plan, Duration timeout, JobTrafficCounter jobTrafficCounter, Consumer<JobFrame.Builder> out) {
+        ChunkTask(JobPlan plan, Duration timeout, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
             this.plan = plan;
             this.timeout = timeout;
-            this.jobTrafficCounter = jobTrafficCounter;
+            this.traffic = traffic;
             this.out = out;
             share = plan.share(plan.estimate().cells());
         }
@@ -294,7 +294,7 @@ public final class MergeService {
                 template = ScanRequest.newBuilder()
                         .setJob(plan.reference())
                         .addAllChunk(Longs.asList(chunk.toLongs()))
-                        .setQuestion(
+                        .setQuantileQuery(
                                 UnsafeByteOperations.unsafeWrap(onCoreIf(!merge.needsOnePass(), merge::quantileQuery)))
                         .setJobCells(plan.estimate().cells())
                         .build();
@@ -315,11 +315,11 @@ public final class MergeService {
                         tile -> tile,
                         tile -> account.call(() -> plan.batches(plan.job().driver(), tile.period())));
                 List<Tile> lacking = new ScatterGather<>(
-                                network, replicas, this::ask, new IdleTimeout(timeout), jobTrafficCounter::countRetry)
-                        .hedgedAt(new StragglerDetector(
-                                Duration.ofMillis(plan.estimate().cells() / SLOWEST_CELLS_A_MILLISECOND),
-                                cpu::isSwamped))
-                        .beside(share.isSmall() ? smallBacklogs : largeBacklogs, Tile::hashCode)
+                                network, replicas, this::ask, new IdleTimeout(timeout), traffic::countRetry)
+                        .hedgedBy(new StragglerDetector(
+                                Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND),
+                                cpu::isOverloaded))
+                        .balancedBy(share.isSmall() ? smallJobRequests : largeJobRequests, Tile::hashCode)
                         .spreadIf(merge.needsOnePass() && isWorthSpreading())
                         .dividedBy(this::leavesOf)
                         .run(tiles);
@@ -342,7 +342,7 @@ public final class MergeService {
                 ScanRequest request = template.toBuilder()
                         .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
                         .build();
-                jobTrafficCounter.ask(node, PeersGrpc.getScanMethod(), request, frame -> {
+                traffic.ask(node, PeersGrpc.getScanMethod(), request, frame -> {
                     if (frame.hasTooManyGroups()) {
                         throw new TooManyGroups(plan.job().groupsPerChunk());
                     }

@@ -48,8 +48,8 @@ final class UnavailableTiles {
         return "from %s to %s".formatted(calendar.format(needed.start()), calendar.format(needed.end()));
     }
 
-    private static String abridged(List<?> items, int most, String separator) {
-        String named = items.stream().limit(most).map(String::valueOf).collect(Collectors.joining(separator));
-        return items.size() <= most ? named : "%s and %d more".formatted(named, items.size() - most);
+    private static String abridged(List<?> items, int max, String separator) {
+        String named = items.stream().limit(max).map(String::valueOf).collect(Collectors.joining(separator));
+        return items.size() <= max ? named : "%s and %d more".formatted(named, items.size() - max);
     }
 }

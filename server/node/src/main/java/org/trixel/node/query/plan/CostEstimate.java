@@ -54,13 +54,14 @@ public record CostEstimate(long cells, long resultBytes, long haloBytes) {
             JobPlan plan,
             Dataset dataset,
             ToLongFunction<StoredBatch> ofBatch,
-            ToLongFunction<BucketStatistics> ofOutline) {
+            ToLongFunction<BucketStatistics> ofBucket) {
         ToDoubleFunction<StoredBatch> inRegion =
                 dataset.schema().geometry() instanceof RectilinearGrid ? _ -> 1 : footprintShare(plan);
         double total = 0;
-        for (DatasetSpan datasetSpan : plan.stretches(dataset, plan.job().time())) {
+        for (DatasetSpan datasetSpan : plan.spans(dataset, plan.job().time())) {
             total += switch (datasetSpan) {
-                case DatasetSpan.Outlined(BucketStatistics bucketStatistics) -> ofOutline.applyAsLong(bucketStatistics);
+                case DatasetSpan.Summarised(BucketStatistics bucketStatistics) ->
+                    ofBucket.applyAsLong(bucketStatistics);
                 case DatasetSpan.Listed(TimeRange times) ->
                     plan.batches(dataset, times).stream()
                             .mapToDouble(batch -> inRegion.applyAsDouble(batch)

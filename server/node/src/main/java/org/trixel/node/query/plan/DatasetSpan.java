@@ -8,7 +8,7 @@ import org.trixel.model.time.TimeRange;
 
 /** What a dataset has during some of a job's times. Outlines spare a long job the loading of all its batches. */
 sealed interface DatasetSpan {
-    record Outlined(BucketStatistics bucketStatistics) implements DatasetSpan {}
+    record Summarised(BucketStatistics bucketStatistics) implements DatasetSpan {}
 
     /** Times without an outline, and with about a page of batches. Those are loaded only when they are reached. */
     record Listed(TimeRange times) implements DatasetSpan {}
@@ -19,7 +19,7 @@ sealed interface DatasetSpan {
      */
     static Iterable<DatasetSpan> over(CatalogView catalog, Dataset dataset, TimeRange times, long snapshot) {
         List<BucketStatistics> first =
-                catalog.bucketStatistics(dataset.id(), times, snapshot, DatasetSpanCursor.OUTLINES_A_PAGE);
+                catalog.bucketStatistics(dataset.id(), times, snapshot, DatasetSpanCursor.BUCKETS_A_PAGE);
         return () -> new DatasetSpanCursor(catalog, dataset, times, snapshot, first);
     }
 }

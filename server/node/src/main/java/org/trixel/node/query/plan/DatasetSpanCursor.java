@@ -14,28 +14,24 @@ import org.trixel.model.work.YieldPoint;
 /** A cursor over time for {@link DatasetSpan#over}. Each step takes the outline that begins there, or a page of batches. */
 final class DatasetSpanCursor extends AbstractIterator<DatasetSpan> {
     /** Eleven years of the usual buckets. */
-    static final int OUTLINES_A_PAGE = 1024;
+    static final int BUCKETS_A_PAGE = 1024;
 
     private final CatalogView catalog;
     private final Dataset dataset;
     private final long end;
     private final long snapshot;
     private final Queue<BucketStatistics> ahead = new ArrayDeque<>();
-    private boolean mayHaveMoreOutlines;
+    private boolean mayHaveMoreStatistics;
     private long time;
 
     DatasetSpanCursor(
-            CatalogView catalog,
-            Dataset dataset,
-            TimeRange times,
-            long snapshot,
-            List<BucketStatistics> firstOutlines) {
+            CatalogView catalog, Dataset dataset, TimeRange times, long snapshot, List<BucketStatistics> firstPage) {
         this.catalog = catalog;
         this.dataset = dataset;
         this.end = times.end();
         this.snapshot = snapshot;
         time = times.start();
-        add(firstOutlines);
+        add(firstPage);
     }
 
     @Override
@@ -43,18 +39,18 @@ final class DatasetSpanCursor extends AbstractIterator<DatasetSpan> {
         if (time >= end) {
             return endOfData();
         }
-        if (ahead.isEmpty() && mayHaveMoreOutlines) {
+        if (ahead.isEmpty() && mayHaveMoreStatistics) {
             YieldPoint.offer();
-            add(catalog.bucketStatistics(dataset.id(), new TimeRange(time, end), snapshot, OUTLINES_A_PAGE));
+            add(catalog.bucketStatistics(dataset.id(), new TimeRange(time, end), snapshot, BUCKETS_A_PAGE));
         }
-        long nextOutline = ahead.isEmpty() ? end : ahead.peek().bucket().start();
-        if (time >= nextOutline) {
+        long nextSummarised = ahead.isEmpty() ? end : ahead.peek().bucket().start();
+        if (time >= nextSummarised) {
             BucketStatistics bucketStatistics = ahead.remove();
             time = bucketStatistics.bucket().end();
-            return new DatasetSpan.Outlined(bucketStatistics);
+            return new DatasetSpan.Summarised(bucketStatistics);
         }
         YieldPoint.offer();
-        TimeRange gap = new TimeRange(time, nextOutline);
+        TimeRange gap = new TimeRange(time, nextSummarised);
         TimeRange page = dataset.schema().isTimeless() ? gap : catalog.firstPage(dataset.id(), gap);
         time = page.end();
         return new DatasetSpan.Listed(page);
@@ -62,6 +58,6 @@ final class DatasetSpanCursor extends AbstractIterator<DatasetSpan> {
 
     private void add(List<BucketStatistics> page) {
         ahead.addAll(page);
-        mayHaveMoreOutlines = page.size() == OUTLINES_A_PAGE;
+        mayHaveMoreStatistics = page.size() == BUCKETS_A_PAGE;
     }
 }

@@ -156,10 +156,10 @@ public final class JobPlan {
      */
     public Iterable<Tile> baseTiles(
             Dataset dataset, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
-        Iterable<DatasetSpan> stretches = trixels.isEmpty() ? List.of() : stretches(dataset, times);
+        Iterable<DatasetSpan> spans = trixels.isEmpty() ? List.of() : spans(dataset, times);
         LongFunction<TimeRange> periodOf = dataset.schema().isTimeless() ? _ -> TimeRange.ALWAYS : tiling::bucketOf;
-        return Iterables.concat(Iterables.transform(stretches, datasetSpan -> switch (datasetSpan) {
-            case DatasetSpan.Outlined(BucketStatistics bucketStatistics) ->
+        return Iterables.concat(Iterables.transform(spans, datasetSpan -> switch (datasetSpan) {
+            case DatasetSpan.Summarised(BucketStatistics bucketStatistics) ->
                 trixels.stream()
                         .filter(trixel ->
                                 bucketStatistics.hasPiece().test(trixel) && wanted.test(bucketStatistics.bucket()))
@@ -171,7 +171,7 @@ public final class JobPlan {
         }));
     }
 
-    Iterable<DatasetSpan> stretches(Dataset dataset, TimeRange times) {
+    Iterable<DatasetSpan> spans(Dataset dataset, TimeRange times) {
         return DatasetSpan.over(catalog, dataset, times, snapshot());
     }
 

@@ -14,14 +14,14 @@ import org.trixel.protocol.rpc.Stopwatch;
  * cache still has those pieces, so that one read serves them all. With data in memory this stays empty. Thread-safe.
  */
 final class RecentDiskReads {
-    private static final int MOST = 256;
+    private static final int MAX_TRIXELS = 256;
     private static final Duration STALE = Duration.ofSeconds(10);
 
     private final SequencedMap<Trixel, Stopwatch> newestFirst = new LinkedHashMap<>();
 
     synchronized void note(Trixel trixel) {
         newestFirst.putFirst(trixel, new Stopwatch());
-        if (newestFirst.size() > MOST) {
+        if (newestFirst.size() > MAX_TRIXELS) {
             newestFirst.pollLastEntry();
         }
     }

@@ -125,10 +125,10 @@ public final class ScanService {
         private final ScanRequest request;
         private final JobPlan plan;
         private final Chunk chunk;
-        private final byte[] question;
+        private final byte[] quantileQuery;
         private final boolean mayShareValues;
         private final JobShare share;
-        private final JobTrafficCounter jobTrafficCounter = new JobTrafficCounter(network);
+        private final JobTrafficCounter traffic = new JobTrafficCounter(network);
         private final Consumer<JobFrame.Builder> out;
         private final List<Tile> tiles;
         private final boolean isByTrixel;
@@ -138,10 +138,10 @@ public final class ScanService {
             this.request = request;
             plan = plans.ofReference(request.getJob());
             chunk = plan.job().chunk(Longs.toArray(request.getChunkList()));
-            question = request.getQuestion().toByteArray();
+            quantileQuery = request.getQuantileQuery().toByteArray();
             mayShareValues = network.isAtThisSite(caller);
             share = plan.share(request.getJobCells());
-            out = jobTrafficCounter.replyingTo(caller, replies);
+            out = traffic.replyingTo(caller, replies);
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
             isByTrixel = ChunkScan.reusesLayouts(plan.job());
             queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
@@ -211,10 +211,10 @@ public final class ScanService {
 
             private void scanTile(int item) {
                 Tile tile = tiles.get(item);
-                TileInputLoader reading = new TileInputLoader(plan, tile, pieces);
-                reading.attempt(() -> input(tile, reading)).ifPresent(input -> {
+                TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
+                loader.attempt(() -> input(tile, loader)).ifPresent(input -> {
                     covered.add(item);
-                    reading.attempt(() -> cpu.compute(
+                    loader.attempt(() -> cpu.compute(
                                     share,
                                     () -> account.call(
                                             () -> YieldPoint.alsoDuring(() -> add(input), preemption::check))))
@@ -224,7 +224,7 @@ public final class ScanService {
 
             private Optional<Partial> add(TileInput input) {
                 if (scan == null) {
-                    scan = new ChunkScan(plan.job(), chunk, question, mayShareValues);
+                    scan = new ChunkScan(plan.job(), chunk, quantileQuery, mayShareValues);
                 }
                 boolean wasCold = DiskWaits.happenDuring(() -> load.measure(input.tile(), () -> scan.add(input)));
                 if (wasCold && !share.isSmall()) {
@@ -273,8 +273,8 @@ public final class ScanService {
                 age.progressed();
             }
 
-            private TileInput input(Tile tile, TileInputLoader reading) {
-                List<Patch> driving = reading.driving(chunk);
+            private TileInput input(Tile tile, TileInputLoader loader) {
+                List<Patch> driving = loader.driving(chunk);
                 Map<String, List<Patch>> partners = new HashMap<>();
                 Map<String, List<byte[]>> reduced = new HashMap<>();
                 for (Join join : plan.job().joins()) {
@@ -285,18 +285,17 @@ public final class ScanService {
                                 join.alias(),
                                 driving.isEmpty()
                                         ? List.of()
-                                        : trixelSummaryService.gather(
-                                                plan, join, coarse.get(), times, jobTrafficCounter));
+                                        : trixelSummaryService.gather(plan, join, coarse.get(), times, traffic));
                     } else {
-                        partners.put(join.alias(), driving.isEmpty() ? List.of() : partners(join, reading));
+                        partners.put(join.alias(), driving.isEmpty() ? List.of() : partners(join, loader));
                     }
                 }
                 return new TileInput(tile, driving, partners, reduced);
             }
 
-            private List<Patch> partners(Join join, TileInputLoader reading) {
+            private List<Patch> partners(Join join, TileInputLoader loader) {
                 Dataset dataset = catalog.datasetById(join.dataset().id()).orElse(join.dataset());
-                return reading.within(join, dataset, chunk.times(), wanted -> {
+                return loader.within(join, dataset, chunk.times(), wanted -> {
                     Iterator<HaloExchange.Target> upcoming = Iterators.transform(
                             tilesAhead(),
                             item -> new TileInputLoader(plan, tiles.get(item), pieces)
@@ -311,16 +310,16 @@ public final class ScanService {
             private HaloPrefetch newPrefetch(Dataset dataset, Halo reach) {
                 return new HaloPrefetch(
                         target -> supplements.maxHeapBytes(dataset, target, reach),
-                        targets -> supplements.gather(dataset, targets, reach, jobTrafficCounter));
+                        targets -> supplements.gather(dataset, targets, reach, traffic));
             }
 
             /** Those in hand, and then new ones, which it takes as they are asked for: up to one core's share. */
             private Iterator<Integer> tilesAhead() {
-                int most = Math.min(MAX_TILES_IN_HAND, Math.ceilDiv(tiles.size(), cpu.cores()));
+                int maxTiles = Math.min(MAX_TILES_IN_HAND, Math.ceilDiv(tiles.size(), cpu.cores()));
                 Iterator<Integer> taken = new AbstractIterator<>() {
                     @Override
                     protected Integer computeNext() {
-                        OptionalInt next = unfinished.size() < most ? cursor.next() : OptionalInt.empty();
+                        OptionalInt next = unfinished.size() < maxTiles ? cursor.next() : OptionalInt.empty();
                         next.ifPresent(unfinished::add);
                         return next.isPresent() ? unfinished.getLast() : endOfData();
                     }

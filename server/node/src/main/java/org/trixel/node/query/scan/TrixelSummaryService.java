@@ -111,14 +111,13 @@ public final class TrixelSummaryService {
     }
 
     /** One summary from each tile that has partners for driving cells in this trixel at these times. */
-    List<byte[]> gather(
-            JobPlan plan, Join join, Trixel trixel, TimeRange drivingTimes, JobTrafficCounter jobTrafficCounter) {
+    List<byte[]> gather(JobPlan plan, Join join, Trixel trixel, TimeRange drivingTimes, JobTrafficCounter traffic) {
         TimeRange times =
                 join.dataset().schema().isTimeless() ? TimeRange.ALWAYS : partnerTimes(plan, join, drivingTimes);
         Key key = new Key(plan.reference(), join.alias(), trixel, times);
         List<byte[]> summaries = recent.getIfPresent(key);
         if (summaries == null) {
-            summaries = fetch(plan, join, key, jobTrafficCounter);
+            summaries = fetch(plan, join, key, traffic);
             recent.put(key, summaries);
         } else {
             MemoryAccount.current().add(MemoryUse.HALOS, bytesOf(summaries));
@@ -162,7 +161,7 @@ public final class TrixelSummaryService {
         return tiles;
     }
 
-    private List<byte[]> fetch(JobPlan plan, Join join, Key key, JobTrafficCounter jobTrafficCounter) {
+    private List<byte[]> fetch(JobPlan plan, Join join, Key key, JobTrafficCounter traffic) {
         List<byte[]> summaries = new ArrayList<>();
         MemoryAccount account = MemoryAccount.current();
         ScatterGather.Task<Tile> task = (node, tiles, answers) -> {
@@ -173,7 +172,7 @@ public final class TrixelSummaryService {
                     .setTimes(ModelWire.encode(key.times()))
                     .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
                     .build();
-            jobTrafficCounter.ask(
+            traffic.ask(
                     node,
                     PeersGrpc.getSummariseMethod(),
                     request,
@@ -190,7 +189,7 @@ public final class TrixelSummaryService {
                 tile -> tile,
                 tile -> plan.batches(join.dataset(), key.times().intersection(tile.period())));
         List<Tile> lacking = new ScatterGather<>(
-                        network, replicas, task, new IdleTimeout(Duration.ZERO), jobTrafficCounter::countRetry)
+                        network, replicas, task, new IdleTimeout(Duration.ZERO), traffic::countRetry)
                 .dividedBy(tile -> catalog.tileMap().leaves(tile, key::overlaps))
                 .run(baseTiles(plan, join, key));
         if (!lacking.isEmpty()) {
@@ -225,9 +224,9 @@ public final class TrixelSummaryService {
                             account -> cpu.compute(
                                     share,
                                     () -> account.call(() -> {
-                                        TileInputLoader reading = new TileInputLoader(plan, tile, pieces);
-                                        return reading.attempt(() ->
-                                                TrixelSummary.of(join, trixel, reading.ownedPartners(join, times)));
+                                        TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
+                                        return loader.attempt(() ->
+                                                TrixelSummary.of(join, trixel, loader.ownedPartners(join, times)));
                                     })))
                     .ifPresent(summary -> out.accept(JobFrame.newBuilder()
                             .setPartial(answer.setContent(UnsafeByteOperations.unsafeWrap(summary)))));

@@ -199,7 +199,7 @@ class HintedHandoffTest implements PeerNetwork {
     }
 
     @Override
-    public RepairRateLimiter linkBudget() {
+    public RepairRateLimiter repairRateLimiter() {
         throw new UnsupportedOperationException();
     }
 }

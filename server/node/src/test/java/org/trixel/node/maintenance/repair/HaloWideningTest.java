@@ -249,7 +249,7 @@ class HaloWideningTest implements PeerNetwork {
     }
 
     @Override
-    public RepairRateLimiter linkBudget() {
+    public RepairRateLimiter repairRateLimiter() {
         throw new UnsupportedOperationException();
     }
 

@@ -77,7 +77,7 @@ class SupplementDonorsTest {
         }
 
         @Override
-        public RepairRateLimiter linkBudget() {
+        public RepairRateLimiter repairRateLimiter() {
             throw new UnsupportedOperationException();
         }
 

@@ -45,7 +45,7 @@ class SiteOffloadTest {
     }
 
     @Test
-    void aBusySiteSpillsToAQuietOneButNotEverything() {
+    void aBusySiteOffloadsToAQuietOneButNotEverything() {
         SiteOffload siteOffload = spill(10, 0, JobLimits.DEFAULT);
         List<Optional<Member>> mergers =
                 Stream.generate(() -> siteOffload.mergerFor(HEAVY)).limit(100).toList();

@@ -14,7 +14,7 @@ import org.trixel.model.time.TimeRange;
 /** Every third bucket lacks an outline, and has two pages of batches. */
 class DatasetSpanTest {
     private static final long BUCKET = Tiling.DEFAULT.bucketMillis();
-    private static final int BUCKETS = 3 * DatasetSpanCursor.OUTLINES_A_PAGE + 1;
+    private static final int BUCKETS = 3 * DatasetSpanCursor.BUCKETS_A_PAGE + 1;
 
     private final CatalogView catalog = Reflection.newProxy(CatalogView.class, (_, method, arguments) -> {
         TimeRange times = (TimeRange) arguments[1];
@@ -29,11 +29,11 @@ class DatasetSpanTest {
     });
 
     @Test
-    void pagesOfOutlinesAndOfBatchesCoverTheTimesOnce() {
+    void pagesOfStatisticsAndOfBatchesCoverTheTimesOnce() {
         long time = 0;
         for (DatasetSpan datasetSpan : DatasetSpan.over(catalog, SWATH, new TimeRange(0, BUCKETS * BUCKET), 0)) {
             TimeRange times = switch (datasetSpan) {
-                case DatasetSpan.Outlined(BucketStatistics bucketStatistics) -> bucketStatistics.bucket();
+                case DatasetSpan.Summarised(BucketStatistics bucketStatistics) -> bucketStatistics.bucket();
                 case DatasetSpan.Listed(TimeRange listed) -> listed;
             };
             assertThat(times.start()).isEqualTo(time);

@@ -12,7 +12,7 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.Slice;
 
 /** One class's use of a link. */
-record TrafficClassQueue(WanLink link, TrafficClass trafficClass) {
+record PacedSender(WanLink link, TrafficClass trafficClass) {
 
     /** Blocks for as long as the message may take. Whole, a parcel would hold a slow link for a good part of a second. */
     void send(Object message, Consumer<Slice.Builder> slices) {
@@ -27,14 +27,14 @@ record TrafficClassQueue(WanLink link, TrafficClass trafficClass) {
 
     /** Sends a message as it is serialised, so that no site needs a second copy of it on the heap. */
     private static final class Slicer extends OutputStream {
-        private final TrafficClassQueue trafficClassQueue;
+        private final PacedSender sender;
         private final int messageBytes;
         private final Consumer<Slice.Builder> slices;
         private int sentBytes;
         private ByteBuffer slice;
 
-        Slicer(TrafficClassQueue trafficClassQueue, int messageBytes, Consumer<Slice.Builder> slices) {
-            this.trafficClassQueue = trafficClassQueue;
+        Slicer(PacedSender sender, int messageBytes, Consumer<Slice.Builder> slices) {
+            this.sender = sender;
             this.messageBytes = messageBytes;
             this.slices = slices;
             slice = nextSlice();
@@ -63,12 +63,11 @@ record TrafficClassQueue(WanLink link, TrafficClass trafficClass) {
         }
 
         private ByteBuffer nextSlice() {
-            return ByteBuffer.allocate(Math.min(
-                    messageBytes - sentBytes, trafficClassQueue.link.sliceBytes(trafficClassQueue.trafficClass)));
+            return ByteBuffer.allocate(Math.min(messageBytes - sentBytes, sender.link.sliceBytes(sender.trafficClass)));
         }
 
         private void sendSlice() {
-            Duration wait = trafficClassQueue.link.reserve(trafficClassQueue.trafficClass, slice.capacity());
+            Duration wait = sender.link.reserve(sender.trafficClass, slice.capacity());
             if (wait.isPositive()) {
                 InterruptibleWaits.sleep(wait);
             }
