@@ -18,10 +18,10 @@ import java.util.concurrent.TimeoutException;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
-import org.trixel.cluster.process.Concurrently;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.Node;
 import org.trixel.node.process.Logging;
+import org.trixel.protocol.rpc.TaskGroup;
 
 /**
  * Goes through the common commands against six nodes in this JVM. The launcher runs it after each build and has the
@@ -83,10 +83,7 @@ final class TrainingRun {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {
-            Concurrently.map(nodes, node -> {
-                node.close();
-                return node;
-            });
+            TaskGroup.forEach(nodes, Node::close);
         }
     }
 

@@ -10,12 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.trixel.cluster.process.Await;
-import org.trixel.cluster.process.Concurrently;
 import org.trixel.cluster.process.PortAllocator;
 import org.trixel.model.federation.Member;
 import org.trixel.node.Node;
 import org.trixel.node.process.CrashReportProcess;
 import org.trixel.node.process.NodeProcess;
+import org.trixel.protocol.rpc.TaskGroup;
 
 /** Starts and stops a cluster's processes, and keeps the roster in step with them. */
 final class ClusterProcesses {
@@ -119,10 +119,7 @@ final class ClusterProcesses {
                     .map(clusterState::node)
                     .filter(this::isRunning)
                     .toList();
-            Concurrently.map(running, node -> {
-                folder.daemon(node.name()).stop(node.pid());
-                return node;
-            });
+            TaskGroup.forEach(running, node -> folder.daemon(node.name()).stop(node.pid()));
             if (clusterState.nodes().stream().noneMatch(this::isRunning)) {
                 folder.emulator().stop(clusterState.emulatorPid());
             }

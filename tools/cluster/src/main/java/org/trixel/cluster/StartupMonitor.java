@@ -9,12 +9,12 @@ import java.util.function.LongConsumer;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.process.Await;
-import org.trixel.cluster.process.Concurrently;
 import org.trixel.cluster.process.PortAllocator;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.TaskGroup;
 
 /** Watches nodes that were just started. A node that ends meanwhile is an error that quotes its log. */
 final class StartupMonitor {
@@ -41,7 +41,7 @@ final class StartupMonitor {
 
     void awaitAllReady(List<LocalNode> nodes, LongConsumer readyCount) {
         AtomicLong ready = new AtomicLong();
-        Concurrently.map(nodes, node -> {
+        TaskGroup.forEach(nodes, node -> {
             try (TrixelClient client = clientOf(node)) {
                 awaitAnswer(node, client);
                 if (!await(node, PATIENCE, client::isReady)) {
@@ -49,7 +49,6 @@ final class StartupMonitor {
                 }
             }
             readyCount.accept(ready.incrementAndGet());
-            return node;
         });
     }
 

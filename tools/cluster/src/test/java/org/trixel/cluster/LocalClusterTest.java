@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.link.WanSpec;
 import org.trixel.cluster.process.Await;
-import org.trixel.cluster.process.Concurrently;
+import org.trixel.protocol.rpc.TaskGroup;
 
 /** Real processes. */
 @Timeout(300)
@@ -39,8 +41,10 @@ class LocalClusterTest {
         assertThat(cluster.startNode("tallgrass-1"))
                 .as("ready without a quorum")
                 .isFalse();
-        assertThat(Concurrently.map(List.of("fjordvik-1", "oakmere-1", "oakmere-1"), cluster::startNode))
-                .containsOnly(true);
+        Queue<Boolean> started = new ConcurrentLinkedQueue<>();
+        TaskGroup.forEach(
+                List.of("fjordvik-1", "oakmere-1", "oakmere-1"), name -> started.add(cluster.startNode(name)));
+        assertThat(started).containsOnly(true);
         assertThat(cluster.nodes()).allMatch(cluster::isRunning).doesNotContainAnyElementsOf(before);
     }
 

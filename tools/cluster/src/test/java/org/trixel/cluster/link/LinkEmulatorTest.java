@@ -9,17 +9,19 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.trixel.cluster.process.Concurrently;
 import org.trixel.cluster.process.PortAllocator;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
+import org.trixel.protocol.rpc.TaskGroup;
 
 /** Times here are lower bounds, which no slow machine can break. */
 @Timeout(60)
@@ -45,9 +47,11 @@ class LinkEmulatorTest {
         new Random(1).nextBytes(sent);
         try (var emulator = new LinkEmulator(federation, new WanSpec(List.of(100.0), 16), 2);
                 var server = new ServerSocket(port, 8, InetAddress.getLoopbackAddress())) {
-            Thread.startVirtualThread(() -> Concurrently.map(List.of(1, 2), _ -> echoAtEnd(server)));
+            Thread.startVirtualThread(() -> TaskGroup.forEach(List.of(1, 2), _ -> echoAtEnd(server)));
             long start = System.nanoTime();
-            assertThat(Concurrently.map(List.of(1, 2), _ -> exchange(sent))).containsExactly(sent, sent);
+            Queue<byte[]> echoes = new ConcurrentLinkedQueue<>();
+            TaskGroup.forEach(List.of(1, 2), _ -> echoes.add(exchange(sent)));
+            assertThat(echoes).containsExactly(sent, sent);
             // 1 MB at 2 MB/s out, a handshake and a round trip, and then at least one reply of 0.5 MB.
             assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofMillis(900));
             assertThat(emulator.traffic())
