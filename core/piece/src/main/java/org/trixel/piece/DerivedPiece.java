@@ -7,9 +7,11 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 
 /**
- * A piece that is being made from other pieces. Their size says little of its own, since a block that is encoded again
- * may not compress as it did. So each block is counted as it is made, against a limit and the current {@link
- * MemoryAccount}. Not thread-safe.
+ * Builds a piece out of other pieces, within a limit on its size, for a split, a compaction or a halo supplement.
+ *
+ * <p>The size of the sources says little about the result's, since a block that is encoded again may not compress as it
+ * did. So each block is counted as it is made, against {@link #MAX_BYTES} and the current {@link MemoryAccount}. Not
+ * thread-safe.
  */
 public final class DerivedPiece {
     /** Twice what an ingest may make, and half of what a message may carry. */
@@ -26,14 +28,16 @@ public final class DerivedPiece {
     private long length;
     private long heapBytes;
 
-    /** Returns a block that is meant for the next patch. Fails with {@link ErrorCode#LIMIT_EXCEEDED}. */
+    /**
+     * Counts a block of the next patch against the limit, and returns it. Fails with {@link ErrorCode#LIMIT_EXCEEDED}.
+     */
     byte[] count(byte[] block) {
         grow(block.length, block.length + HEAP_BYTES_PER_BLOCK);
         YieldPoint.offer();
         return block;
     }
 
-    /** All its blocks must have been counted. */
+    /** All the patch's blocks must have passed through {@link #count}. */
     public void add(EncodedPatch patch) {
         int before = writer.headerSize();
         writer.add(patch);
@@ -49,7 +53,7 @@ public final class DerivedPiece {
         return heapBytes;
     }
 
-    /** Ends it. Only the result stays charged. */
+    /** Finishes the piece. Only the result stays charged to the memory account. */
     public byte[] toBytes() {
         account.add(MemoryUse.PIECES, writer.size());
         byte[] bytes = writer.toBytes();
@@ -57,7 +61,7 @@ public final class DerivedPiece {
         return bytes;
     }
 
-    /** Ends it, and takes back its charges. */
+    /** Abandons the piece, and releases its charges to the memory account. */
     public void discard() {
         account.add(MemoryUse.PIECES, -heapBytes);
     }

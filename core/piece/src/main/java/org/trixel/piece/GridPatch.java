@@ -3,8 +3,9 @@ package org.trixel.piece;
 import org.trixel.model.dataset.RectilinearGrid;
 
 /**
- * The cells of a {@link RectilinearGrid} that a tile has in one rectangle of {@link #ROWS} by {@link #COLUMNS}, whose
- * corner is a multiple of that size. Cells are numbered row by row, and eastward within a row.
+ * A {@link Patch} of a {@link RectilinearGrid}: the cells that a tile has in one rectangle of {@link #ROWS} by
+ * {@link #COLUMNS}, whose corner is a multiple of that size. It stores no positions, only a 64-bit mask of the cells in
+ * each row. Cells are numbered row by row, and eastward within a row.
  */
 public non-sealed interface GridPatch extends Patch {
     int ROWS = 32;

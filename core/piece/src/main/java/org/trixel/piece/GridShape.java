@@ -5,7 +5,10 @@ import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.bitmap.CellMask;
 
-/** The cells of a {@link GridPatch}: a mask for each of the {@link GridPatch#ROWS} rows of its rectangle. */
+/**
+ * Says which cells a {@link GridPatch} has: the corner of its rectangle, and a bit mask for each of the
+ * {@link GridPatch#ROWS} rows. It is stored in the piece's header.
+ */
 public final class GridShape implements PatchShape {
     private static final int MAX_RECTANGLES = 1 << 24;
 
@@ -14,7 +17,7 @@ public final class GridShape implements PatchShape {
     private final long[] rowMasks;
     private final CellMask cells;
 
-    /** Takes the masks over. */
+    /** Takes ownership of the array of masks. */
     public GridShape(int firstRow, int firstColumn, long[] rowMasks) {
         this.firstRow = firstRow;
         this.firstColumn = firstColumn;

@@ -5,7 +5,7 @@ import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.Corruption;
 
-/** Times in a header, each as its difference from an earlier one. */
+/** Delta encoding of the times in a piece's header: each is stored as its difference from an earlier one. */
 final class HeaderTimes {
     private HeaderTimes() {}
 

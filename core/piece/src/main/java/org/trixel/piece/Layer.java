@@ -3,12 +3,16 @@ package org.trixel.piece;
 import org.trixel.model.cells.Packing;
 
 /**
- * The values of one layer of a {@link Patch}, unpacked. Used by one thread at a time.
+ * Reads the values of one layer (a variable, or one level of it) of a {@link Patch}, step by step, with the file's
+ * scale and offset applied. This is the interface between storage and scans. Used by one thread at a time.
  *
- * <p>They are stored as two bitmaps and the non-zero values, so kernels that take them in that form do the least work.
- * A bitmap has {@link #WORDS} words. In a {@link GridPatch}, word {@code r} is row {@code r}, with the bits of {@link
- * GridPatch#rowMask}. In a {@link PointPatch}, cell {@code c} is bit {@code c % 64} of word {@code c / 64}. Bits that
- * are no cell of the patch are clear. A cell in neither bitmap is +0; minus zero counts as non-zero.
+ * <p>A step is stored as a bitmap of the missing cells, a bitmap of the non-zero cells, and the non-zero values.
+ * {@link #decode} expands all that. The other methods let a scan filter and add values in their encoded form, which is
+ * much less work.
+ *
+ * <p>A bitmap has {@link #WORDS} words. In a {@link GridPatch}, word {@code r} is row {@code r}, with the bits of
+ * {@link GridPatch#rowMask}. In a {@link PointPatch}, cell {@code c} is bit {@code c % 64} of word {@code c / 64}. Bits
+ * that are no cell of the patch are clear. A cell in neither bitmap is +0; minus zero counts as non-zero.
  */
 public interface Layer {
 
@@ -21,28 +25,30 @@ public interface Layer {
      */
     int verify(int step);
 
-    /** Roughly, in the heap. */
+    /** Roughly its size in the heap. */
     int bytesHeld();
 
     /** Writes the value of each of the patch's cells, with NaN for missing, from index 0 on. */
     void decode(int step, double[] values);
 
-    /** The layer's own array, which is good until another step is asked for. No value is touched. */
+    /** The bitmap of missing cells, in an array that is valid until another step is asked for. Decodes no value. */
     long[] missing(int step);
 
-    /** As {@link #missing}, which it never overlaps. */
+    /** The bitmap of non-zero cells. It is valid as long as {@link #missing}, and never overlaps that. */
     long[] nonZero(int step);
 
-    /** False only if that bitmap is empty. */
+    /** False only if the bitmap of missing cells is empty. */
     boolean hasMissing(int step);
 
-    /** As {@link #hasMissing}. */
+    /** False only if the bitmap of non-zero cells is empty. */
     boolean hasNonZeros(int step);
 
     /** True only if every cell of the patch is in the non-zero bitmap. */
     boolean hasOnlyNonZeros(int step);
 
-    /** Writes the values of the cells in the non-zero bitmap, in order and from index 0 on, and returns their number. */
+    /**
+     * Writes the values of the cells in the non-zero bitmap, in order and from index 0 on, and returns their number.
+     */
     int nonZeros(int step, double[] values);
 
     /**
@@ -52,14 +58,14 @@ public interface Layer {
     void pick(int step, long[] chosen, int[] places, double[] values, int at);
 
     /**
-     * Adds the value at bit {@code b} of word {@code w} of a bitmap, unless it is missing, to {@code sums[starts[w] + b]}.
-     * The step must have a {@link #floatQuantum}.
+     * Adds the value at bit {@code b} of word {@code w} of a bitmap, unless it is missing, to {@code sums[starts[w] +
+     * b]}. The step must have a {@link #floatQuantum}.
      */
     void addFloats(int step, long[] cells, int[] starts, double[] sums);
 
     /**
-     * Clears the non-zero cells of a bitmap that are not below a limit; or, unless {@code keepsBelow}, those that are. The
-     * step must have a {@link #floatQuantum}.
+     * Clears the non-zero cells of a bitmap that are not below a limit; or, unless {@code keepsBelow}, those that are.
+     * The step must have a {@link #floatQuantum}.
      */
     void retainFloats(int step, double limit, boolean keepsBelow, long[] cells);
 
@@ -73,14 +79,15 @@ public interface Layer {
     int palette(int step, double[] values);
 
     /**
-     * Writes a bit for each non-zero value, in order: whether its place in a {@link #palette} of more than one is set in
-     * {@code chosen}. Later bits are undefined.
+     * Writes a bit for each non-zero value, in order: whether its place in a {@link #palette} of more than one is set
+     * in {@code chosen}. Later bits are undefined.
      */
     void match(int step, int chosen, long[] stream);
 
     /**
      * Clears the cells of a bitmap whose value is not in a set of the whole numbers from 0 to 15, and the missing ones
-     * unless {@code whenMissing} is all ones. Does nothing, and returns false, unless the step is stored as such classes.
+     * unless {@code whenMissing} is all ones. Does nothing, and returns false, unless the step is stored as such
+     * classes.
      */
     boolean retainClasses(int step, int classes, long whenMissing, long[] cells);
 
@@ -90,22 +97,22 @@ public interface Layer {
     /** Whether a step's numbers, before its {@link #packing}, are all float32. */
     boolean givesFloats(int step);
 
-    /** {@link Packing#NONE} itself if there is none. */
+    /** The step's scale and offset, or {@link Packing#NONE} itself if it has none. */
     Packing packing(int step);
 
-    /** A power of two that divides each of a step's values, or 0 unless they are the very {@link #floats}. */
+    /** A power of two that divides each of a step's values, if those are plain {@link #floats}; otherwise 0. */
     double floatQuantum(int step);
 
     /**
-     * As {@link #nonZeros}, but before the packing and from index {@code at} on. It may overwrite 16 more. The step must
-     * {@link #givesFloats give floats}.
+     * As {@link #nonZeros}, but before the packing and from index {@code at} on. It may overwrite 16 more. The step
+     * must {@link #givesFloats give floats}.
      */
     int floats(int step, float[] numbers, int at);
 
     /**
-     * Adds the bits of {@code number * scale + addend}, for each of the {@link #floats} that has its bit set in {@code
-     * kept}, to the total with its index. Neither operation may round. The totals need 64 to spare. Returns false, and does
-     * nothing, unless they are plain floats of one sign that can be added straight from their codes.
+     * Adds the bits of {@code number * scale + addend}, for each of the {@link #floats} that has its bit set in
+     * {@code kept}, to the total with its index. Neither operation may round. The totals need 64 to spare. Returns
+     * false, and does nothing, unless they are plain floats of one sign that can be added straight from their codes.
      */
     boolean addBits(int step, long[] kept, float scale, float addend, int[] totals);
 }

@@ -7,8 +7,9 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.piece.codec.BlockBuffer;
 
 /**
- * Cells of one piece that lie close together, at one or more steps: the grain at which values are read and checked.
- * A patch is used by one thread at a time.
+ * Up to {@link #MAX_CELLS} neighbouring cells of one {@link Piece}, at up to {@link #MAX_STEPS} steps, stored by column
+ * like a row group in Parquet. Scans go through a piece patch by patch. They can skip a patch by its {@link #extent}
+ * and {@link #times}, and they read and checksum only the layers that they need. Used by one thread at a time.
  */
 public sealed interface Patch permits GridPatch, PointPatch {
     int MAX_CELLS = 2048;
@@ -17,7 +18,7 @@ public sealed interface Patch permits GridPatch, PointPatch {
     /** Whether the tile holds these cells' centres and times. Only owned cells drive a job; the rest are its halo. */
     boolean isOwned();
 
-    /** At each step. */
+    /** The number of cells at each step. */
     int cellCount();
 
     /** In microdegrees. */
@@ -43,11 +44,11 @@ public sealed interface Patch permits GridPatch, PointPatch {
 
     long time(int step, int cell);
 
-    /** Reads a layer and verifies its checksum; throws {@link ErrorCode#CORRUPT_DATA} if it is damaged. */
+    /** Reads a layer and verifies its checksum; throws {@link ErrorCode#CORRUPT_DATA} if it is corrupt. */
     default Layer layer(int layer) {
         return layer(layer, new BlockBuffer());
     }
 
-    /** The layer is of use only until the buffer takes another. */
+    /** Reads a layer into a buffer. It is valid only until the buffer takes another block. */
     Layer layer(int layer, BlockBuffer buffer);
 }

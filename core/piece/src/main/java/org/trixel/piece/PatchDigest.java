@@ -5,7 +5,10 @@ import org.trixel.mesh.Box;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.codec.LittleEndian;
 
-/** Half of a SHA-256 of a patch's positions, times and indexes, as they are stored. */
+/**
+ * A content hash of a {@link PointPatch}: half of a SHA-256 of its positions, times and indexes, as they are stored.
+ * Scans cache the results of joins under it, since patches with equal digests have the same cells.
+ */
 public record PatchDigest(long first, long second) {
     /** The block's numbers count from the extent's corner and the first time. */
     static PatchDigest of(int cellCount, Box extent, TimeRange times, byte[] block) {

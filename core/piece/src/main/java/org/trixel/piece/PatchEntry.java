@@ -10,7 +10,7 @@ import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.Corruption;
 
 /**
- * What the header of a piece says about one patch.
+ * One patch's entry in a {@link PieceHeader}: which cells and steps the patch has, and where its blocks lie.
  *
  * @param steps an index into {@link PieceHeader#stepLists}
  * @param blockStarts where each block starts in the piece, and where the last one ends

@@ -3,7 +3,7 @@ package org.trixel.piece;
 import org.trixel.mesh.Box;
 import org.trixel.model.cells.CellPositions;
 
-/** Boxes around the centres of cells. */
+/** Computes the bounding box of a patch's cell centres, in microdegrees. */
 public final class PatchExtents {
     private PatchExtents() {}
 

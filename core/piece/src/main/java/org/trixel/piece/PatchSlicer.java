@@ -15,8 +15,11 @@ import org.trixel.piece.codec.value.FrameReader;
 import org.trixel.piece.codec.value.FrameSlicer;
 
 /**
- * Makes smaller patches of one that is stored. It reads and verifies each block when it is first needed, and keeps it for
- * the next slice if there is room: a patch may decode to thousands of times its size. Not thread-safe.
+ * Copies a subset of a stored patch's cells and steps into a new patch, without decoding any value. Tile splits and
+ * halo supplements are made of such slices.
+ *
+ * <p>It reads and verifies each block when it is first needed. It keeps the block for the next slice only if there is
+ * room, since a patch may decode to thousands of times its size. Not thread-safe.
  */
 public final class PatchSlicer {
     /** Room for the largest patch of an ingest, if it is not compressed. */
@@ -39,7 +42,7 @@ public final class PatchSlicer {
         this.frames = new FrameReader[blocks.length];
     }
 
-    /** Of a {@link PointPatch}. */
+    /** Only for a {@link PointPatch}. */
     public CellPositions positions() {
         return points().positions();
     }

@@ -9,7 +9,10 @@ import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.Corruption;
 
-/** The steps of a patch: some steps of a grid in order of time, or one granule. The patches of a piece share them. */
+/**
+ * The ingest units that a patch covers: time steps of a grid, in order of time, or one granule of a swath. A piece's
+ * header stores each distinct list once, and its patches refer to that.
+ */
 public record PatchSteps(List<Entry> entries) {
     private static final int GRANULE = 0;
 

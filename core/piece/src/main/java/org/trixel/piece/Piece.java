@@ -18,7 +18,14 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.value.FrameReader;
 
-/** The cells that one batch gave one tile. Immutable and thread-safe. Any damage is {@link ErrorCode#CORRUPT_DATA}. */
+/**
+ * Reads a piece: the immutable, columnar file that holds the cells which one batch of an ingest gave one tile, with
+ * their halo. Pieces are the unit of replication, repair and storage.
+ *
+ * <p>Opening a piece reads only its header. A scan then asks for its {@link #patches}, which read their blocks on
+ * demand. {@code docs/storage-format.md} describes the bytes. Thread-safe. Any corruption is reported as
+ * {@link ErrorCode#CORRUPT_DATA}.
+ */
 public final class Piece {
     private final PieceBytes bytes;
     private final PieceHeader header;
@@ -33,7 +40,7 @@ public final class Piece {
         return open(bytes, bytes.length());
     }
 
-    /** For a piece from outside. A header takes up to 50 times its length in the heap. */
+    /** For an untrusted piece. A header takes up to 50 times its length in the heap. */
     public static Piece open(PieceBytes bytes, int maxHeaderBytes) {
         return new Piece(bytes, PieceHeader.read(bytes, maxHeaderBytes));
     }
@@ -50,7 +57,7 @@ public final class Piece {
                                 || StoredGridPatch.extentOf(cells, grid).overlaps(places)));
     }
 
-    /** The most bytes of header that opening these would read, even if they are damaged. */
+    /** The most bytes of header that opening the piece would read, even if it is corrupt. */
     public static int maxHeaderBytes(PieceBytes bytes) {
         return PieceHeader.statedLength(bytes);
     }
@@ -60,17 +67,19 @@ public final class Piece {
         return header.isWhole();
     }
 
-    /** For another scan, which then need not read the header. */
+    /** Returns the piece for another scan, which then need not read the header. */
     public Piece reopen() {
         return new Piece(bytes.reopen(), header);
     }
 
-    /** Roughly, in the heap. */
+    /** Roughly the size of its header in the heap. */
     public int bytesHeld() {
         return Math.clamp(header.bytesHeld(), 0, Integer.MAX_VALUE);
     }
 
-    /** Checks every checksum and every bound. It holds one patch at a time, since a halo supplement may have millions. */
+    /**
+     * Checks every checksum and every bound. It holds one patch at a time, since a halo supplement may have millions.
+     */
     public static void verify(byte[] bytes) {
         verify(PieceBytes.of(bytes));
     }

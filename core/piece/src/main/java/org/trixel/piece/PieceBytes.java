@@ -3,7 +3,10 @@ package org.trixel.piece;
 import java.util.Objects;
 import org.trixel.model.error.ErrorCode;
 
-/** The bytes of a piece, wherever they lie. Thread-safe, and there is nothing to close. */
+/**
+ * Random access to the bytes of one piece, whether they are in an array or on a node's disk. Thread-safe, and there is
+ * nothing to close.
+ */
 public interface PieceBytes {
     int length();
 
@@ -22,7 +25,7 @@ public interface PieceBytes {
         return read(0, length());
     }
 
-    /** The same bytes, without what has been learnt of how best to read them, which soon goes out of date. */
+    /** The same bytes, without any notes on which of them are in the page cache, since those soon go out of date. */
     default PieceBytes reopen() {
         return this;
     }

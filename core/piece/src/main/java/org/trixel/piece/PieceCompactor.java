@@ -12,10 +12,13 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.ChecksummedBlock;
 
 /**
- * Makes one piece of several that belong to the same tile and dataset. Steps of the same cells are joined into patches
- * as long as a bulk ingest's; a granule's patches stay as they are. No value is encoded again, and the same pieces in
- * the same order give the same bytes. It holds the result, and one layer of one patch besides, and charges the current
- * {@link MemoryAccount}. A result too long for a {@link DerivedPiece} is refused. Not thread-safe.
+ * Compacts several pieces of the same tile and dataset into one. A holder runs it when the batches of many small
+ * ingests are compacted, so that scans open fewer pieces.
+ *
+ * <p>Steps of the same cells are joined into patches as long as a bulk ingest's; a granule's patches stay as they are.
+ * No value is encoded again, and the same pieces in the same order give the same bytes. It holds the result and one
+ * layer of one patch in memory, and charges the current {@link MemoryAccount}. A result too long for a
+ * {@link DerivedPiece} is refused. Not thread-safe.
  */
 public final class PieceCompactor {
     /** The new index of a unit that is to be left out. */

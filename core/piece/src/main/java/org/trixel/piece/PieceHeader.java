@@ -13,10 +13,11 @@ import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.LittleEndian;
 
 /**
- * The start of a piece, which lists its patches. {@code docs/storage-format.md} describes it field by field.
+ * The parsed header of a piece, which is the directory of its patches. {@code docs/storage-format.md} describes it
+ * field by field.
  *
  * @param isWhole false if patches that its reader did not need may have been left out
- * @param bytesHeld roughly, in the heap; summed as it is read, since every scan of the piece asks
+ * @param bytesHeld roughly its size in the heap; summed as it is read, since every scan of the piece asks
  */
 record PieceHeader(List<PatchSteps> stepLists, List<PatchEntry> patches, boolean isWhole, long bytesHeld) {
     /** The magic, the version, the length of the rest, and its checksum. */

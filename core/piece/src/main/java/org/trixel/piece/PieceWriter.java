@@ -8,7 +8,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.trixel.piece.codec.ByteWriter;
 
-/** Gathers patches into the bytes of one piece. It shares their blocks until the end. */
+/**
+ * Serialises {@link EncodedPatch}es as one piece: a header that lists them, and then their blocks. It keeps references
+ * to the blocks, and copies them only in {@link #toBytes}. Not thread-safe.
+ */
 public final class PieceWriter {
     private final Map<PatchSteps, Integer> stepListNumbers = new HashMap<>();
     private final ByteWriter stepLists = new ByteWriter(32);

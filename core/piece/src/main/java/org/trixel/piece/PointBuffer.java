@@ -11,8 +11,9 @@ import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.position.CurveReader;
 
 /**
- * Memory for the positions of one {@link PointPatch} after another. Times and indexes are decoded only if they are asked
- * for. The arrays are by cell, may be longer than the patch, and must not be changed. Not thread-safe.
+ * A reusable buffer into which a scan decodes the positions of one {@link PointPatch} after another. Times and indexes
+ * are decoded only if they are asked for. The arrays are indexed by cell, may be longer than the patch, and must not be
+ * changed. Not thread-safe.
  */
 public final class PointBuffer {
     private static final String TIME_OUTSIDE = "a cell's time lies outside its patch";
@@ -122,7 +123,7 @@ public final class PointBuffer {
                 Arrays.copyOf(times(), shape.hasTimes() ? count() : 0));
     }
 
-    /** Only once. */
+    /** May be called only once for each patch. */
     long[] indexesInFile() {
         long[] indexes = new long[CurveReader.roomFor(count())];
         curves.read(indexesPart, count(), 0, indexes);

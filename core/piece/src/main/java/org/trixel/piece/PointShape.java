@@ -8,8 +8,10 @@ import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.bitmap.CellMask;
 
 /**
- * The cells of a {@link PointPatch}. Their positions are the patch's first block.
+ * What a piece's header says of a {@link PointPatch}'s cells, so that a scan can skip the patch without reading it. The
+ * positions themselves are the patch's first block.
  *
+ * @param extent a bounding box of the cells' centres
  * @param times holds each cell's time for a swath, and is empty for a grid
  */
 public record PointShape(int cellCount, Box extent, TimeRange times, PatchDigest digest) implements PatchShape {

@@ -10,7 +10,10 @@ import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.position.CurveWriter;
 
-/** Writes where the cells of a {@link PointPatch} lie: places, times and indexes, which {@link PointBuffer} reads apart. */
+/**
+ * Encodes the block of positions of a {@link PointPatch}: the cells' latitudes and longitudes, their times if they are
+ * of a swath, and their indexes in their file. {@link PointBuffer} can decode each of the three on its own.
+ */
 public final class PointWriter {
     /** A shape and the block of positions that goes with it. */
     public record Encoded(PointShape shape, byte[] block) {

@@ -10,7 +10,10 @@ import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameReader;
 
-/** The steps that stored patches have of the very same cells, to be joined into as few patches as possible. */
+/**
+ * Collects, for the {@link PieceCompactor}, the steps of all source patches that have exactly the same cells, and joins
+ * those steps into as few patches as possible.
+ */
 final class StepStack {
     record Source(PieceBytes piece, PatchEntry patch, int frameCount) {
         byte[] block(int block) {
@@ -36,29 +39,29 @@ final class StepStack {
     }
 
     void writeTo(DerivedPiece piece) {
-        for (List<Step> lane : generations()) {
-            int patches = Math.ceilDiv(lane.size(), Patch.MAX_STEPS);
-            Lists.partition(lane, Math.ceilDiv(lane.size(), patches)).forEach(run -> piece.add(join(run, piece)));
+        for (List<Step> generation : generations()) {
+            int patches = Math.ceilDiv(generation.size(), Patch.MAX_STEPS);
+            Lists.partition(generation, Math.ceilDiv(generation.size(), patches)).forEach(run -> piece.add(join(run, piece)));
         }
     }
 
     /**
-     * A patch's times must rise, but a step that was replaced has the time of its successor. The first lane takes the
-     * last added at each time, so that a scan of the newest version can skip the other lanes.
+     * A patch's times must rise, but a step that was replaced has the time of its successor. The first generation takes
+     * the last added at each time, so that a scan of the newest version can skip the other generations.
      */
     private List<List<Step>> generations() {
-        List<List<Step>> lanes = new ArrayList<>();
+        List<List<Step>> generations = new ArrayList<>();
         int depth = 0;
         for (Step step : steps.reversed().stream()
                 .sorted(Comparator.comparingLong(Step::time))
                 .toList()) {
-            depth = !lanes.isEmpty() && lanes.getFirst().getLast().time() == step.time() ? depth + 1 : 0;
-            if (depth == lanes.size()) {
-                lanes.add(new ArrayList<>());
+            depth = !generations.isEmpty() && generations.getFirst().getLast().time() == step.time() ? depth + 1 : 0;
+            if (depth == generations.size()) {
+                generations.add(new ArrayList<>());
             }
-            lanes.get(depth).add(step);
+            generations.get(depth).add(step);
         }
-        return lanes;
+        return generations;
     }
 
     private static EncodedPatch join(List<Step> run, DerivedPiece piece) {

@@ -7,12 +7,15 @@ import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.codec.Corruption;
 
+/** A {@link GridPatch} of an open {@link Piece}. Its cells' positions come from the axes of the dataset's grid. */
 final class StoredGridPatch extends StoredPatch implements GridPatch {
     private final RectilinearGrid grid;
     private final GridShape shape;
     private final Box extent;
 
-    /** For each cell, its row in the rectangle times {@link #COLUMNS} plus its column there. A whole tile's may not fit. */
+    /**
+     * For each cell, its row in the rectangle times {@link #COLUMNS} plus its column there. A whole tile's may not fit.
+     */
     private @Nullable SoftReference<short[]> places;
 
     StoredGridPatch(PieceBytes bytes, PatchEntry entry, VisibleSteps steps, RectilinearGrid grid) {

@@ -5,7 +5,10 @@ import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.value.FrameReader;
 
-/** A layer whose block has been read and verified. */
+/**
+ * Implements {@link Layer} over a block that has been read and checksummed. It maps each visible step to its frame, and
+ * leaves the decoding to a {@link FrameReader}.
+ */
 final class StoredLayer implements Layer {
     private final FrameReader frames;
     private final int[] frameOfStep;

@@ -3,7 +3,10 @@ package org.trixel.piece;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.codec.BlockBuffer;
 
-/** What both kinds of {@link Patch} do alike. */
+/**
+ * The part of a {@link Patch} that grids and points have in common: its header entry, its visible steps, and the
+ * reading of a layer's block.
+ */
 abstract class StoredPatch {
     final PieceBytes bytes;
     final PatchEntry entry;

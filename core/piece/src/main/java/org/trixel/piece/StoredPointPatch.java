@@ -6,7 +6,10 @@ import org.trixel.mesh.Box;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.time.TimeRange;
 
-/** Reads its positions when they are asked for. It keeps them softly, since a whole tile's may not fit in the heap. */
+/**
+ * A {@link PointPatch} of an open {@link Piece}. It decodes its positions when they are asked for, and caches them by
+ * soft reference, since a whole tile's may not fit in the heap.
+ */
 final class StoredPointPatch extends StoredPatch implements PointPatch {
     private final PointShape shape;
     private @Nullable SoftReference<CellPositions> positions;

@@ -9,11 +9,12 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.TimeRange;
 
 /**
- * The steps of a list that a snapshot sees.
+ * The steps of a {@link PatchSteps} that a reader sees. Pieces are immutable, so the units that were replaced or
+ * deleted by the reader's snapshot are hidden here instead.
  *
- * @param frames for each of them, its place among the {@code frameCount} that are stored
- * @param times holds the time of each step of a grid
- * @param stepTimes of a grid's steps
+ * @param frames for each visible step, its place among the {@code frameCount} that are stored
+ * @param times a range that holds the time of each step of a grid
+ * @param stepTimes the time of each step of a grid
  */
 record VisibleSteps(List<PatchSteps.Entry> entries, int[] frames, int frameCount, TimeRange times, long[] stepTimes) {
     static VisibleSteps of(PatchSteps steps, Schema schema, Predicate<PatchSteps.Entry> isVisible) {

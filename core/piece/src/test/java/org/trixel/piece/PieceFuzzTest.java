@@ -19,9 +19,9 @@ import org.trixel.piece.verify.PieceVerifier;
 import org.trixel.testing.RandomSearch;
 
 /**
- * Whatever the bytes, the decoder reads them or reports corruption; and if the verifier accepts them, all that scans are
- * told about their values is true. Checksums are made right first, so that the fuzzer gets
- * past them. The suite replays the seeds; with {@code JAZZER_FUZZ=1} set, running this test searches for new inputs.
+ * Whatever the bytes, the decoder reads them or reports corruption; and if the verifier accepts them, all that scans
+ * are told about their values is true. Checksums are made right first, so that the fuzzer gets past them. The suite
+ * replays the seeds; with {@code JAZZER_FUZZ=1} set, running this test searches for new inputs.
  */
 class PieceFuzzTest {
     static Stream<byte[]> seeds() {

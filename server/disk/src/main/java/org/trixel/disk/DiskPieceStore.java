@@ -21,8 +21,13 @@ import org.trixel.model.tile.PieceKey;
 import org.trixel.piece.PieceBytes;
 
 /**
- * Keeps pieces in append-only segment files, which alone are the truth, with an index beside them. {@code
- * docs/storage-format.md} describes the files.
+ * A node's log-structured store of pieces, in the manner of Bitcask. Pieces are appended to segment files, and a
+ * RocksDB index maps each key to its place. The segments are the only source of truth, and the index can be rebuilt
+ * from them. {@code docs/storage-format.md} describes the files.
+ *
+ * <p>A put goes through the {@link GroupCommitQueue} to the {@link PieceAppender}. A read finds its record in the
+ * {@link SegmentInventory}, and gets {@link SegmentPieceBytes}. The {@link SegmentRewriter} reclaims the space of
+ * removed pieces. Thread-safe.
  */
 public final class DiskPieceStore implements PieceStore {
     private static final int MAX_OPEN_SEGMENTS = 256;
@@ -38,7 +43,7 @@ public final class DiskPieceStore implements PieceStore {
     private final SegmentRewriter rewriter;
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
-    /** Of the puts under way, which the disk's free space may not show yet. */
+    /** The bytes of the puts under way, which the disk's free space may not show yet. */
     private final AtomicLong promisedBytes = new AtomicLong();
 
     /** Creates the folder if need be, and finds every piece that was synced there. */

@@ -2,7 +2,10 @@ package org.trixel.disk;
 
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Tells whoever runs a scan whether its pieces had to come from the disk. */
+/**
+ * Tells the caller of a scan whether the scan missed the page cache and had to wait for the disk. A node uses that to
+ * steer other scans to the pieces that have just been read.
+ */
 public final class DiskWaits {
     private static final ScopedValue<AtomicBoolean> HAS_WAITED = ScopedValue.newInstance();
 

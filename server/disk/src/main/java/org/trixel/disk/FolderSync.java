@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/** A new file or folder survives a power loss only once the folder that names it has been synced. */
+/**
+ * Creates and syncs folders durably. A new file or folder survives a power loss only once the folder that names it has
+ * been synced.
+ */
 final class FolderSync {
     private FolderSync() {}
 

@@ -5,12 +5,15 @@ import java.util.function.LongSupplier;
 import org.trixel.model.federation.DiskReserve;
 
 /**
- * The free space on a store's disk. Pieces leave the {@link DiskReserve}.
+ * Decides whether a write fits on the store's disk. New pieces must leave the {@link DiskReserve} free, so that the
+ * catalog and the rewriting of segments still have room on a full disk.
  *
  * @param cheapRewriteBytes a segment with no more live bytes than this is rewritten however little that frees
  */
 record FreeSpace(LongSupplier freeBytes, long reserve, long cheapRewriteBytes) {
-    /** Unlike the reserve and the segments, this does not shrink with the disk: copying takes no longer on a small one. */
+    /**
+     * Unlike the reserve and the segments, this does not shrink with the disk: copying takes no longer on a small one.
+     */
     private static final long MAX_CHEAP_REWRITE_BYTES = 8 << 20;
 
     /** The folder must exist. */

@@ -20,8 +20,9 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.PieceKey;
 
 /**
- * Runs puts, and every other change, on a thread of its own. Puts that arrive during one sync share the next, and a
- * caller's interrupt cannot reach the file.
+ * Group commit on a single writer thread: puts that arrive during one sync are written together, and share the next.
+ * Every other change to the store runs on that thread too. A caller's interrupt therefore cannot reach a file, which it
+ * would close.
  */
 final class GroupCommitQueue implements AutoCloseable {
     interface Writer {
@@ -64,7 +65,7 @@ final class GroupCommitQueue implements AutoCloseable {
         }
     }
 
-    /** Between puts. If the caller is interrupted first, it may run all the same. */
+    /** Runs work between puts. If the caller is interrupted first, it may run all the same. */
     <T> T call(Callable<T> work) throws IOException {
         try {
             return thread.submit(work).get();

@@ -3,7 +3,10 @@ package org.trixel.disk;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
-/** RocksDB failed a call. */
+/**
+ * An unchecked wrapper for a failure of RocksDB in the {@link PieceIndex}. The {@link SegmentInventory} catches it, and
+ * has the index opened again.
+ */
 final class IndexFailure extends RuntimeException {
     private final boolean isOutOfSpace;
 

@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Brings the index up to date with the segments, after a crash, a power loss or the loss of the index itself. */
+/**
+ * Crash recovery by log replay. It scans the segments from the last record that the {@link PieceIndex} knows, and
+ * indexes every whole record after that. If the index was lost, that means all the segments.
+ */
 record IndexRecovery(SegmentFiles segments, PieceIndex index) {
 
     /** Returns the highest segment number ever used. It must not be used again, even if its file is gone. */

@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Map;
 import org.trixel.model.tile.PieceKey;
 
-/** Writes pieces, syncs them and indexes them. For the store's writing thread alone. */
+/**
+ * The store's write path: it appends pieces to the current segment, syncs them, and only then indexes them. It starts a
+ * new segment when the current one is full. Only the thread of the {@link GroupCommitQueue} may call it.
+ */
 record PieceAppender(SegmentWriter writer, SegmentInventory inventory, long segmentBytes) {
     void append(List<Map.Entry<PieceKey, byte[]>> pieces) throws IOException {
         if (pieces.isEmpty()) {
@@ -19,7 +22,7 @@ record PieceAppender(SegmentWriter writer, SegmentInventory inventory, long segm
         inventory.add(writer.append(pieces));
     }
 
-    /** Nothing more is written to that segment. */
+    /** Closes a segment if it is the current one, so that nothing more is written to it. */
     void leave(int segment) throws IOException {
         if (writer.segment() == segment) {
             writer.closeSegment();

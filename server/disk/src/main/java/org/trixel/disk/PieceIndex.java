@@ -23,8 +23,9 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * Where each piece lies, in RocksDB. It is only a cache of the segments, which are its write-ahead log: each write also
- * notes the last record indexed, and whatever a crash takes is found again from there on. Thread-safe.
+ * The RocksDB index from a piece's key to its {@link RecordLocation}. It is only a cache of the segments, which serve
+ * as its write-ahead log: each write also notes the last record indexed, and after a crash {@link IndexRecovery}
+ * replays the records from there on. Thread-safe.
  */
 final class PieceIndex implements AutoCloseable {
     private static final byte[] LAST_INDEXED = {0};
@@ -63,7 +64,7 @@ final class PieceIndex implements AutoCloseable {
     private final RocksDB database;
     private boolean isClosed;
 
-    /** Starts empty if what is there is damaged. The caller must have made sure that no other process is using it. */
+    /** Starts empty if what is there is corrupt. The caller must have made sure that no other process is using it. */
     static PieceIndex open(Path folder) throws IOException {
         RocksLibrary.load();
         return new PieceIndex(folder);
@@ -121,7 +122,7 @@ final class PieceIndex implements AutoCloseable {
         });
     }
 
-    /** Shortens the next recovery. */
+    /** Starts to flush the index without waiting, which shortens the next recovery. */
     void beginSaving() {
         flush(false);
     }

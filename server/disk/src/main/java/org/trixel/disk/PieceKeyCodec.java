@@ -10,7 +10,10 @@ import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 
-/** A {@link PieceKey} as bytes, big-endian and batch first, so that an ingest's keys sort together. */
+/**
+ * Encodes a {@link PieceKey} as the bytes that the index and the segments store. They are big-endian and begin with the
+ * batch, so that an ingest's keys sort together and can be listed by a range scan.
+ */
 final class PieceKeyCodec {
     static final int BYTES = 7 * Long.BYTES + Integer.BYTES;
 

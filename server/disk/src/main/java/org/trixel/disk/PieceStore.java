@@ -9,14 +9,18 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.piece.PieceBytes;
 
-/** The pieces that one node keeps. Thread-safe, and an interrupted caller does no harm to the others. */
+/**
+ * The durable key-value store of the pieces on one node. Ingests and repair put pieces, scans open them, and sweeping
+ * removes them. {@link DiskPieceStore} is the real one, and the simulation has another. Thread-safe, and an interrupted
+ * caller does no harm to the others.
+ */
 public interface PieceStore extends AutoCloseable {
     /** Called on a thread of the store, which must not be held up. */
     interface Listener {
         /** Pieces of this ingest were put, even if whoever put them has stopped waiting. */
         default void added(UUID ingest) {}
 
-        /** After damage, any piece may have gone, and a removed one may be back. */
+        /** After corruption, any piece may have gone, and a removed one may be back. */
         default void rebuilt() {}
     }
 
@@ -38,19 +42,19 @@ public interface PieceStore extends AutoCloseable {
      */
     Optional<PieceBytes> open(PieceKey key);
 
-    /** Those that have pieces here. Lazy: changes made meanwhile may or may not show. */
+    /** The ingests that have pieces here. Lazy: changes made meanwhile may or may not show. */
     Stream<UUID> ingests();
 
-    /** Batch by batch. Lazy, like {@link #ingests}. */
+    /** The keys of an ingest's pieces, batch by batch. Lazy, like {@link #ingests}. */
     Stream<PieceKey> keysOf(UUID ingest);
 
-    /** Forgets a damaged piece, so that it is absent until it is put again. */
+    /** Forgets a corrupt piece, so that it is absent until it is put again. */
     void discard(PieceKey key);
 
     /** Returns once the pieces would stay absent after a power loss. Their space returns with {@link #reclaimSpace}. */
     void remove(Collection<PieceKey> keys);
 
-    /** Mends what has failed, and gives back dead space. For one thread, to call often: it mostly has nothing to do. */
+    /** Reloads a failed index, and frees dead space. For one thread, to call often: it mostly has nothing to do. */
     void reclaimSpace();
 
     /** As {@link #reclaimSpace}, but it leaves a little dead space for later, unless the disk is full. */
@@ -63,7 +67,7 @@ public interface PieceStore extends AutoCloseable {
     /** The bytes of each tile's pieces, as they are now. */
     TileSizes sizes();
 
-    /** Dead space included. */
+    /** The bytes that it takes on the disk, dead space included. */
     long bytesStored();
 
     @Override

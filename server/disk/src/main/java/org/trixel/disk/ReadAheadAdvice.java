@@ -10,8 +10,9 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the system for just the pages that are about to be read. Left to guess, it reads up to megabytes beyond them. Those
- * are other tiles' pieces, and with data beyond memory they are evicted unused.
+ * Asks the kernel, by {@code madvise(MADV_WILLNEED)}, to read just the pages that a scan is about to use. Left to
+ * guess, the kernel reads up to megabytes beyond them. Those bytes are other tiles' pieces, and if the data exceeds
+ * memory they are evicted unused.
  */
 final class ReadAheadAdvice {
     private static final int WILL_NEED = 3;
@@ -32,7 +33,9 @@ final class ReadAheadAdvice {
                 .orElse(null);
     }
 
-    /** Starts the reads, without waiting for them. It is only advice, and harmless even if the mapping has been closed. */
+    /**
+     * Starts the reads, without waiting for them. It is only advice, and harmless even if the mapping has been closed.
+     */
     static void request(MemorySegment mapped, long offset, long length) {
         long start = offset - offset % ALIGNMENT;
         long end = Math.min(mapped.byteSize(), offset + length);

@@ -5,8 +5,9 @@ import java.util.Optional;
 import org.trixel.piece.codec.LittleEndian;
 
 /**
- * What comes before each piece in a segment. Its own checksum also covers its place, so bytes that merely look like a
- * record, inside a piece or left by an earlier file, are never taken for one.
+ * The header that precedes each piece in a segment, with the piece's key, length and checksum. The two together are a
+ * <i>record</i>. The header's own checksum also covers its segment and offset, so bytes that merely look like a record,
+ * inside a piece or left by an earlier file, are never taken for one.
  */
 record RecordHeader(byte[] key, RecordLocation location, int pieceChecksum) {
     /** "TXR1": the last character is the version. */

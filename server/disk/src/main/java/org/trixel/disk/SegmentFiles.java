@@ -29,7 +29,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The segment files of a folder, and reading from them. Thread-safe.
+ * The read side of a store's segment files. It knows their lengths, caches open channels and memory mappings, and
+ * deletes a segment when told to. Thread-safe.
  *
  * <p>Interrupting a thread that reads a {@code FileChannel} closes it for everyone, and jobs are cancelled by
  * interruption. An asynchronous channel ignores interrupts; with a direct executor it reads on the calling thread.
@@ -82,7 +83,7 @@ final class SegmentFiles implements AutoCloseable {
         return folder.resolve(String.format(Locale.ROOT, "%09d.segment", segment));
     }
 
-    /** By number. */
+    /** The length of each segment, by its number. */
     NavigableMap<Integer, Long> lengths() {
         return Collections.unmodifiableNavigableMap(lengths);
     }
@@ -111,12 +112,14 @@ final class SegmentFiles implements AutoCloseable {
         mappings.forget(segment);
     }
 
-    /** Of a segment that once was here: whether it is gone by {@link #delete}, rather than behind our back. */
+    /** Whether a segment that once was here is gone by {@link #delete}, rather than behind our back. */
     boolean wasDeleted(int segment) {
         return !lengths.containsKey(segment);
     }
 
-    /** Waits until some bytes are in the page cache, and returns a mapping through which to read them, if there is one. */
+    /**
+     * Waits until some bytes are in the page cache, and returns a mapping through which to read them, if there is one.
+     */
     @Nullable
     SegmentMapping fetch(int segment, long offset, long length) {
         long known = lengths.getOrDefault(segment, 0L);

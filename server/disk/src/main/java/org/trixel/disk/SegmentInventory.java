@@ -18,7 +18,8 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.PieceKey;
 
 /**
- * The index, kept in working order, and how much of each segment it points to. Any thread may read it; only the store's
+ * Wraps the {@link PieceIndex}, and counts the live bytes of each segment and of each tile as the index changes. If the
+ * index fails, this refuses writes until the store has had it loaded again. Any thread may read it; only the store's
  * writing thread may change it.
  */
 final class SegmentInventory implements AutoCloseable {
@@ -31,7 +32,7 @@ final class SegmentInventory implements AutoCloseable {
     private final Map<Integer, Long> liveBytes = new ConcurrentHashMap<>();
     private final TileSizes sizes = new TileSizes();
 
-    /** Null while it is being mended. */
+    /** Null while it is being reloaded. */
     private volatile @Nullable PieceIndex index;
 
     private volatile @Nullable IndexFailure failure;
@@ -43,7 +44,7 @@ final class SegmentInventory implements AutoCloseable {
     }
 
     /**
-     * Opens the index anew, and catches up with the segments: all of them, if it proves damaged. Returns the highest
+     * Opens the index anew, and catches up with the segments: all of them, if it proves corrupt. Returns the highest
      * segment number ever used.
      */
     int load() throws IOException {
@@ -71,7 +72,7 @@ final class SegmentInventory implements AutoCloseable {
         return last != null && (!last.isOutOfSpace() || freeSpace.freeBytes().getAsLong() >= BYTES_TO_REOPEN);
     }
 
-    /** So that writers go elsewhere rather than queue behind a reload. */
+    /** Throws if the index has failed, so that writers go elsewhere rather than queue behind a reload. */
     void checkWritable() {
         IndexFailure last = failure;
         if (last != null) {

@@ -8,11 +8,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /**
- * The start of a segment file, mapped into memory. It is only ever a shortcut: whatever goes wrong, the caller reads the
- * file, which says what is the matter. Thread-safe, closing included.
+ * A read-only memory mapping of a segment file, up to the length that the file had when it was mapped. It is only a
+ * shortcut: if anything goes wrong, the caller reads the file instead, and that read reports the error. Thread-safe,
+ * closing included.
  *
- * <p>Bytes are copied out rather than scanned in place. So the bytes that are checked are those that are used, and a page
- * that the disk has lost faults in a copy, which the JVM survives, and not in its checksum, which it does not.
+ * <p>Bytes are copied out rather than scanned in place, so the bytes that are checksummed are those that are used.
+ * Also, a page that the disk has lost then faults in a copy, which the JVM survives, and not in the checksum, which it
+ * does not.
  */
 final class SegmentMapping implements AutoCloseable {
     private final Arena arena = Arena.ofShared();

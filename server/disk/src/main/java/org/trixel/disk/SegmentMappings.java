@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link SegmentMapping}s of the segments that were last scanned. Thread-safe. */
+/** A bounded LRU cache of the {@link SegmentMapping}s of the segments that were last scanned. Thread-safe. */
 final class SegmentMappings implements AutoCloseable {
     /** Page tables take up to a 512th of what is mapped, and so a 32nd of what the heap may. */
     private static final long MAX_KIBIBYTES = 16 * (Runtime.getRuntime().maxMemory() >> 10);

@@ -16,8 +16,8 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.piece.codec.Corruption;
 
 /**
- * The bytes of a piece in a segment. The piece's own checksums guard what is read. If a rewrite moves the piece, reads
- * follow it.
+ * Reads the bytes of one piece from its segment file. The piece's own checksums guard what is read. If the
+ * {@link SegmentRewriter} moves the piece meanwhile, reads follow it.
  *
  * <p>A scan reads many small blocks, and a system call for each would cost more than its bytes. So after the first few
  * reads, whole parts of the piece are brought into the page cache, and copied from a {@link SegmentMapping}.
@@ -139,7 +139,7 @@ final class SegmentPieceBytes implements PieceBytes {
         return Optional.empty();
     }
 
-    /** A segment that the store itself has deleted is no damage: to say so would get the moved piece discarded. */
+    /** A segment that the store itself has deleted is not corrupt: to say so would get the moved piece discarded. */
     private static boolean readUnlessMoved(
             SegmentFiles segments, RecordLocation location, long offset, int length, byte[] into) {
         try {

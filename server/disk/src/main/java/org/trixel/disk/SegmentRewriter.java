@@ -10,8 +10,9 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Gives back dead space: appends a segment's live records to the newest segment, and then deletes it. A crash at any
- * step leaves each piece in one place or in both. For one thread at a time.
+ * The segment cleaner of the log-structured store. It reclaims the space of <i>dead</i> records, those that were
+ * removed or put again: it appends a segment's live records to the newest segment, and then deletes the old file. A
+ * crash at any step leaves each piece in one place or in both. For one thread at a time.
  */
 final class SegmentRewriter {
     /** A segment is rewritten once this share of it is dead, so at most three bytes are copied for each one freed. */
@@ -44,7 +45,10 @@ final class SegmentRewriter {
         this.onLoss = onLoss;
     }
 
-    /** A segment is rewritten once one part in {@code deadShare} is dead; or any, if at most {@code cheapBytes} are live. */
+    /**
+     * A segment is rewritten once one part in {@code deadShare} is dead; or any, if at most {@code cheapBytes} are
+     * live.
+     */
     private record Threshold(int deadShare, long cheapBytes) {}
 
     /**
@@ -89,9 +93,9 @@ final class SegmentRewriter {
         if (inventory.liveBytes(segment) > 0) {
             moveLiveRecords(segment);
         }
-        boolean hadDamage = inventory.liveBytes(segment) > 0;
+        boolean hadCorruption = inventory.liveBytes(segment) > 0;
         segments.delete(segment);
-        if (hadDamage) {
+        if (hadCorruption) {
             onLoss.run();
         }
     }

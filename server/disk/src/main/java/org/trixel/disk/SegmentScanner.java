@@ -6,7 +6,11 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.trixel.piece.codec.LittleEndian;
 
-/** Finds the sound records of a segment, passing over a torn tail and over damage in the middle. */
+/**
+ * Reads a segment's records in order, for {@link IndexRecovery} and the {@link SegmentRewriter}, and visits those whose
+ * checksums are right. It ignores a torn tail, and after corruption in the middle it finds the next record by its magic
+ * number.
+ */
 record SegmentScanner(SegmentFiles segments, int segment, long length) {
     private static final int WINDOW_BYTES = 64 << 10;
 

@@ -14,8 +14,9 @@ import org.trixel.model.tile.PieceKey;
 import org.trixel.piece.codec.LittleEndian;
 
 /**
- * Appends records, on one thread that is never interrupted. It writes only to segments that it created itself, and
- * leaves one for good at the first error, so that nothing is ever appended behind a torn record.
+ * Appends records to the current segment file and syncs them, on one thread that is never interrupted. It writes only
+ * to segments that it created itself, and abandons a segment at the first error, so that nothing is ever appended
+ * behind a torn record.
  */
 final class SegmentWriter {
     /** Creates a segment's file. Tests put a failing disk here. */
@@ -39,12 +40,12 @@ final class SegmentWriter {
         this.segment = lastUsedSegment;
     }
 
-    /** The one that is being written, or was last. */
+    /** The number of the segment that is being written, or was last. */
     int segment() {
         return segment;
     }
 
-    /** Of the segment that is being written, or 0 if there is none. */
+    /** The length of the segment that is being written, or 0 if there is none. */
     long length() {
         return syncedLength;
     }

@@ -11,8 +11,9 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 
 /**
- * How many bytes each tile has on a node, in 16 bytes of memory a tile and about 160 a period. Past a limit on that memory,
- * the periods with the smallest tiles are forgotten, so this is only a hint. Thread-safe.
+ * Counts the bytes that each tile has on a node, so that tiles which have grown too large can be found and split. It
+ * takes 16 bytes of memory for a tile and about 160 for a period. Past a limit on that memory, the periods with the
+ * smallest tiles are forgotten, so the counts are only a hint. Thread-safe.
  */
 public final class TileSizes {
     private static final long[] NONE = {};

@@ -25,7 +25,9 @@ final class FaultyDisk implements SegmentWriter.Disk {
     final AtomicInteger syncs = new AtomicInteger();
     final Map<Path, Long> syncedLengths = new ConcurrentHashMap<>();
 
-    /** What the store is told is free. It knows nothing of {@link #freeBytes}, as when another program fills the disk. */
+    /**
+     * What the store is told is free. It knows nothing of {@link #freeBytes}, as when another program fills the disk.
+     */
     final AtomicLong reportedFreeBytes = new AtomicLong(Long.MAX_VALUE);
 
     /** Runs on the store's writing thread, after each sync. */

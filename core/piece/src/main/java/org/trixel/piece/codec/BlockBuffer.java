@@ -1,11 +1,11 @@
 package org.trixel.piece.codec;
 
 /**
- * Memory for one block after another, which stays in the processor's cache as fresh arrays would not. Whatever was read
- * from it is void once it takes the next block. Not thread-safe.
+ * A reusable buffer for reading and decompressing one block after another. It stays in the processor's cache, as fresh
+ * arrays would not. Any reader of the buffer becomes invalid once the buffer takes the next block. Not thread-safe.
  */
 public final class BlockBuffer {
-    /** After a block, so that vectors can be loaded from anywhere in it. */
+    /** Padding after a block, so that vectors can be loaded from anywhere in it. */
     public static final int SPARE_BYTES = 320;
 
     private byte[] stored;
@@ -16,7 +16,7 @@ public final class BlockBuffer {
         this(new byte[0]);
     }
 
-    /** Takes a block over. */
+    /** Takes ownership of a block. */
     public BlockBuffer(byte[] block) {
         stored = block;
         length = block.length;

@@ -11,8 +11,9 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Zstandard for small blocks, where making a context costs as much as using it. Contexts are pooled rather than kept by
- * thread, since virtual threads are many; a pool grows only to the number of threads that run at once.
+ * Compresses and decompresses blocks with Zstandard. Blocks are so small that making a context costs as much as using
+ * it, so contexts are reused. They are pooled rather than kept by thread, since virtual threads are many; a pool grows
+ * only to the number of threads that run at once. Thread-safe.
  */
 final class BlockCompression {
     private static final int LEVEL = 1;
@@ -27,13 +28,13 @@ final class BlockCompression {
 
     private BlockCompression() {}
 
-    /** Empty if it would take more than {@code longest} bytes. */
-    static Optional<byte[]> compress(byte[] content, int length, int longest) {
+    /** Empty if it would take more than {@code maxBytes} bytes. */
+    static Optional<byte[]> compress(byte[] content, int length, int maxBytes) {
         Compressor compressor = Objects.requireNonNullElseGet(COMPRESSORS.poll(), Compressor::new);
         try {
             byte[] packed = compressor.packed;
             int size = compressor.context.compressByteArray(packed, 0, packed.length, content, 0, length);
-            return size > longest ? Optional.empty() : Optional.of(Arrays.copyOf(packed, size));
+            return size > maxBytes ? Optional.empty() : Optional.of(Arrays.copyOf(packed, size));
         } finally {
             COMPRESSORS.add(compressor);
         }

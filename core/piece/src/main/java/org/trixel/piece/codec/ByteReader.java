@@ -2,7 +2,10 @@ package org.trixel.piece.codec;
 
 import java.util.Arrays;
 
-/** Reads what a {@link ByteWriter} wrote. Trusts nothing: whatever is out of bounds is {@link Corruption}. */
+/**
+ * A bounds-checked cursor that reads the little-endian numbers and varints which a {@link ByteWriter} wrote. It does
+ * not trust its input: a read out of bounds is reported as {@link Corruption}. Not thread-safe.
+ */
 public final class ByteReader {
     private final byte[] bytes;
     private int end;
@@ -96,9 +99,9 @@ public final class ByteReader {
     }
 
     /** Reads a varint that must lie between two bounds, both included. */
-    public int readBetween(int least, int most) {
+    public int readBetween(int min, int max) {
         long value = readVarint();
-        Corruption.check(value >= least && value <= most, "a number is out of range");
+        Corruption.check(value >= min && value <= max, "a number is out of range");
         return (int) value;
     }
 

@@ -5,7 +5,10 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** A growing array of bytes; {@link ByteReader} reads it back. */
+/**
+ * Appends little-endian numbers and varints to a growing array of bytes, which a {@link ByteReader} reads back. Not
+ * thread-safe.
+ */
 public final class ByteWriter {
     private static final ValueLayout WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
@@ -43,7 +46,7 @@ public final class ByteWriter {
         size += count;
     }
 
-    /** Of each of the first values, once it is shifted down. */
+    /** Writes the {@code count} low bytes of each of the first values, once it is shifted down. */
     public void writeLowBytes(long[] values, int length, int shift, int count) {
         int start = claim(count * length);
         for (int i = 0; count > 0 && i < length; i++) {

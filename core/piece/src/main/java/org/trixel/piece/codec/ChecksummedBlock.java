@@ -9,8 +9,9 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
- * What is read and checked at once: some content, compressed only if that pays, and a trailer with the content's length
- * (0 if it is not compressed) and a CRC32C of all that comes before.
+ * Encodes and opens <i>blocks</i>, the units in which a piece is read, compressed and checksummed. A block holds one
+ * layer of one patch, or the patch's positions. Its content is compressed only if that pays. A trailer follows, with
+ * the content's length (0 if it is not compressed) and a CRC32C of all that comes before.
  */
 public final class ChecksummedBlock {
     /** Also lets readers load a whole word at the content's very end. */

@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** Reports bytes that no writer of ours could have written. */
+/** Makes the {@link ErrorCode#CORRUPT_DATA} errors with which decoders report bytes that Trixel cannot have written. */
 public final class Corruption {
     private Corruption() {}
 

@@ -2,7 +2,10 @@ package org.trixel.piece.codec;
 
 import java.util.stream.IntStream;
 
-/** Tells noise by counting a sample's bytes, in a fraction of the time that Zstandard takes to fail on it. */
+/**
+ * Predicts that a block will not compress, from the Shannon entropy of a sample of its bytes. That takes a fraction of
+ * the time that Zstandard needs to find out.
+ */
 final class EntropyEstimate {
     /** Fewer bytes look less random than they are. */
     private static final int MIN_SAMPLE = 1 << 10;

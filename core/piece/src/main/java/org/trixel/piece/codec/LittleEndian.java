@@ -5,7 +5,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
 
-/** Little-endian numbers and checksums at any place in an array. */
+/** Reads and writes little-endian numbers at any offset in a byte array, and computes CRC32C checksums. */
 public final class LittleEndian {
     /** Of each byte. */
     static final long LOW_SEVEN_BITS = 0x7F7F7F7F7F7F7F7FL;

@@ -7,8 +7,10 @@ import java.util.function.UnaryOperator;
 import org.trixel.piece.codec.value.FrameEncoder;
 
 /**
- * Accounts for the memory that a band will take once it is encoded, while its selections are still being made. Its
- * cells do not bound that: a wide halo copies them many times, and scattered points make a patch each. Thread-safe.
+ * Estimates the memory that a {@link SourceBand} will take once it is encoded, while its {@link PatchSelection}s are
+ * being made, and stops that work if the estimate passes the {@link CutterLimits}. The caller then tries each half of
+ * the band. The number of cells is no bound: a wide halo copies them many times, and scattered points make a patch
+ * each. Thread-safe.
  */
 final class BandAllowance {
     /** A patch's objects, and those of each of its layers, beyond their values. */

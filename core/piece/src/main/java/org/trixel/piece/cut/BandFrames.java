@@ -13,7 +13,10 @@ import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameEncoder;
 
-/** One unit's values in one band, encoded: a frame for each selection and layer. */
+/**
+ * Reads one unit's values in one {@link SourceBand}, and encodes them on several threads: a frame for each
+ * {@link PatchSelection} and layer. This is where an ingest's values are encoded.
+ */
 final class BandFrames {
     private static final int SELECTIONS_PER_TASK = 96;
 
@@ -42,7 +45,7 @@ final class BandFrames {
         return frames[selection * layers + layer];
     }
 
-    /** Of all layers of a selection. */
+    /** The bytes of a selection's frames, over all layers. */
     int size(int selection) {
         int size = 0;
         for (int layer = 0; layer < layers; layer++) {
@@ -53,11 +56,11 @@ final class BandFrames {
 
     /** Roughly the memory that it takes. */
     long heapBytes() {
-        long weight = (frames.length + 4L) * CutBudget.ARRAY_OVERHEAD_BYTES;
+        long bytes = (frames.length + 4L) * CutBudget.ARRAY_OVERHEAD_BYTES;
         for (byte[] frame : frames) {
-            weight += frame.length;
+            bytes += frame.length;
         }
-        return weight;
+        return bytes;
     }
 
     /** Makes a block of each layer of a selection, from successive steps. */
@@ -92,9 +95,9 @@ final class BandFrames {
     private void encode(
             LayerValues values, int topRow, int layer, List<? extends PatchSelection> selections, int from, int to) {
         Scratch scratch = Objects.requireNonNullElseGet(SCRATCH.poll(), Scratch::new);
-        boolean isUsual = FrameEncoder.arePlainFloats(values);
+        boolean arePlainFloats = FrameEncoder.arePlainFloats(values);
         for (int index = from; index < to; index++) {
-            frames[index * layers + layer] = isUsual
+            frames[index * layers + layer] = arePlainFloats
                     ? scratch.encode(((LayerValues.Floats) values).stored(), topRow, selections.get(index))
                     : scratch.encode(values, topRow, selections.get(index));
         }
@@ -106,8 +109,8 @@ final class BandFrames {
             this(new FrameEncoder(Patch.MAX_CELLS), new float[Patch.MAX_CELLS], new int[Patch.MAX_CELLS]);
         }
 
-        byte[] encode(float[] usual, int topRow, PatchSelection selection) {
-            selection.gather(usual, topRow, cells);
+        byte[] encode(float[] floats, int topRow, PatchSelection selection) {
+            selection.gather(floats, topRow, cells);
             return encoder.encode(cells, selection.shape().cells());
         }
 

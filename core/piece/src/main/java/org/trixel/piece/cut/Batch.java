@@ -9,14 +9,15 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.piece.PieceWriter;
 
 /**
- * A part of an ingest that fits in memory.
+ * As much of an ingest as fits in memory, cut into one piece for each tile that it touches. The {@link PieceCutter}
+ * makes batches, and the ingest replicates each while the next is cut.
  *
  * @param number counts the batches of an ingest from 0
- * @param parts of each piece, which can be sent without being joined
- * @param units the indexes in {@link PieceCutter#units} of those that have cells here, ascending
+ * @param parts each tile's piece, as arrays that can be sent without being joined
+ * @param units the indexes in {@link PieceCutter#units} of the units that have cells here, ascending
  * @param times holds the time of every cell and the bounds of every step; {@link TimeRange#ALWAYS} if timeless
- * @param ownedTimes one for each period in which it owns cells, earliest first
- * @param cells those that the pieces own, which leaves out halo copies and the second copy of long steps
+ * @param ownedTimes one for each period in which the batch owns cells, earliest first
+ * @param cells the number that the pieces own, which leaves out halo copies and the second copy of long steps
  */
 public record Batch(
         int number,
@@ -31,7 +32,10 @@ public record Batch(
     /** Nodes walk a batch's footprint, and a coarse grid over decades has a great many tiny pieces. */
     public static final int MAX_PIECES = 1 << 13;
 
-    /** Of each piece. With {@link #MAX_UNITS}, this bounds the heap that a node needs to verify a parcel. */
+    /**
+     * The limit for each piece's header. With {@link #MAX_UNITS}, this bounds the heap that a node needs to verify a
+     * parcel.
+     */
     public static final int MAX_HEADER_BYTES = 512 << 10;
 
     public static final int MAX_UNITS = 1 << 17;

@@ -21,7 +21,10 @@ import org.trixel.piece.PieceWriter;
 import org.trixel.piece.PointShape;
 import org.trixel.piece.codec.ChecksummedBlock;
 
-/** Packs patches into pieces, and hands a batch over whenever it, or one of its pieces, is full. */
+/**
+ * The last stage of the {@link PieceCutter}. It adds each encoded patch to its tile's piece, and emits a {@link Batch}
+ * whenever the batch, or one of its pieces, is full. Not thread-safe.
+ */
 final class BatchBuilder {
     /** What a piece costs in memory beyond its bytes; it bounds the number of tiny pieces in a batch. */
     private static final int PIECE_OVERHEAD_BYTES = 256;

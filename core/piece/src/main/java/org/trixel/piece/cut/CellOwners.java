@@ -12,8 +12,9 @@ import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.GridPatch;
 
 /**
- * Which trixel holds the centre of each cell of a rectilinear grid, by the {@link PieceCutter}'s own map. Every batch asks
- * about the same rectangles again, so answers are cached, within a bound for all grids together. Thread-safe.
+ * A cache of which trixel holds the centre of each cell of a rectilinear grid, computed by the same
+ * {@link GridTrixelMapper} that ingests use. A node verifies a loader's pieces against it. Every batch asks about the
+ * same rectangles again, so answers are cached, within one bound on memory for all grids. Thread-safe.
  */
 public final class CellOwners {
     private static final long[] NO_CELLS = new long[GridPatch.ROWS];

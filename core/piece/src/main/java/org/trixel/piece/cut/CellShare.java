@@ -3,9 +3,9 @@ package org.trixel.piece.cut;
 import org.trixel.piece.Layer;
 
 /**
- * What a tile keeps of some cells, as bitmaps laid out like those of a {@link Layer}.
+ * The cells of a stored patch that one tile keeps, as bitmaps laid out like those of a {@link Layer}.
  *
- * @param inside the cells that lie in it
+ * @param inside the cells that lie in the tile
  * @param near those, and the cells of its halo
  */
 record CellShare(long[] inside, long[] near) {

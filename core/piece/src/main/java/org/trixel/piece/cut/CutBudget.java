@@ -10,9 +10,12 @@ import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.value.FrameEncoder;
 
 /**
- * How much is read, held and packed at once, given the memory for a batch and the layers of a cell.
+ * Derives the sizes with which a {@link PieceCutter} works from its memory budget: the rows of a band, the cells of a
+ * patch, and the encoded bytes that may wait for more steps.
  *
- * @param copies how often the halo has a cell encoded, rounded down
+ * @param batchBytes about the most that a batch may hold
+ * @param layers the number of values in a cell
+ * @param copies how many times a cell is encoded, halo copies included, rounded down
  */
 record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLimits) {
     /** So that any patch fits in a piece with room to spare. */
@@ -69,15 +72,15 @@ record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLim
                         + " a TRIXEL_LOADER_TOKEN, with which this machine does the work.");
     }
 
-    /** The batch's budget goes by float32, which is usual. A confinement must hold for float64 too. */
+    /** The batch's budget goes by float32, which is usual. The {@link CutterLimits} must hold for float64 too. */
     private int rowsWithin(int maxCells, int positionBytes, int columns) {
         long usualCells = batchBytes / Math.max(1, (long) Float.BYTES * layers + positionBytes) / copies;
-        long confinedCells = cutterLimits.bandBytes() / Math.max(1, (long) Double.BYTES * layers + positionBytes);
-        if (confinedCells < columns) {
+        long limitedCells = cutterLimits.bandBytes() / Math.max(1, (long) Double.BYTES * layers + positionBytes);
+        if (limitedCells < columns) {
             throw rowTooLarge();
         }
         // Half leaves room for ordinary halos, so that few bands need to be cut twice.
-        long cells = Math.min(maxCells, Math.min(usualCells, confinedCells / 2));
+        long cells = Math.min(maxCells, Math.min(usualCells, limitedCells / 2));
         return (int) Math.max(1, cells / Math.max(1, columns));
     }
 

@@ -2,7 +2,10 @@ package org.trixel.piece.cut;
 
 import java.util.function.Supplier;
 
-/** Limits on a {@link PieceCutter} that shares its process with other work, as on a node. */
+/**
+ * Limits the memory and processor time of a {@link PieceCutter} that shares its process with other work. A node that
+ * cuts a client's streamed cells supplies one, so that the ingest takes its turn with jobs.
+ */
 public interface CutterLimits {
     /** For a cutter that has its process to itself. */
     CutterLimits NONE = new CutterLimits() {

@@ -17,8 +17,10 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.piece.PatchSteps;
 
 /**
- * Cuts the steps of a rectilinear or curvilinear grid. It encodes each step as it is read, which shrinks it severalfold,
- * and holds as many as the budget allows, across files, before it joins them into patches.
+ * The {@link UnitCutter} for rectilinear and curvilinear grids. It transposes the input: files give whole maps one step
+ * at a time, while a patch holds a small area at many steps. It encodes each step as it is read, which shrinks it
+ * severalfold. It then holds as many steps as the budget allows in {@link StagedBand}s, across files, before it joins
+ * them into patches.
  */
 final class GridCutter implements UnitCutter {
     /** Says which trixels get the cells of a band. */
@@ -92,8 +94,8 @@ final class GridCutter implements UnitCutter {
             CellSource source, int unit, PatchSteps.Entry entry, SourceBand band, List<PatchSelection> selections) {
         Set<TimeRange> buckets = bucketsOf.apply((IngestUnit.Step) entry.unit());
         BandFrames frames = budget.cutterLimits().compute(() -> new BandFrames(source, unit, band, selections));
-        long weight = frames.heapBytes() * buckets.size();
-        if (stagedBytes + weight > budget.stageBytes()) {
+        long bytes = frames.heapBytes() * buckets.size();
+        if (stagedBytes + bytes > budget.stageBytes()) {
             finish();
             batches.flushIfHalfFull();
         }
@@ -102,7 +104,7 @@ final class GridCutter implements UnitCutter {
             stagedBytes += cachedSelections.containsKey(band) ? 0 : heapBytesOf(selections);
         }
         staged.get(band).add(entry, frames, buckets);
-        stagedBytes += weight;
+        stagedBytes += bytes;
         return staged.get(band).cells();
     }
 
@@ -116,10 +118,10 @@ final class GridCutter implements UnitCutter {
         Optional<List<PatchSelection>> made =
                 BandAllowance.within(budget, charge -> selector.select(source, band, charge));
         made.ifPresent(selections -> {
-            long weight = heapBytesOf(selections);
-            if (cachedBytes + weight <= budget.batchBytes()) {
+            long bytes = heapBytesOf(selections);
+            if (cachedBytes + bytes <= budget.batchBytes()) {
                 cachedSelections.put(band, selections);
-                cachedBytes += weight;
+                cachedBytes += bytes;
             }
         });
         return made;

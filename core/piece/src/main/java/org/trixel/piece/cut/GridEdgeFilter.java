@@ -11,9 +11,11 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
 
 /**
- * Settles for most cells of a grid what they are to a trixel, by their <i>heights</i> over its three edges: the sines of
- * their distances from those great circles, positive on the inner side. With the sines and cosines of the axes at hand, a
- * height takes two multiplications. Whatever is not clear by a wide margin is left to {@link HaloRule} and the locator.
+ * A floating-point filter for {@link GridTrixelMapper}: a cheap test of whether a cell is inside a trixel, in its halo,
+ * or neither. It goes by the cell's <i>heights</i> over the trixel's three edges: the sines of its distances from those
+ * great circles, positive on the inner side. With the sines and cosines of the grid's axes at hand, a height takes two
+ * multiplications. Any cell that is not clear by a wide margin is left to the exact tests of {@link HaloRule} and
+ * {@code HtmLocator}.
  */
 final class GridEdgeFilter {
     /** Six metres, where the rules that this must agree with are out by 23 cm at most. */

@@ -12,7 +12,10 @@ import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
 
-/** What one trixel keeps of a rectilinear grid's patch. Every batch asks the same again, so answers are remembered. */
+/**
+ * Works out which cells of a stored grid patch one trixel owns or has in its halo, for the {@link PatchCutter}. Every
+ * batch asks about the same rectangles again, so the answers are cached for the whole process.
+ */
 final class GridShares {
     /** At 700 bytes each. */
     private static final int MAX_CACHED = 32_768;
@@ -26,7 +29,10 @@ final class GridShares {
             .concurrencyLevel(16)
             .build();
 
-    /** A token stands for its grid, so that an answer neither hashes the axes nor keeps them alive once they are dropped. */
+    /**
+     * A token stands for its grid, so that an answer neither hashes the axes nor keeps them alive once they are
+     * dropped.
+     */
     private static final Map<GridExtents, Object> GRID_TOKENS =
             new MapMaker().weakKeys().makeMap();
 
@@ -72,7 +78,10 @@ final class GridShares {
         return Math.min(patch.firstColumn() + GridPatch.COLUMNS, grid.columns());
     }
 
-    /** Halves blocks of cells until they are clearly in or clearly away, as {@link GridTrixelMapper} does for all trixels. */
+    /**
+     * Halves blocks of cells until they are clearly in or clearly away, as {@link GridTrixelMapper} does for all
+     * trixels.
+     */
     private final class Search {
         private final Trixel trixel;
         private final CellShare share;

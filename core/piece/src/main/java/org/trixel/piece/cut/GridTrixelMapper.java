@@ -14,8 +14,10 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.GridShape;
 
 /**
- * Maps a rectilinear grid to trixels. A block of cells that only one trixel is near belongs to it whole, and one that many
- * are near is halved. In the others, {@link GridEdgeFilter} leaves few cells for the exact rules.
+ * Works out, for an ingest, which trixel owns each cell of a rectilinear grid, and which trixels have the cell in their
+ * halo. It subdivides each patch's rectangle recursively. A block of cells that only one trixel is near belongs to that
+ * trixel whole, and a block that many are near is halved. In the other blocks, {@link GridEdgeFilter} settles most
+ * cells, and leaves few for the exact rules.
  */
 final class GridTrixelMapper {
     /** Asking about a block costs as much as asking about a few cells. */
@@ -62,7 +64,7 @@ final class GridTrixelMapper {
     private final class Rectangle {
         private final int firstRow;
         private final int firstColumn;
-        /** Finding them is most of the work, and {@link #owners} needs none. */
+        /** Finding halos is most of the work, and {@link #owners} needs none. */
         private final boolean hasHalos;
 
         private final HtmLocator locator = new HtmLocator(level);

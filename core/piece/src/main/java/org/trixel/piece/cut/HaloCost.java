@@ -13,9 +13,12 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.work.YieldPoint;
 
 /**
- * Estimates in how many tiles a halo stores each cell, and refuses the halos that cost too much. The estimate is for cells
- * spread evenly over the globe and over time. It leaves out the copies that a cell's extent or a step's bounds cause, since
- * no choice of halo avoids those; so the default halo costs at most 3, with the shortest bucket.
+ * Estimates the storage amplification of a halo, that is, in how many tiles it stores each cell, and refuses a halo
+ * that costs too much. Nodes check it when a dataset is created or its halo is widened.
+ *
+ * <p>The estimate is for cells spread evenly over the globe and over time. It leaves out the copies that a cell's
+ * extent or a step's bounds cause, since no choice of halo avoids those; so the default halo costs at most 3, with the
+ * shortest bucket.
  */
 public final class HaloCost {
     public static final int MAX_USUAL_COPIES = 8;
@@ -27,8 +30,8 @@ public final class HaloCost {
     private static final long MAX_PIECES_OF_A_STEP = 1 << 18;
 
     /**
-     * A grid is cut at least a row at a time, with all the copies of that row. This is half of what a node of 1 GiB has for
-     * that. A halo that does not even double a row is not to blame for its size.
+     * A grid is cut at least a row at a time, with all the copies of that row. This is half of what a node of 1 GiB has
+     * for that. A halo that does not even double a row is not to blame for its size.
      */
     private static final long MAX_ROW_BYTES = 12 << 20;
 
@@ -101,7 +104,7 @@ public final class HaloCost {
         }
     }
 
-    /** The cell itself included. */
+    /** The number of tiles that store a cell, its own included. */
     public double copies() {
         return trixels * buckets;
     }

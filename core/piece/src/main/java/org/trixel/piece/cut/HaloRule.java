@@ -13,9 +13,15 @@ import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 
-/** Which cells a tile keeps beside its own. Ingests and halo supplements both ask here, so that they cannot disagree. */
+/**
+ * The one definition of which cells are in a tile's halo (its ghost cells), in space and in time. Ingests, tile splits
+ * and halo supplements all ask here, so that they cannot disagree. It may include a few cells too many, and never too
+ * few.
+ */
 public record HaloRule(Halo halo) {
-    /** A cell may be said to reach a little too far. Its box must then reach too, or its fate would depend on the box. */
+    /**
+     * A cell may be said to reach a little too far. Its box must then reach too, or its fate would depend on the box.
+     */
     private static final long BOX_MARGIN_MILLIMETRES = 1000;
 
     boolean reaches(Trixel trixel, int latitude, int longitude) {

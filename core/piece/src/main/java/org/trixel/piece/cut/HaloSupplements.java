@@ -18,9 +18,12 @@ import org.trixel.piece.DerivedPiece;
 import org.trixel.piece.Piece;
 
 /**
- * Gathers a halo after the ingest, from the pieces that own its cells: to widen a dataset's halo, or for one job. The
- * halo supplements from all other pieces of a batch hold just the cells that the {@link PieceCutter} would have put in that halo.
- * The second copy of long steps has no halo supplements and gives to none, since every node has all of it.
+ * Makes halo supplements: pieces of halo cells that are gathered after the ingest, from the neighbouring pieces that
+ * own those cells. Nodes store them when a dataset's halo is widened, and fetch them for a job with {@code halo:
+ * exchange}.
+ *
+ * <p>The supplements from all other pieces of a batch hold just the cells that the {@link PieceCutter} would have put
+ * in that halo. The second copy of long steps has no supplements and gives to none, since every node has all of it.
  */
 public final class HaloSupplements {
     private record Vicinity(Trixel trixel, long millimetres) {
@@ -40,8 +43,8 @@ public final class HaloSupplements {
     private HaloSupplements() {}
 
     /**
-     * The trixels whose cells may lie in the halo of this one, itself included; and so those in whose halo its cells may
-     * lie. {@link OwnedTimes} says the same of periods.
+     * The trixels whose cells may lie in the halo of this one, itself included; and so those in whose halo its cells
+     * may lie. {@link OwnedTimes} says the same of periods.
      */
     public static List<Trixel> neighbours(Dataset dataset, Trixel trixel, Halo halo) {
         return NEIGHBOURS.getUnchecked(new Vicinity(trixel, millimetres(dataset, halo)));
@@ -75,7 +78,7 @@ public final class HaloSupplements {
         return supplement.isEmpty() ? Optional.empty() : Optional.of(supplement.toBytes());
     }
 
-    /** Makes one piece of any number of halo supplements from one ingest. It may be of any size. */
+    /** Makes one piece out of any number of halo supplements from one ingest. It may be of any size. */
     public static byte[] join(List<byte[]> supplements) {
         return Piece.concatenate(supplements);
     }

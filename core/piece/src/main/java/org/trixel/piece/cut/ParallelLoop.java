@@ -6,7 +6,10 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Spreads work over the cores, unless there is too little to be worth handing over. */
+/**
+ * Fork-join parallelism for the {@link PieceCutter}, on the common pool. Work on too few cells to be worth handing over
+ * runs on the calling thread.
+ */
 final class ParallelLoop {
     private static final int MIN_CELLS = 1 << 16;
     private static final int CORES = Runtime.getRuntime().availableProcessors();

@@ -33,7 +33,11 @@ import org.trixel.piece.Piece;
 import org.trixel.piece.PointPatch;
 import org.trixel.piece.codec.value.FrameSlicer;
 
-/** Divides stored patches by the rules of the {@link PieceCutter}, for tiles of any size. Not thread-safe. */
+/**
+ * Works out which cells and steps of a stored patch a tile owns or has in its halo, by the rules of the
+ * {@link PieceCutter}, for tiles of any size. {@link PieceSplitter} and {@link HaloSupplements} then slice those parts
+ * out. Not thread-safe.
+ */
 final class PatchCutter {
     /** Some cells of a patch at some of its steps, not yet read. */
     record Part(boolean isOwned, long[] cells, int[] steps, PatchSlicer slicer) {

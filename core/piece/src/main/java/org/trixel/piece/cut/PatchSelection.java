@@ -10,7 +10,10 @@ import org.trixel.piece.PatchSteps;
 import org.trixel.piece.PointWriter;
 import org.trixel.piece.codec.BlockParts;
 
-/** The cells of a band that form one patch in one trixel. */
+/**
+ * The plan for one patch: which cells of a {@link SourceBand} go into it, and to which trixel, as owned cells or as
+ * halo. It holds no values, so a grid's selections serve for all its steps and layers.
+ */
 sealed interface PatchSelection {
     Trixel trixel();
 

@@ -16,10 +16,11 @@ import org.trixel.piece.DerivedPiece;
 import org.trixel.piece.Piece;
 
 /**
- * Cuts the piece of a tile down to smaller tiles within it. Each gets the cells that the {@link PieceCutter} would have given
- * it, so it does not matter whether a tile is split before an ingest or after, at once or in stages.
+ * Cuts a tile's piece into pieces for smaller tiles within it. Nodes do that to stored pieces when a tile is split, and
+ * to new pieces whose base tile has been split already. Each smaller tile gets the cells that the {@link PieceCutter}
+ * would have given it, so it does not matter whether a tile is split before an ingest or after, at once or in stages.
  *
- * <p>Units keep their indexes, hidden ones too. Only the blocks that a target needs are read, and damage in them is
+ * <p>Units keep their indexes, hidden ones too. Only the blocks that a target needs are read, and corruption in them is
  * {@link ErrorCode#CORRUPT_DATA}. A target without cells gets an empty piece. One whose piece would be too long for a
  * {@link DerivedPiece} is {@link ErrorCode#LIMIT_EXCEEDED}.
  */

@@ -8,7 +8,10 @@ import org.trixel.mesh.Box;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.piece.PatchExtents;
 
-/** Gathers scattered positions into compact clusters, by halving their box until each half holds few enough. */
+/**
+ * Groups scattered positions into compact clusters that each fit in a patch. As in a k-d tree, it halves their bounding
+ * box across its longer side until each part holds few enough.
+ */
 final class PointClusters {
     /** Indexes into the positions, ascending, and a box that holds them. */
     record Cluster(int[] cells, Box extent) {}

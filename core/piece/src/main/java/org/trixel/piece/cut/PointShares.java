@@ -13,7 +13,10 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.piece.PatchExtents;
 import org.trixel.piece.PointPatch;
 
-/** What tiles keep of one patch of points. Its positions are read only if an edge runs through it. */
+/**
+ * Works out which cells of a stored {@link PointPatch} a tile owns or has in its halo, for the {@link PatchCutter}. The
+ * positions are read only if an edge of the tile runs through the patch.
+ */
 final class PointShares {
     /** Cells keep the order of their file, so a short run of them is compact enough to be judged by its box. */
     private static final int RUN_CELLS = 32;

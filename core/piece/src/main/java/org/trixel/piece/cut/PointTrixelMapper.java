@@ -13,7 +13,11 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.piece.PointWriter;
 
-/** Maps the positions of a swath or a curvilinear grid to trixels, a cluster of neighbours at a time. */
+/**
+ * Works out, for an ingest, which trixel owns each cell of a swath or a curvilinear grid, and which trixels have the
+ * cell in their halo. It takes one of the {@link PointClusters} at a time, and tests single cells only if several
+ * trixels are near the cluster.
+ */
 record PointTrixelMapper(HaloRule rule, int level, int patchCells) {
     /** With more trixels than this near a cluster, descending from the roots for each cell beats trying them all. */
     private static final int MAX_CANDIDATES = 16;

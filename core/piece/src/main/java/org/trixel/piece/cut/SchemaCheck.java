@@ -16,7 +16,10 @@ import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** Refuses a file that does not fit its dataset, and says in what. */
+/**
+ * Refuses to ingest a file whose geometry, timing, calendar or variables differ from its dataset's, with an error that
+ * names the difference.
+ */
 record SchemaCheck(Dataset dataset, CellSource source) {
     void run() {
         Schema wanted = dataset.schema();

@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.trixel.piece.GridPatch;
 
-/** Successive rows of a source, which are read together. */
+/**
+ * A <i>band</i>: a range of rows of an input file, which the {@link PieceCutter} reads and encodes together. Bands
+ * bound its memory, however large the file is.
+ */
 record SourceBand(int firstRow, int rowCount) {
     /** Made as they are asked for, since a streamed source may claim any number of rows. */
     static Iterable<SourceBand> covering(int rows, int rowsPerBand) {

@@ -16,7 +16,10 @@ import org.trixel.piece.EncodedPatch;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PatchSteps;
 
-/** The encoded steps of one band of a grid, which wait for more steps so that patches become long in time. */
+/**
+ * Buffers the encoded steps of one {@link SourceBand} of a grid, by time bucket, until the {@link GridCutter}'s budget
+ * is full. It then joins them into patches that are as long in time as possible.
+ */
 final class StagedBand {
     private record Step(PatchSteps.Entry entry, BandFrames frames, int largestFrames) {
         long time() {
@@ -42,7 +45,7 @@ final class StagedBand {
                 .sum();
     }
 
-    /** Of one step, without the halos' copies. */
+    /** The cells of one step, without the halos' copies. */
     long cells() {
         return cells;
     }
@@ -83,9 +86,9 @@ final class StagedBand {
     /** The runs are as few as the limits on a patch allow, and of about equal length. */
     private static int runLength(List<Step> all, int layers) {
         int largest = all.stream().mapToInt(Step::largestFrames).max().orElseThrow();
-        int longest =
+        int maxSteps =
                 Math.clamp(CutBudget.MAX_PATCH_BYTES / (largest + layers * Integer.BYTES + 1), 1, Patch.MAX_STEPS);
-        return Math.ceilDiv(all.size(), Math.ceilDiv(all.size(), longest));
+        return Math.ceilDiv(all.size(), Math.ceilDiv(all.size(), maxSteps));
     }
 
     private List<EncodedPatch> toPatches(Destination to, List<Step> run) {

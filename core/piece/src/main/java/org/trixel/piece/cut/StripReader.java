@@ -10,7 +10,10 @@ import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.error.TrixelException;
 
-/** Lets several threads read one layer's strips from a source, in order and one at a time. */
+/**
+ * Hands the {@link RowStrip}s of one layer to several encoding threads. Sources are not thread-safe, so the strips are
+ * read in order and one at a time, under a lock; only their use is parallel.
+ */
 final class StripReader {
     private record Read(RowStrip strip, LayerValues values) {}
 

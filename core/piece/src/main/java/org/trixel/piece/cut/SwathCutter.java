@@ -18,7 +18,10 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.piece.EncodedPatch;
 import org.trixel.piece.PatchSteps;
 
-/** Cuts granules. Each cell has a time of its own, so it alone decides which buckets get it. */
+/**
+ * The {@link UnitCutter} for the granules of a swath. Each cell has a time of its own, so cells are assigned to time
+ * buckets one by one. A patch holds only one granule, so nothing waits for later files.
+ */
 record SwathCutter(PointTrixelMapper map, Tiling tiling, CutBudget budget, BatchBuilder batches) implements UnitCutter {
 
     private record Placement(TimeRange bucket, boolean isOwned, PatchSelection selection) {}
@@ -41,8 +44,8 @@ record SwathCutter(PointTrixelMapper map, Tiling tiling, CutBudget budget, Batch
     }
 
     /**
-     * What takes too much memory is halved: first by rows, and then by columns, since a swath's rows are not known when its
-     * halo is accepted. So only a band of one row is ever asked for some of its columns.
+     * What takes too much memory is halved: first by rows, and then by columns, since a swath's rows are not known when
+     * its halo is accepted. So only a band of one row is ever asked for some of its columns.
      */
     private long add(CellSource source, SourceBand band, PatchSteps granule, int firstColumn, int endColumn) {
         Optional<List<Placement>> placements = place(source, band, firstColumn, endColumn);

@@ -2,7 +2,10 @@ package org.trixel.piece.cut;
 
 import org.trixel.model.cells.CellSource;
 
-/** Cuts the units of one kind of geometry, and gives the patches to a {@link BatchBuilder}. */
+/**
+ * The part of the {@link PieceCutter} that depends on the dataset's geometry. It cuts a source's units (time steps or a
+ * granule) into patches, and gives those to a {@link BatchBuilder}.
+ */
 interface UnitCutter {
     /**
      * Returns how many of the source's cells have a place, over all its units.
@@ -11,6 +14,6 @@ interface UnitCutter {
      */
     long add(CellSource source, int firstUnit);
 
-    /** Gives up whatever it still holds. */
+    /** Passes any patches that it still holds to the builder. */
     default void finish() {}
 }

@@ -10,7 +10,10 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** The units of one ingest, in the order in which they came, each only once. */
+/**
+ * Numbers the units (time steps or granules) of one ingest in the order in which they come, and refuses a unit that
+ * comes twice.
+ */
 final class UnitList {
     private final Schema schema;
     private final List<IngestUnit> units = new ArrayList<>();

@@ -4,7 +4,10 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
-/** The processor's widest vectors, up to 512 bits. Only for use if {@link VectorModule#isUsable}. */
+/**
+ * The Vector API's species for the processor's widest vectors, up to 512 bits, which all vector loops share. Only for
+ * use if {@link VectorModule#isUsable}.
+ */
 public final class PreferredSpecies {
     private static final int BITS = Math.min(512, IntVector.SPECIES_PREFERRED.vectorBitSize());
 

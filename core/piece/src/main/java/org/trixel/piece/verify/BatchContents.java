@@ -19,8 +19,10 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.piece.cut.Batch;
 
 /**
- * What some pieces of one batch were found to hold. For all of them, it is what their {@link Batch} says. Additions that
- * contradict it, or that no batch has room for, are refused with {@link ErrorCode#BAD_PIECE}. Not thread-safe.
+ * Adds up the tiles, units, times, cells and bytes that the {@link PieceVerifier} finds in the pieces of one batch.
+ * Once it has seen all the pieces, it says the same as their {@link Batch}, so a node need not trust a loader's own
+ * description. An addition that contradicts an earlier one, or passes a batch's limits, is refused with
+ * {@link ErrorCode#BAD_PIECE}. Not thread-safe.
  */
 public final class BatchContents {
     private final SortedSet<Tile> tiles = new TreeSet<>();

@@ -8,7 +8,10 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.cut.CellOwners;
 
-/** For a rectilinear grid, where cells are bits in the rows of a rectangle. */
+/**
+ * The {@link PlaceCheck} for a rectilinear grid. It compares a patch's row masks with those of the cells that its
+ * trixel owns, a word at a time.
+ */
 record GridPlaceCheck(CellOwners.Lookup owners) implements PlaceCheck {
     private record Corner(int row, int column) {}
 

@@ -24,9 +24,13 @@ import org.trixel.piece.cut.CellOwners;
 import org.trixel.piece.cut.PieceCutter;
 
 /**
- * Verifies pieces that were cut outside the federation, against their dataset and their tiles. It accepts all that the
- * {@link PieceCutter} makes. It sees one piece at a time, so it cannot know whether a halo is complete, or agrees with the
- * cells that other tiles own. For one parcel, on one thread. It offers a {@link YieldPoint} about every millisecond.
+ * Validates untrusted pieces, which a bulk loader cut outside the federation, against their dataset and their tiles.
+ * The node that takes a loader's parcel runs it before any holder stores the pieces, since checksums do not show that a
+ * piece is what scans assume.
+ *
+ * <p>It accepts all that the {@link PieceCutter} makes. It sees one piece at a time, so it cannot know whether a halo
+ * is complete, or agrees with the cells that other tiles own. An instance serves one parcel, on one thread. It offers a
+ * {@link YieldPoint} about every millisecond.
  */
 public final class PieceVerifier {
     public static final String REMEDY =
@@ -103,7 +107,7 @@ public final class PieceVerifier {
         }
     }
 
-    /** Of all the pieces that were verified. */
+    /** Sums up all the pieces that were verified. */
     public BatchContents contents() {
         return contents;
     }

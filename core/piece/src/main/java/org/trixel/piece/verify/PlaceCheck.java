@@ -3,7 +3,10 @@ package org.trixel.piece.verify;
 import java.util.List;
 import org.trixel.piece.Patch;
 
-/** Checks where the cells of one piece lie. Failures are {@link org.trixel.piece.codec.Corruption}. */
+/**
+ * Checks, for the {@link PieceVerifier}, that a piece's owned cells lie in its tile, that its halo cells do not, and
+ * that no cell comes twice. A failure is thrown as {@link org.trixel.piece.codec.Corruption}.
+ */
 sealed interface PlaceCheck permits GridPlaceCheck, PointPlaceCheck {
     String NOT_OWNED = "it owns cells outside its tile's trixel";
     String OWNED_AS_HALO = "its halo has cells that its tile owns";

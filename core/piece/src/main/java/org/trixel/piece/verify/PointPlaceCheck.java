@@ -11,7 +11,10 @@ import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 import org.trixel.piece.codec.Corruption;
 
-/** For swaths and curvilinear grids, where a cell has a position of its own, and is known by its index in its file. */
+/**
+ * The {@link PlaceCheck} for swaths and curvilinear grids. It locates each cell in the mesh unless the patch's bounding
+ * box settles the matter, and finds duplicates by the cells' indexes in their file.
+ */
 final class PointPlaceCheck implements PlaceCheck {
     /** A bitmap of so many indexes takes 8 MiB. A file with more cells is checked in several passes. */
     private static final int WINDOW_CELLS = 1 << 26;

@@ -12,7 +12,10 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.cut.HaloRule;
 
-/** Checks a patch's units and times against its dataset and its tile's period, and adds them to the batch's contents. */
+/**
+ * Checks, for the {@link PieceVerifier}, that a patch's units and times suit its dataset and its tile's period. It also
+ * adds them to the {@link BatchContents}.
+ */
 record TimeCheck(Schema schema, Halo halo, Tiling tiling, BatchContents contents) {
     private static final String NOT_OWNED = "it owns cells outside its tile's period";
     private static final String TOO_FAR = "it has cells further from its tile's period than the halo reaches";

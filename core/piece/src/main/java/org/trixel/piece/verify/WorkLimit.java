@@ -4,7 +4,11 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.YieldPoint;
 
-/** Bounds the time that one parcel's checks take. Its size does not, since a block may expand ten thousandfold. */
+/**
+ * Guards against decompression bombs by bounding the bytes that the verification of one parcel may decode. The parcel's
+ * size is no such bound, since a block may expand ten thousandfold. It also offers the core to other work about every
+ * millisecond.
+ */
 final class WorkLimit {
     /** About a millisecond's work. */
     private static final long BYTES_BETWEEN_PAUSES = 1 << 20;

@@ -33,7 +33,10 @@ import org.trixel.piece.PieceWriter;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
 
-/** A halo supplement may be far larger than its source, since some cells of a block need not compress as all of them did. */
+/**
+ * A halo supplement may be far larger than its source, since some cells of a block need not compress as all of them
+ * did.
+ */
 class SupplementMemoryTest {
     private static final int ROWS = 32;
     private static final int COLUMNS = Long.SIZE;

@@ -30,7 +30,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.testing.fixtures.ArraySource;
 
-/** The widest halos are cut, by a node and by a loader. Each case runs in a JVM of its own, whose heap is smaller than its copies. */
+/**
+ * The widest halos are cut, by a node and by a loader. Each case runs in a JVM of its own, whose heap is smaller than
+ * its copies.
+ */
 class WideHaloMemoryTest {
     private static final long BUDGET_BYTES = 24 << 20;
     private static final int LAYERS = 16;

@@ -7,9 +7,10 @@ import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.LittleEndian;
 
 /**
- * A frame of <i>classes</i>, the whole numbers from 0 to 15 that masks and flags have, as a bitmap for each bit of their
- * Gray codes. Neighbouring classes differ in one such bit, so the bitmaps have few edges and need no compressing. Any
- * condition on them is a few operations on whole words. Not thread-safe.
+ * Decodes a frame that is stored as bit planes, like a bit-sliced index. That suits <i>classes</i>, the whole numbers
+ * from 0 to 15 that masks and flags have. Each plane is a bitmap of one bit of the cells' Gray codes. Neighbouring
+ * classes differ in one such bit, so the bitmaps have few edges and need no compressing, and any condition on the
+ * classes is a few operations on whole words. Not thread-safe.
  */
 public final class BitPlanes {
     public static final int MAX_PLANES = 4;

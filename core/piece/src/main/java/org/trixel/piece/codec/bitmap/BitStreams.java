@@ -1,8 +1,12 @@
 package org.trixel.piece.codec.bitmap;
 
-/** Moves bits between a <i>stream</i>, whose bit {@code i} is bit {@code i % 64} of word {@code i / 64}, and rows. */
+/**
+ * Converts a patch's bitmaps between two layouts, by parallel bit deposit and extract. A <i>stream</i> is dense: bit
+ * {@code i} is bit {@code i % 64} of word {@code i / 64}. In <i>rows</i>, the same bits lie at the places that a mask
+ * selects, with gaps between them.
+ */
 public final class BitStreams {
-    /** Of a stream, and of the rows. */
+    /** The length of a stream, and the number of rows. */
     public static final int WORDS = 32;
 
     private BitStreams() {}

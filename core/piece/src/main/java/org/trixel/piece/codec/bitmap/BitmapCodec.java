@@ -6,7 +6,10 @@ import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.LittleEndian;
 
-/** Bitmaps of some {@link CellMask}, in the shortest of four forms. */
+/**
+ * Encodes and decodes a bitmap with one bit for each cell of a {@link CellMask}. It takes the shortest of four forms:
+ * empty, full, plain bits, or an {@link EdgeCodedBitmap}.
+ */
 public final class BitmapCodec {
     public static final int FORM_BITS = 2;
     static final int FORM_MASK = (1 << FORM_BITS) - 1;

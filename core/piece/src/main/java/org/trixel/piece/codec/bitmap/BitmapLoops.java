@@ -5,15 +5,18 @@ import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.simd.VectorKernels;
 
-/** The loops that read a frame's bitmaps. This is the plain way, and {@link VectorBitmapLoops} is its twin. */
+/**
+ * The hot loops that decode, filter and count a frame's bitmaps. This class is the scalar fallback, and
+ * {@link VectorBitmapLoops} overrides it with SIMD code. {@link #KERNELS} chooses between the two.
+ */
 public class BitmapLoops {
     @SuppressWarnings("ClassInitializationDeadlock") // The lambda runs only after this class is initialised.
     public static final VectorKernels<BitmapLoops> KERNELS =
             new VectorKernels<>(new BitmapLoops(), () -> new VectorBitmapLoops(), BitmapLoops::warmUpTask);
 
     /**
-     * Decodes {@link EdgeCodedBitmap} from the bytes after their marks, and returns the number of bytes of edges. Damage may make
-     * that too large, but never makes it read beyond the array.
+     * Decodes {@link EdgeCodedBitmap} from the bytes after their marks, and returns the number of bytes of edges.
+     * Corruption may make that too large, but never makes it read beyond the array.
      */
     public int decodeEdges(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
         for (int word = 0; word < BitStreams.WORDS; word++) {
@@ -35,7 +38,9 @@ public class BitmapLoops {
         return at - first;
     }
 
-    /** Keeps the cells whose bits in {@link BitPlanes}, of which those from {@code count} on are empty, are in a set. */
+    /**
+     * Keeps the cells whose bits in {@link BitPlanes}, of which those from {@code count} on are empty, are in a set.
+     */
     public void retain(long[][] planes, int count, int codes, long[] missing, long whenMissing, long[] cells) {
         for (int word = 0; word < BitStreams.WORDS; word++) {
             long low = planes[0][word];
@@ -57,7 +62,7 @@ public class BitmapLoops {
         return BitStreams.count(bitmap);
     }
 
-    /** As a whole word. */
+    /** Spreads one bit over a whole word. */
     static long bit(int bits, int number) {
         return -(bits >>> number & 1);
     }

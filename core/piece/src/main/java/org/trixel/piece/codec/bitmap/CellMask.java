@@ -3,13 +3,16 @@ package org.trixel.piece.codec.bitmap;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Which bits of a frame's bitmaps are cells. They are numbered word by word, from the lowest bit up. */
+/**
+ * Says which bits of a patch's bitmaps stand for cells, since a patch need not fill its rectangle. Cells are numbered
+ * word by word, from the lowest bit up. Immutable.
+ */
 public final class CellMask {
     public static final int MAX_CELLS = BitStreams.WORDS * Long.SIZE;
 
     private static final CellMask ALL = new CellMask(lowest(MAX_CELLS));
 
-    /** By count. */
+    /** Caches {@link #first}, by count. */
     private static final @Nullable CellMask[] FIRST = new CellMask[MAX_CELLS + 1];
 
     private final long[] words;
@@ -28,12 +31,12 @@ public final class CellMask {
         this.wordsInUse = inUse;
     }
 
-    /** Takes a bitmap over. */
+    /** Takes ownership of a bitmap. */
     public static CellMask of(long[] words) {
         return Arrays.equals(words, ALL.words) ? ALL : new CellMask(words);
     }
 
-    /** With no gaps, so that a cell's number is that of its bit. */
+    /** The first so many bits, with no gaps, so that a cell's number is that of its bit. */
     public static CellMask first(int count) {
         // A race only makes one twice: its fields are final.
         CellMask cells = FIRST[count];
@@ -53,7 +56,7 @@ public final class CellMask {
         return words;
     }
 
-    /** Their bitmap, which the caller must not change. */
+    /** The bitmap of the cells, which the caller must not change. */
     public long[] words() {
         return words;
     }
@@ -62,7 +65,7 @@ public final class CellMask {
         return count;
     }
 
-    /** A bit for each word that has any. */
+    /** A bit for each word that has any cell. */
     int wordsInUse() {
         return wordsInUse;
     }

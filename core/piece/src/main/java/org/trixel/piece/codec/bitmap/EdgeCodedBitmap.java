@@ -7,9 +7,10 @@ import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.LittleEndian;
 
 /**
- * A patchy bitmap. A bit for each word with cells marks the mixed ones, and a bit for each other one those that are all
- * set. A mixed word is stored as its edges, the cells that differ from the one before. First comes a byte for each such
- * word, which says which of its bytes have any edges; then all those bytes.
+ * A run-based encoding for bitmaps with long runs, such as the cells in which it rains. One bit for each word that has
+ * cells says whether the word is mixed, and one bit for each other word says whether it is all set. A mixed word is
+ * stored as its <i>edges</i>, the cells that differ from the one before: first a byte for each such word, which says
+ * which of its bytes have any edges, and then all those bytes.
  */
 public final class EdgeCodedBitmap {
     /** Widens each bit of the index to a byte. */
@@ -20,11 +21,12 @@ public final class EdgeCodedBitmap {
     private EdgeCodedBitmap() {}
 
     /**
-     * Takes a stream of {@link BitStreams}. Writes nothing, and returns false, if it would take more than {@code most} bytes.
+     * Takes a stream of {@link BitStreams}. Writes nothing, and returns false, if it would take more than
+     * {@code maxBytes} bytes.
      *
      * @param mixedEdges scratch space of {@link BitStreams#WORDS}
      */
-    static boolean write(long[] stream, CellMask cells, int most, long[] mixedEdges, ByteWriter out) {
+    static boolean write(long[] stream, CellMask cells, int maxBytes, long[] mixedEdges, ByteWriter out) {
         int full = 0;
         int mixed = 0;
         int count = 0;
@@ -45,7 +47,7 @@ public final class EdgeCodedBitmap {
         }
         int inUse = cells.wordsInUse();
         int markBytes = markBytes(inUse, mixed);
-        if (markBytes + bytes > most) {
+        if (markBytes + bytes > maxBytes) {
             return false;
         }
         long fullMarks = Integer.toUnsignedLong(Integer.compress(full, inUse & ~mixed));

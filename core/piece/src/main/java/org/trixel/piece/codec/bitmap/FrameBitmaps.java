@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.piece.codec.ByteReader;
 import org.trixel.piece.codec.Corruption;
 
-/** The bitmaps of one frame after another, over the same cells. Not thread-safe. */
+/**
+ * Decodes the bitmaps of missing and non-zero cells, or the {@link BitPlanes}, of one frame after another for a
+ * {@code FrameReader}. It reuses its arrays, and does not refill a bitmap that stays empty or full. Not thread-safe.
+ */
 public final class FrameBitmaps {
     /** Where a frame's flags hold the form of its non-zero bitmap. The form of its missing bitmap is below that. */
     public static final int NON_ZERO_SHIFT = BitmapCodec.FORM_BITS;
@@ -28,7 +31,10 @@ public final class FrameBitmaps {
         this.cells = cells;
     }
 
-    /** How many {@link BitPlanes} a frame has. The number stands where a frame without non-zeros has no use for a coding. */
+    /**
+     * How many {@link BitPlanes} a frame has. The number stands where a frame without non-zeros has no use for a
+     * coding.
+     */
     public static int planesIn(int flags) {
         return nonZeroFormIn(flags) == BitmapCodec.EMPTY ? flags >> CODING_SHIFT : 0;
     }

@@ -13,7 +13,10 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import org.trixel.piece.codec.LittleEndian;
 
-/** Takes four or eight words at a time, with no branch that depends on the data. */
+/**
+ * The SIMD version of {@link BitmapLoops}. It takes four or eight words at a time, with no branch that depends on the
+ * data.
+ */
 public final class VectorBitmapLoops extends BitmapLoops {
     private static final int LANES = LONGS.length();
 

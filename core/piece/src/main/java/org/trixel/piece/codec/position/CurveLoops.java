@@ -7,8 +7,9 @@ import org.trixel.piece.codec.value.PackedCodes;
 import org.trixel.piece.simd.VectorKernels;
 
 /**
- * The loops of {@link CurveReader}, whose sums wrap round at 32 bits. This is the plain way, and {@link VectorCurveLoops}
- * is its twin. Either may overwrite {@link #MAX_LANES} numbers after the last.
+ * The hot loops of {@link CurveReader}: bit unpacking, and the prefix sums that undo the differences, which wrap round
+ * at 32 bits. This class is the scalar fallback, and {@link VectorCurveLoops} overrides it with SIMD code. Either may
+ * overwrite {@link #MAX_LANES} numbers after the last.
  */
 class CurveLoops {
     static final int MAX_LANES = 16;
@@ -17,7 +18,10 @@ class CurveLoops {
     static final VectorKernels<CurveLoops> KERNELS =
             new VectorKernels<>(new CurveLoops(), () -> new VectorCurveLoops(), CurveLoops::warmUpTask);
 
-    /** Numbers {@code base + (offset << shift)}, whose offsets are {@code width} bits from {@code first} of each {@code stride}. */
+    /**
+     * Numbers {@code base + (offset << shift)}, whose offsets are {@code width} bits from {@code first} of each
+     * {@code stride}.
+     */
     record Field(byte[] bytes, int start, int stride, int first, int width, int shift, int base) {
         static Field of(PackedCodes codes) {
             int kept = Math.clamp(Integer.SIZE - codes.shift(), 0, codes.width());
@@ -51,7 +55,9 @@ class CurveLoops {
         }
     }
 
-    /** Turns third differences into numbers plus an origin. Returns whether all the numbers lay from 0 to the greatest. */
+    /**
+     * Turns third differences into numbers plus an origin. Returns whether all the numbers lay from 0 to the greatest.
+     */
     boolean integrate(int[] column, int count, int origin, int greatest) {
         int signs = 0;
         for (int i = 0, number = 0, stride = 0, bend = 0; i < count; i++) {

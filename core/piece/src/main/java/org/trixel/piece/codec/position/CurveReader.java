@@ -5,7 +5,10 @@ import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.value.PackedCodes;
 
-/** Reads what {@link CurveWriter} wrote, from the content of a {@link ChecksummedBlock}. Scratch space for one thread. */
+/**
+ * Decodes the positions, times or indexes that {@link CurveWriter} encoded, from the content of a
+ * {@link ChecksummedBlock}. It holds scratch space, so each thread needs its own.
+ */
 public final class CurveReader {
     private int[] places = {};
     private int[][] jumps = new int[CurveWriter.BREAK_LENGTH][0];
@@ -41,14 +44,16 @@ public final class CurveReader {
         }
     }
 
-    /** The length of an array that takes a column: it is written by whole vectors, and a break may reach past its end. */
+    /**
+     * The length of an array that takes a column: it is written by whole vectors, and a break may reach past its end.
+     */
     public static int roomFor(int count) {
         return count + CurveLoops.MAX_LANES;
     }
 
     /**
-     * Reads columns whose numbers were below 2^31, and adds its origin to each. Returns whether all the numbers lay from
-     * 0 to their column's greatest.
+     * Reads columns whose numbers were below 2^31, and adds its origin to each. Returns whether all the numbers lay
+     * from 0 to their column's greatest.
      */
     public boolean read(ByteReader in, int count, int[][] columns, int[] origins, int[] greatest) {
         CurveLoops loops = CurveLoops.KERNELS.best();

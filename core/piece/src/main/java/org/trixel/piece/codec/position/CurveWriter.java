@@ -6,9 +6,11 @@ import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.value.PackedCodes;
 
 /**
- * One or two columns of numbers that are mostly smooth: along a scan line or a row of a projected grid, the next number
- * is very nearly where the last three point. Their third differences are stored in a few bits each. Where they do not
- * fit, as at the start of a line, there is a <i>break</i>: a jump in the number, in its stride and in its bend.
+ * Third-order delta encoding for the positions, times and indexes of points. A <i>curve</i> is one or two columns of
+ * numbers that are mostly smooth: along a scan line or a row of a projected grid, the last three numbers very nearly
+ * predict the next. So their third differences are bit-packed, in a few bits each. Where a difference does not fit, as
+ * at the start of a line, there is a <i>break</i>, stored apart: a jump in the number, in its stride (first difference)
+ * and in its bend (second difference).
  *
  * <p>So {@link CurveReader} decodes a column in loops that have no branch, however short its lines are.
  */

@@ -12,7 +12,7 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 
-/** {@link CurveLoops}, a vector at a time. */
+/** The SIMD version of {@link CurveLoops}. */
 final class VectorCurveLoops extends CurveLoops {
     private static final int LANES = INTS.length();
 

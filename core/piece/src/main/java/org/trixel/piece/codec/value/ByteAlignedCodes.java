@@ -9,8 +9,10 @@ import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.bitmap.CellMask;
 
 /**
- * Zstandard cannot see that codes repeat if they straddle bytes. So a block that it shrinks even so, as it does those with
- * few distinct values, is tried again with every offset widened to whole bytes. Readers need not know.
+ * Makes a layer's block from its frames, and pads their bit-packed codes to whole bytes if the block then compresses
+ * better. Zstandard cannot see that codes repeat if they straddle bytes. So a block that it shrinks even so, as it does
+ * those with few distinct values, is tried again with every offset widened to whole bytes. Readers need not know, since
+ * a frame states its width.
  */
 public final class ByteAlignedCodes {
     /** More bytes have to be decompressed at every scan, so a good part of the stored ones must be saved. */
@@ -20,7 +22,7 @@ public final class ByteAlignedCodes {
 
     private ByteAlignedCodes() {}
 
-    /** As {@link FrameEncoder#toBlockParts}, in whichever way is better. */
+    /** As {@link FrameEncoder#toBlockParts}, with the codes padded or not, whichever is shorter. */
     public static BlockParts toBlock(List<byte[]> frames, CellMask cells) {
         BlockParts block = FrameEncoder.toBlockParts(frames);
         if (!ChecksummedBlock.isCompressed(block)) {
@@ -46,7 +48,7 @@ public final class ByteAlignedCodes {
         return other.length() < WORTHWHILE_SHARE * block.length() ? other : block;
     }
 
-    /** A stored frame as its encoder made it, for a block that will choose anew. */
+    /** Returns a stored frame without any padding of its codes, for a new block that will choose anew. */
     public static byte[] narrowed(FrameReader frame) {
         byte[] bytes = frame.toBytes();
         int width = frame.hasPlanes() ? 0 : frame.codes().width();

@@ -4,9 +4,9 @@ import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.LittleEndian;
 
 /**
- * Checks what scans assume of a frame's codes without looking: that none is above the frame's top, that each stands for
- * a finite number, and that none is a zero among the non-zeros. It compares a word of packed offsets at a time (SWAR),
- * and decodes none.
+ * Validates the {@link PackedCodes} of a frame from a bulk loader. Scans assume, without looking, that no offset is
+ * above the frame's <i>top</i> (its stated maximum), that each code stands for a finite number, and that no zero is
+ * among the non-zeros. This checks all three. It compares a word of packed offsets at a time (SWAR), and decodes none.
  */
 final class CodeCheck {
     /** A word that is loaded from any bit of a byte has this many whole bits. */
@@ -28,18 +28,20 @@ final class CodeCheck {
 
     private CodeCheck() {}
 
-    /** @param isPacked whether the numbers are yet to be unpacked, so that a zero among them need not be a zero value */
+    /**
+     * @param isPacked whether the numbers are yet to be unpacked, so that a zero among them need not be a zero value
+     */
     static void run(ValueCoding coding, PackedCodes codes, int count, boolean isPacked) {
         long base = codes.base();
         Corruption.check(base >= coding.minCode() && base <= coding.maxCode(), "a frame has codes that no number has");
-        long greatestLegal = coding.maxCode() - base >>> codes.shift();
+        long maxLegal = coding.maxCode() - base >>> codes.shift();
         // Scans turn the top into a bound, which must not wrap. It is rounded up, so it may pass the legal codes a
         // little.
         Corruption.check(
                 coding == ValueCoding.FLOAT64
-                        || Long.compareUnsigned(codes.largest(), MAX_TOP_FACTOR * greatestLegal) <= 0,
+                        || Long.compareUnsigned(codes.largest(), MAX_TOP_FACTOR * maxLegal) <= 0,
                 "a frame's top is beyond every number");
-        long limit = Long.compareUnsigned(codes.largest(), greatestLegal) < 0 ? codes.largest() : greatestLegal;
+        long limit = Long.compareUnsigned(codes.largest(), maxLegal) < 0 ? codes.largest() : maxLegal;
         Corruption.check(!hasOffsetAbove(codes, count, limit), "a value lies above its frame's top, or is not finite");
 
         long zeroOffset = coding.zeroCode() - base >>> codes.shift();

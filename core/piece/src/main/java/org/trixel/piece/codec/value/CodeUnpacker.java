@@ -4,7 +4,10 @@ import java.util.stream.IntStream;
 import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.simd.VectorKernels;
 
-/** Decodes the codes of a frame to float32. This is the plain way, and {@link VectorCodeUnpacker} is its twin. */
+/**
+ * The hot loops that unpack a frame's {@link PackedCodes} to float32. This class is the scalar fallback, and
+ * {@link VectorCodeUnpacker} overrides it with SIMD code.
+ */
 class CodeUnpacker {
     @SuppressWarnings("ClassInitializationDeadlock") // The lambda runs only after this class is initialised.
     static final VectorKernels<CodeUnpacker> KERNELS =
@@ -16,7 +19,9 @@ class CodeUnpacker {
     private static final int MAX_VECTOR_BYTES = 64;
     private static final long BOTH = 0x100000001L;
 
-    /** The coding must {@link ValueCoding#givesFloats give floats}. Up to 16 numbers after the last may be overwritten. */
+    /**
+     * The coding must {@link ValueCoding#givesFloats give floats}. Up to 16 numbers after the last may be overwritten.
+     */
     void unpack(ValueCoding coding, PackedCodes codes, int count, float[] numbers, int at) {
         int pairs = coding == ValueCoding.FLOAT32 && codes.comeInPairs() ? count / 2 : 0;
         long lanes = (codes.mask() << codes.shift()) * BOTH;
@@ -29,7 +34,10 @@ class CodeUnpacker {
         unpackEach(coding, codes, 2 * pairs, count, numbers, at);
     }
 
-    /** Whether codes of {@link ValueCoding#FLOAT32} are narrow, all have their base's sign, and have a vector's room after them. */
+    /**
+     * Whether codes of {@link ValueCoding#FLOAT32} are narrow, all have their base's sign, and have a vector's room
+     * after them.
+     */
     static boolean canAdd(PackedCodes codes, int count) {
         return codes.shift() > 0
                 && codes.width() <= MAX_NARROW_WIDTH

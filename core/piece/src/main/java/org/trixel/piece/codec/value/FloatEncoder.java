@@ -7,8 +7,9 @@ import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.bitmap.BitmapCodec;
 
 /**
- * The usual frames, of float32 that is not packed, encoded in 32 bits throughout: most loops then run on vectors. The
- * bytes are those that {@link FrameEncoder} makes of the same numbers as float64. Not thread-safe.
+ * The fast path of {@link FrameEncoder}, for the commonest input: float32 without a scale or an offset. It works in 32
+ * bits throughout, so that the JIT vectorises most of its loops. The bytes are the same as the general path makes of
+ * those numbers as float64. Not thread-safe.
  */
 final class FloatEncoder {
     private static final int INFINITY = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);

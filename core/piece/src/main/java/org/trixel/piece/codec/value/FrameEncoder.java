@@ -16,8 +16,10 @@ import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.bitmap.FrameBitmaps;
 
 /**
- * Encodes <i>frames</i>: one layer of some cells at one step, as a bitmap of the missing cells, a bitmap of the non-zero
- * cells, and the codes of those. It holds scratch space, so each thread needs its own.
+ * Encodes values without loss during an ingest. A <i>frame</i> is one layer of one patch at one step: a bitmap of the
+ * missing cells, a bitmap of the non-zero cells, and the non-zero values as {@link PackedCodes}. The frames of a
+ * patch's steps are then joined into a block, which {@link FrameReader} reads. It holds scratch space, so each thread
+ * needs its own.
  */
 public final class FrameEncoder {
     /** What a frame can take beyond {@link #MAX_BYTES_PER_CELL} for each cell. */
@@ -39,7 +41,7 @@ public final class FrameEncoder {
     /** Shorter frames cost more to keep track of than to copy. */
     private static final int MIN_PART = 2 << 10;
 
-    /** Blocks are put together in these, which stay in the processor's cache. There is one for each thread that seals. */
+    /** Blocks are put together in these, which stay in the processor's cache. There is one for each busy thread. */
     private static final Queue<ByteWriter> CONTENTS = new ConcurrentLinkedQueue<>();
 
     private double[] numbers = new double[0];
@@ -55,7 +57,7 @@ public final class FrameEncoder {
         floatEncoder = new FloatEncoder(maxCells, missing, nonZero);
     }
 
-    /** Whether they are float32 that is not packed, whose cells {@link #encode(float[], Cells)} takes. */
+    /** Whether they are float32 without a scale or an offset, which {@link #encode(float[], CellMask)} takes. */
     public static boolean arePlainFloats(LayerValues values) {
         return values instanceof LayerValues.Floats && values.packing().equals(Packing.NONE);
     }
@@ -72,7 +74,7 @@ public final class FrameEncoder {
         return writer.end(floatEncoder.writeNonZeros(writer.begin(missing, nonZero, cells)));
     }
 
-    /** Encodes any values, at an index for each cell. The usual ones get the same bytes either way. */
+    /** Encodes any values, at an index for each cell. Plain floats get the same bytes either way. */
     public byte[] encode(LayerValues values, int[] indexes, CellMask cells) {
         int count = cells.count();
         if (numbers.length < count) {

@@ -14,7 +14,11 @@ import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.bitmap.FrameBitmaps;
 
-/** A cursor over the frames of one block, as {@link FrameEncoder} wrote them. Not thread-safe. */
+/**
+ * A cursor over the frames of one block, as {@link FrameEncoder} wrote them. Scans read all values through it, by way
+ * of a {@code Layer}. Moving to a frame decodes only its bitmaps; values are decoded when they are asked for, and many
+ * filters and sums work on the packed codes directly. Not thread-safe.
+ */
 public final class FrameReader {
     private final ByteReader in;
     private final int[] starts;
@@ -65,7 +69,7 @@ public final class FrameReader {
         return this;
     }
 
-    /** Laid out as its {@link CellMask} are. Valid until the cursor moves. */
+    /** The bitmap of missing cells, laid out as the {@link CellMask} is. Valid until the cursor moves. */
     public long[] missing() {
         return bitmaps.missing();
     }
@@ -76,7 +80,7 @@ public final class FrameReader {
     }
 
     /** The frame as it is stored. */
-    public byte[] toBytes() {
+    byte[] toBytes() {
         return Arrays.copyOfRange(in.array(), starts[current], starts[current + 1]);
     }
 
@@ -108,7 +112,7 @@ public final class FrameReader {
         return coding().givesFloats(codes());
     }
 
-    /** A power of two that divides every value, or 0 unless they are the very {@link #floats}. */
+    /** A power of two that divides every value, if those are plain {@link #floats}; otherwise 0. */
     public double floatQuantum() {
         return packing() == null && givesFloats() ? coding().quantum(codes()) : 0;
     }
@@ -152,7 +156,10 @@ public final class FrameReader {
         unpack(values, at, ValueLoops.KERNELS.best().pick(this, chosen, places, values, at));
     }
 
-    /** Adds the value at bit {@code b} of word {@code w} to {@code sums[starts[w] + b]}. They need a {@link #floatQuantum}. */
+    /**
+     * Adds the value at bit {@code b} of word {@code w} to {@code sums[starts[w] + b]}. They need a
+     * {@link #floatQuantum}.
+     */
     public void addFloats(long[] chosen, int[] starts, double[] sums) {
         ValueLoops.KERNELS.best().add(this, chosen, starts, sums);
     }
@@ -162,7 +169,7 @@ public final class FrameReader {
         ValueLoops.KERNELS.best().retain(this, limit, keepsBelow, kept);
     }
 
-    public int nonZeroCount() {
+    int nonZeroCount() {
         codes();
         return nonZeros;
     }
@@ -187,7 +194,9 @@ public final class FrameReader {
         return count;
     }
 
-    /** Writes a stream of {@link BitStreams}: whether each non-zero value is in a set of places in a palette of several. */
+    /**
+     * Writes a stream of {@link BitStreams}: whether each non-zero value is in a set of places in a palette of several.
+     */
     public void match(int chosen, long[] stream) {
         codes().match(chosen, nonZeros, stream);
     }
@@ -250,8 +259,8 @@ public final class FrameReader {
     }
 
     /**
-     * As {@link #verify}, and also that the frame is true to its header, as scans assume. That is for frames from outside:
-     * no checksum shows it. Returns the frame's length in bytes.
+     * As {@link #verify}, and also that the frame is true to its header, as scans assume. That is for frames from
+     * outside: no checksum shows it. Returns the frame's length in bytes.
      */
     public int verifyValues() {
         bitmaps.verify();

@@ -8,8 +8,9 @@ import org.trixel.piece.codec.bitmap.BitmapCodec;
 import org.trixel.piece.codec.bitmap.CellMask;
 
 /**
- * Makes a frame of some cells of another, from its codes: no value is decoded, and coding and packing stay as they were.
- * It holds scratch space, so each thread needs its own.
+ * Copies a subset of a frame's cells into a new frame, for tile splits and halo supplements. It copies codes and
+ * decodes no value, so the frame's coding, scale and offset stay as they were. It holds scratch space, so each thread
+ * needs its own.
  */
 public final class FrameSlicer {
     private final long[] codes;

@@ -9,7 +9,10 @@ import org.trixel.piece.codec.bitmap.BitmapCodec;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.bitmap.FrameBitmaps;
 
-/** Lays out a frame: flags, bitmaps, and the values that its caller writes; or {@link BitPlanes}, if those are shorter. */
+/**
+ * Lays out the bytes of a frame for {@link FrameEncoder} and {@link FrameSlicer}: the flags, the two bitmaps, and the
+ * values that the caller writes. It stores the values as {@link BitPlanes} instead if that is shorter. Not thread-safe.
+ */
 final class FrameWriter {
     private final ByteWriter out = new ByteWriter(256);
     private final ByteWriter planes = new ByteWriter(0);
@@ -23,7 +26,10 @@ final class FrameWriter {
     private int nonZeroStart;
     private int valuesStart;
 
-    /** Takes streams of {@link BitStreams}, one for each cell. Returns where the non-zero values are to be written, if any. */
+    /**
+     * Takes streams of {@link BitStreams}, one for each cell. Returns where the non-zero values are to be written, if
+     * any.
+     */
     ByteWriter begin(long[] missing, long[] nonZero, CellMask cells) {
         int words = BitmapCodec.words(cells.count());
         System.arraycopy(nonZero, 0, this.nonZero, 0, words);

@@ -8,10 +8,12 @@ import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
- * Whole numbers as {@code base + (offset << shift)}, each offset in {@code width} bits. Neighbouring cells share their
- * high bits, and data that was once rounded shares its low bits; both are stored once. Any code is one load away.
+ * Frame-of-reference bit packing: whole numbers (<i>codes</i>) are stored as {@code base + (offset << shift)}, each
+ * offset in {@code width} bits. Neighbouring cells share their high bits, and data that was once rounded shares its low
+ * bits; both are stored only once. Any code can be read with one load.
  *
- * @param largest no offset is larger. Its highest eight bits are stored, which lets scans skip many frames.
+ * @param largest the frame's <i>top</i>: no offset is larger. Its highest eight bits are stored, which lets scans skip
+ *     many frames.
  */
 public record PackedCodes(byte[] bytes, int start, long base, int shift, int width, long largest) {
     static final PackedCodes NONE = new PackedCodes(new byte[Long.BYTES], 0, 0, 0, 0, 0);
@@ -173,8 +175,8 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
     }
 
     /**
-     * Writes a stream of {@link BitStreams} that says which codes have an offset in a set, a whole word of them at a time. Only
-     * for widths from 1 to {@link #MAX_MATCHED_WIDTH}.
+     * Writes a stream of {@link BitStreams} that says which codes have an offset in a set, a whole word of them at a
+     * time. Only for widths from 1 to {@link #MAX_MATCHED_WIDTH}.
      */
     void match(int offsets, int count, long[] stream) {
         int perWord = width > 2 ? 16 : Long.SIZE / width;

@@ -3,7 +3,12 @@ package org.trixel.piece.codec.value;
 import java.util.Arrays;
 import org.trixel.piece.codec.Corruption;
 
-/** Turns stored numbers into whole codes, without loss, so that close numbers get close codes. */
+/**
+ * The lossless mappings from floating-point numbers to whole <i>codes</i> for {@link PackedCodes}, under which close
+ * numbers get close codes. As in ALP, numbers that were rounded to a unit become multiples of that unit; all others
+ * keep their bits. Each frame takes the first coding that gives all its numbers back exactly. The ordinals are stored,
+ * so the order must not change.
+ */
 enum ValueCoding {
     INTEGER(1),
     /** Float32 values that were rounded to halves, quarters and so on, as in GRIB. */

@@ -7,15 +7,18 @@ import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.simd.VectorKernels;
 
 /**
- * The loops over some of a frame's non-zero cells. This is the plain way, which decodes each on its own, and {@link
- * VectorValueLoops} is its twin.
+ * The hot loops that pick, add or filter a chosen subset of a frame's non-zero values. This class is the scalar
+ * fallback, which decodes each value on its own, and {@link VectorValueLoops} overrides it with SIMD code.
  */
 public class ValueLoops {
     @SuppressWarnings("ClassInitializationDeadlock") // The lambda runs only after this class is initialised.
     static final VectorKernels<ValueLoops> KERNELS =
             new VectorKernels<>(new ValueLoops(), () -> new VectorValueLoops(), ValueLoops::warmUpTask);
 
-    /** Lists the chosen cells' bit numbers and stored numbers from index {@code at} on. Returns the index after the last. */
+    /**
+     * Lists the chosen cells' bit numbers and stored numbers from index {@code at} on. Returns the index after the
+     * last.
+     */
     public int pick(FrameReader frame, long[] chosen, int[] places, double[] numbers, int at) {
         long[] nonZero = frame.nonZero();
         PackedCodes codes = frame.codes();

@@ -19,8 +19,8 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 
 /**
- * Unpacks a vector of codes at a time. Eight codes fill whole bytes, so each vector has its codes at the same bits, and
- * one shuffle serves them all.
+ * The SIMD version of {@link CodeUnpacker}. Eight codes fill whole bytes, so each vector has its codes at the same
+ * bits, and one shuffle serves them all.
  */
 final class VectorCodeUnpacker extends CodeUnpacker {
     private static final int LANES = INTS.length();

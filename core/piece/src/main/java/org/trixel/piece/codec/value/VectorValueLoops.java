@@ -25,8 +25,9 @@ import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.bitmap.EdgeCodedBitmap;
 
 /**
- * Unpacks all of a frame's floats, which on vectors costs less than finding a few. It then lists the <i>octets</i>, the
- * bytes of the bitmap, that have wanted cells, and takes each of those whole.
+ * The SIMD version of {@link ValueLoops}. It unpacks all of a frame's floats, which on vectors costs less than finding
+ * a few. It then lists the <i>octets</i>, the bytes of the bitmap, that have wanted cells, and handles the eight cells
+ * of each at once.
  */
 public final class VectorValueLoops extends ValueLoops {
     private static final VectorSpecies<Float> EIGHT_FLOATS = FloatVector.SPECIES_256;
