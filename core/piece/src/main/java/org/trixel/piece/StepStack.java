@@ -41,7 +41,8 @@ final class StepStack {
     void writeTo(DerivedPiece piece) {
         for (List<Step> generation : generations()) {
             int patches = Math.ceilDiv(generation.size(), Patch.MAX_STEPS);
-            Lists.partition(generation, Math.ceilDiv(generation.size(), patches)).forEach(run -> piece.add(join(run, piece)));
+            Lists.partition(generation, Math.ceilDiv(generation.size(), patches))
+                    .forEach(run -> piece.add(join(run, piece)));
         }
     }
 

@@ -25,6 +25,10 @@ import org.trixel.piece.simd.VectorUse;
  */
 class VectorTakeOverTest {
     private static final Path SCRIPTS = Path.of("..", "..", "scripts");
+    private static final List<String> NODE_OPTIONS = List.of(
+            "@" + SCRIPTS.resolve("jvm.options"),
+            "@" + SCRIPTS.resolve("node.options"),
+            "-XX:CompilerDirectivesFile=" + SCRIPTS.resolve("node-directives.json"));
 
     /** It takes some seconds. A warm-up gives up by itself after about four minutes. */
     private static final int MAX_MINUTES = 10;
@@ -38,16 +42,15 @@ class VectorTakeOverTest {
         List<String> kernels = kernelFields();
         assertThat(kernels).hasSizeGreaterThanOrEqualTo(10);
 
-        String output = run(List.of(), TakeOver.class, kernels);
+        String output = run(NODE_OPTIONS, TakeOver.class, kernels);
 
         assertThat(output).contains("Finally: IN_USE").containsOnlyOnce("Vector loops have begun to take over");
     }
 
     @Test
     void withoutTheVectorApiTheScalarLoopsServeAndTheLogSaysWhy() throws IOException, InterruptedException {
-        List<String> options = List.of("--limit-modules=java.se,jdk.management");
-
-        String output = run(options, TakeOver.class, kernelFields());
+        // Without a node's options, the JDK refuses the call that loads the module.
+        String output = run(List.of(), TakeOver.class, kernelFields());
 
         assertThat(output).contains("Finally: UNAVAILABLE").containsOnlyOnce("the Vector API cannot be loaded");
     }
@@ -90,9 +93,6 @@ class VectorTakeOverTest {
             throws IOException, InterruptedException {
         List<String> java = List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@" + SCRIPTS.resolve("jvm.options"),
-                "@" + SCRIPTS.resolve("node.options"),
-                "-XX:CompilerDirectivesFile=" + SCRIPTS.resolve("node-directives.json"),
                 "-Xmx256m",
                 "-cp",
                 System.getProperty("java.class.path"));

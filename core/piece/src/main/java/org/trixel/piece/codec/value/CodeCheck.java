@@ -38,8 +38,7 @@ final class CodeCheck {
         // Scans turn the top into a bound, which must not wrap. It is rounded up, so it may pass the legal codes a
         // little.
         Corruption.check(
-                coding == ValueCoding.FLOAT64
-                        || Long.compareUnsigned(codes.largest(), MAX_TOP_FACTOR * maxLegal) <= 0,
+                coding == ValueCoding.FLOAT64 || Long.compareUnsigned(codes.largest(), MAX_TOP_FACTOR * maxLegal) <= 0,
                 "a frame's top is beyond every number");
         long limit = Long.compareUnsigned(codes.largest(), maxLegal) < 0 ? codes.largest() : maxLegal;
         Corruption.check(!hasOffsetAbove(codes, count, limit), "a value lies above its frame's top, or is not finite");
