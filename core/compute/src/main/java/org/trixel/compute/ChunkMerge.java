@@ -35,18 +35,21 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 
 /**
- * Merges the partials of one chunk, in any order, and finishes its groups. Used by one thread at a time, unless a method
- * says otherwise:
+ * The reduce side of a job: merges the partials of one chunk of the result, in any order, and finishes its groups. A
+ * node's {@code MergeService} makes one for each chunk that it is given, and feeds it the partials that
+ * {@link ChunkScan}s return. It does not check that each tile is added exactly once; the caller must.
  *
  * <pre>{@code
  * do {
- *     byte[] question = merge.question();
- *     // Have every tile of the chunk scanned with that question, and add partials that cover each exactly once.
+ *     byte[] query = merge.quantileQuery();
+ *     // Have every tile of the chunk scanned with that query, and add partials that cover each exactly once.
  * } while (merge.nextPass());
  * merge.finish(groupsPerBlock).forEach(block -> use(block.get()));
  * }</pre>
  *
- * Memory is charged to the current {@link MemoryAccount}; that for making blocks, by the constructor. Only quantiles need more than one pass. If any method throws, the merge must be discarded.
+ * <p>Only quantiles need more than one pass. Memory is charged to the current {@link MemoryAccount}; the constructor
+ * charges the memory for making blocks. Used by one thread at a time, unless a method says otherwise. If any method
+ * throws, the merge must be discarded.
  */
 public final class ChunkMerge {
     private static final int TABLE_BYTES_PER_GROUP = 48;
@@ -59,7 +62,7 @@ public final class ChunkMerge {
     private final Map<Expression, Moments> moments;
     private final List<QuantileSelection> selections;
     private final CellCounts cellCounts;
-    /** Only for a sparse chunk. In a dense one, a group's slot is its key. */
+    /** Only for a sparse chunk. In a dense one, a group's index is its key. */
     private final GroupTable sparseGroups;
 
     private final BitSet finished = new BitSet();
@@ -83,7 +86,9 @@ public final class ChunkMerge {
         }
     }
 
-    /** Takes a dense chunk's memory now rather than at its first use. Any thread may, while the first tiles are scanned. */
+    /**
+     * Takes a dense chunk's memory now rather than at its first use. Any thread may, while the first tiles are scanned.
+     */
     public synchronized void makeRoom() {
         if (!hasRoom && !chunk.isSparse()) {
             grow(GroupTable.maxGroups(chunk));
@@ -91,7 +96,7 @@ public final class ChunkMerge {
         hasRoom = true;
     }
 
-    /** What a merge and its blocks are expected to take. Sums of values that span over 2^100 take more. */
+    /** The memory that a merge and its blocks are expected to take. Sums of values that span over 2^100 take more. */
     public static long bytesNeeded(Job job, Chunk chunk) {
         StatePlan plan = new StatePlan(job.aggregates());
         int groups = GroupTable.maxGroups(chunk);
@@ -119,7 +124,7 @@ public final class ChunkMerge {
         selections.forEach(selection -> selection.grow(capacity));
     }
 
-    /** What the scans of this pass must be given. Empty in the first pass. */
+    /** The serialised {@link QuantileQuery} that the scans of this pass must be given. Empty in the first pass. */
     public byte[] quantileQuery() {
         return quantileQuery.toBytes();
     }
@@ -179,7 +184,10 @@ public final class ChunkMerge {
                 .toList();
     }
 
-    /** As {@link #finish(int)}, for one of the {@link #bands}. It and its work may run while partials are added for others. */
+    /**
+     * As {@link #finish(int)}, for one of the {@link #bands}. It and its work may run while partials are added for
+     * others.
+     */
     public synchronized List<Supplier<ResultBlock>> finish(Chunk band) {
         makeRoom();
         List<Supplier<ResultBlock>> blocks = new ArrayList<>();

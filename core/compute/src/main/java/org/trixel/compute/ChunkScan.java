@@ -18,8 +18,12 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
 /**
- * Scans tiles for one pass over one chunk. Its memory follows the groups that it has met, not the chunk's size. Used
- * by one thread at a time.
+ * The map side of a job: scans tiles for one pass over one chunk of the result, and aggregates their cells into a
+ * {@link Partial} for the {@link ChunkMerge}. A node's {@code ScanService} makes one for each lane of a scan request.
+ *
+ * <p>It picks the fastest scanner that supports the job: {@link GridScanner}, then {@link PointScanner}, then
+ * {@link PlainScanner}. All three give the same answer (see docs/compute.md). Its memory grows with the groups that it
+ * has met, not with the chunk's size. Used by one thread at a time.
  */
 public final class ChunkScan {
     /** A step of a formula needs an array of values, and a condition of its own a few more. */
@@ -61,8 +65,8 @@ public final class ChunkScan {
     }
 
     /**
-     * What a scan of an ordinary job holds besides {@link #bytesHeld}. All that it takes is charged to the current
-     * {@link MemoryAccount}.
+     * The memory that a scan of an ordinary job holds besides {@link #bytesHeld}. All that it takes is charged to the
+     * current {@link MemoryAccount}.
      */
     public static long bytesNeeded(Job job) {
         return GridScanner.LAYOUT_BYTES + BYTES_PER_STEP * (job.distinctSteps() + 8);

@@ -23,7 +23,7 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.PieceCutter;
 
-/** A dataset held in plain arrays, which the naive twin reads directly and the engine reads through real pieces. */
+/** A dataset held in plain arrays, which the naive engine reads directly and the engine reads through real pieces. */
 record Archive(Dataset dataset, List<Field> fields) {
 
     /** One unit's cells, row by row. */

@@ -20,7 +20,7 @@ import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.time.TimeRange;
 
-/** The plain twin of the matchers: it tries every cell of an archive, and knows nothing of tiles or indexes. */
+/** The oracle for the matchers: it tries every cell of an archive, and knows nothing of tiles or indexes. */
 final class BruteForceJoin {
     private final Join join;
     private final List<Cell> cells = new ArrayList<>();

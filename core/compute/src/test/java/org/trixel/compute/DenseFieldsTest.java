@@ -20,7 +20,10 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.testing.RandomSearch;
 
-/** Long series whose non-zero cells stay the same, which the shortcuts for dense fields need and random jobs seldom have. */
+/**
+ * Long series whose non-zero cells stay the same, which the shortcuts for dense fields need and random jobs seldom
+ * have.
+ */
 class DenseFieldsTest {
     private static final int STEPS = 40;
 

@@ -28,9 +28,11 @@ class DenseTotalsTest {
     private static final int CELLS = ROWS * COLUMNS;
 
     enum Kind {
-        /** The first step fixes a window of 128 K around 280 K. The others fill its very top, low bits and all. */
+        /**
+         * The first step fixes a mantissa range of 128 K around 280 K. The others fill its very top, low bits and all.
+         */
         TOP_OF_THE_RANGE,
-        /** Leaves its window at either end, and crosses 256, where the quantum changes. */
+        /** Leaves its mantissa range at either end, and crosses 256, where the quantum changes. */
         DRIFTING,
         NEGATIVE_HUNDREDTHS,
         PACKED,

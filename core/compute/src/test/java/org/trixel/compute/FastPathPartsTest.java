@@ -38,8 +38,8 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 
 /**
- * Fails if a fast path accepts a part of {@link Moments} that it does not compute. Every set of parts, whether or not an
- * aggregate asks for it yet, is scanned over data that suits each fast path, and compared with the general path.
+ * Fails if a fast path accepts a part of {@link Moments} that it does not compute. Every set of parts, whether or not
+ * an aggregate asks for it yet, is scanned over data that suits each fast path, and compared with the general path.
  */
 class FastPathPartsTest {
     private static final int STEPS = 20;

@@ -71,7 +71,7 @@ class MatchersTest {
         check(new RandomJoins.Case(drawn.job().replace("nearest", "radius, reduce: sum"), drawn.archives()), random);
     }
 
-    /** The same cut each time, so that matches are found kept unless their key tells the questions apart. */
+    /** The same cut each time, so that matches are found in the cache unless their key tells the joins apart. */
     @Property(tries = 15)
     void cachedMatchesServeOnlyTheirOwnJoin(@ForAll Random random) {
         long seed = random.nextLong();

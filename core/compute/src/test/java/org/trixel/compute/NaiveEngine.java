@@ -22,7 +22,7 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 
-/** The engine's slow twin: one cell at a time, no tiles, every value kept, and sums in {@link BigDecimal}. */
+/** The oracle for the whole engine: one cell at a time, no tiles, every value kept, and sums in {@link BigDecimal}. */
 final class NaiveEngine {
     private final Job job;
     private final Map<String, Archive> archives;

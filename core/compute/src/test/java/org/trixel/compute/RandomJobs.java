@@ -14,7 +14,10 @@ import org.trixel.job.JobSpec;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 
-/** Draws jobs whose driver is {@code d}, and whose partners are {@code p}, {@code q} and {@code d} itself, and {@code s} if there is one. */
+/**
+ * Draws jobs whose driver is {@code d}, and whose partners are {@code p}, {@code q} and {@code d} itself, and {@code s}
+ * if there is one.
+ */
 final class RandomJobs {
     private static final String REGIONS = """
             {"type": "FeatureCollection", "features": [%s, %s, %s]}""".formatted(

@@ -3,7 +3,8 @@ package org.trixel.compute.cell;
 import org.trixel.piece.GridPatch;
 
 /**
- * The driving cells of a segment, in some rows, that all look into one block or are all outside the partner's grid.
+ * One rectangle of a {@link RowMap}: the driving cells, in one {@link ColumnSegment} and a range of rows, whose
+ * partners all lie in one block of the partner's grid, or all outside that grid.
  *
  * @param isStretch whether the partner is no finer than the driver here, so that {@link VectorLinkLoops} can serve
  */

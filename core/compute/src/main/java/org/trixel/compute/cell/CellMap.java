@@ -7,7 +7,11 @@ import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
 
-/** For each cell of a driving patch, the partner cell whose extent holds its centre. The same at every step. */
+/**
+ * The {@code cell} match as a lookup table: for each cell of a driving patch, the block and offset of the partner cell
+ * whose extent holds its centre. {@link CellMatcher} builds one for each patch, and it serves every step.
+ * {@link RowMap} is the faster form for a rectilinear driver.
+ */
 final class CellMap {
     private static final int OUTSIDE = -1;
     private static final int ROW_BITS = Integer.numberOfTrailingZeros(GridPatch.ROWS);

@@ -9,7 +9,10 @@ import org.trixel.model.dataset.Geometry;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
-/** The {@code cell} match: the partner cell whose extent holds the driving centre, at the closest eligible step. */
+/**
+ * The {@code cell} match on the general path, for a driver of any geometry. A driving cell's partner is the cell of a
+ * rectilinear grid whose extent holds the driving centre, at the closest eligible step.
+ */
 public final class CellMatcher implements JoinMatcher {
     private final Join join;
     private final int[] layers;

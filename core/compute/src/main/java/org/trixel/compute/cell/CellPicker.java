@@ -4,7 +4,10 @@ import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 
-/** Decodes some cells of a block, and no others. Scratch space for one thread. */
+/**
+ * Decodes selected cells of one block of a {@link PartnerGrid}, without decoding the rest. It holds scratch arrays, so
+ * it serves one thread.
+ */
 final class CellPicker {
     private final double[] block = new double[GridPatch.MAX_CELLS];
     private final double[] picked = new double[GridPatch.MAX_CELLS];

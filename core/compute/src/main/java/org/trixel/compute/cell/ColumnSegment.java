@@ -3,7 +3,9 @@ package org.trixel.compute.cell;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Neighbouring driving columns whose partner columns rise within one block, or are all outside the partner's grid.
+ * A run of neighbouring driving columns whose partner columns ascend within one block, or all lie outside the partner's
+ * grid. It holds the bit masks that translate a 64-bit row of the partner's block into a row of the driving patch
+ * ({@link #expand}), and back ({@link #contract}).
  *
  * @param columns the driving columns
  * @param blockColumn the partner's block in its first row of blocks, or {@link RowMap#OUTSIDE}
@@ -11,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param starts for each of those, the first driving column that maps to it
  * @param ends and the one after the last
  * @param moves another way to {@link #expand}, for vectors, unless partner columns are skipped. Once the first used
- *     column is turned to the first driving one, the bits of {@code moves[k]} are taken from {@code 2^k} places lower, for
- *     each {@code k} from the highest down.
+ *     column is turned to the first driving one, the bits of {@code moves[k]} are taken from {@code 2^k} places lower,
+ *     for each {@code k} from the highest down.
  */
 record ColumnSegment(long columns, int blockColumn, long used, long starts, long ends, long @Nullable [] moves) {
     static final int MOVES = 6;

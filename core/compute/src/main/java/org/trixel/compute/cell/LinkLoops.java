@@ -5,7 +5,10 @@ import java.util.stream.LongStream;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.simd.VectorKernels;
 
-/** Carries a partner's bitmap over to the driver's cells. This is the plain way, and {@link VectorLinkLoops} is its twin. */
+/**
+ * The loop that translates a row bitmap of a partner's block into one of the driving patch, for {@link RowMap}. This
+ * class is the scalar fallback, and {@link VectorLinkLoops} overrides it with the Vector API.
+ */
 class LinkLoops {
     /** Kept apart, since a class whose initialiser makes an instance of its own subclass can deadlock. */
     private static final class Holder {

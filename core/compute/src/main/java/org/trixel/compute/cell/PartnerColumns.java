@@ -7,7 +7,10 @@ import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
 
-/** For each column of a driving rectangle, the partner's column that it lies in. */
+/**
+ * The column half of a {@link RowMap}: for each of the 64 columns of a driving rectangle, the partner's column that
+ * holds it, grouped into {@link ColumnSegment}s.
+ */
 public final class PartnerColumns {
     private final int[] inBlock = new int[GridPatch.COLUMNS];
     private final List<ColumnSegment> segments = new ArrayList<>();

@@ -22,9 +22,13 @@ import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
 
 /**
- * What a tile has of a partner's grid, addressed by <i>block</i> and step. A block is the rectangle that a {@link
- * GridPatch} lies in, and a cell's <i>offset</i> is its place in that rectangle. Several patches, owned and halo, may
- * share a block at one step. Many driving patches look into the same block, so recent work is kept, in bounded memory.
+ * Indexes and caches one tile's patches of a rectilinear partner, for the {@code cell} match. {@link CellMatcher} and
+ * {@link RowMap} read the partner's values through it, by <i>block</i> and step. A block is the rectangle that a
+ * {@link GridPatch} lies in, and a cell's <i>offset</i> is its place in that rectangle. Several patches, owned and
+ * halo, may share a block at one step.
+ *
+ * <p>Many driving patches look into the same block, so open layers, decoded values and the outcomes of conditions are
+ * cached, in bounded memory. Not thread-safe.
  */
 public final class PartnerGrid {
     public static final int NO_STEP = PartnerSteps.NONE;
@@ -45,7 +49,7 @@ public final class PartnerGrid {
     interface Taker {
         boolean wantsMore();
 
-        /** Given a patch's row bitmap. If so, it gets that patch next. */
+        /** Whether it wants any cell of a patch's row bitmap. If so, {@link #take} gets that patch next. */
         boolean wantsAnyOf(long[] cells);
 
         boolean take(Layer layer, int step);
@@ -91,7 +95,7 @@ public final class PartnerGrid {
             return cellsOf(parts[step]);
         }
 
-        /** Some cells must be present. */
+        /** The row bitmap of the cells that pass. The tile must have cells of the block at this step. */
         long[] passed(int step) {
             return passed[step] == null ? runTest(step) : passed[step];
         }
@@ -209,7 +213,7 @@ public final class PartnerGrid {
         return steps.closestTo(time);
     }
 
-    /** By offset. Each value that is used must go through {@link #present}. */
+    /** A block's values, by offset. Each value that is used must go through {@link #present}. */
     double[] values(int block, int step, int layer) {
         int place = block + 5 * step + 23 * layer & nearbyKeys.length - 1;
         BlockKey key = nearbyKeys[place];
@@ -221,7 +225,7 @@ public final class PartnerGrid {
         return nearbyValues[place];
     }
 
-    /** By offset, but only for the cells of a row bitmap, and only until the next call. */
+    /** A block's values, by offset, but only for the cells of a row bitmap, and only until the next call. */
     double[] pick(int block, int step, int layer, long[] cells) {
         if (picker == null) {
             picker = new CellPicker();

@@ -6,7 +6,7 @@ import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
 
 /**
- * For each row of a driving rectangle, the partner's row that it lies in.
+ * The row half of a {@link RowMap}: for each of the 32 rows of a driving rectangle, the partner's row that holds it.
  *
  * @param firstBlocks the first block in that row of blocks, or {@link RowMap#OUTSIDE}
  * @param inBlock the row there, as a long so that it can index a vector of words

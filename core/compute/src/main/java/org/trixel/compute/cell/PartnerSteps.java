@@ -13,7 +13,10 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
 
-/** The steps of a partner grid that a tile has, numbered in order of time, and the choice among them. */
+/**
+ * The time half of the {@code cell} match: numbers the steps that a tile has of a partner grid in order of time, and
+ * finds the closest eligible step for a driving time. Not thread-safe.
+ */
 public final class PartnerSteps {
     public static final int NONE = -1;
 

@@ -5,7 +5,11 @@ import org.trixel.compute.dense.StretchedFloats;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 
-/** Fills {@link StretchedFloats} from a partner's patches, a {@link CellLink} at a time. Scratch space for one thread. */
+/**
+ * Nearest-neighbour upsampling of a partner grid to the driver's: fills {@link StretchedFloats} from the partner's
+ * patches, one {@link CellLink} at a time. {@link RowMap#stretch} drives it. It holds scratch arrays, so it serves one
+ * thread.
+ */
 public final class PartnerUpsampler implements PartnerGrid.Taker {
     private final StretchedFloats floats = new StretchedFloats();
     /** By leader, the columns that any of its rows wants, and those of the link in hand that no patch has had yet. */

@@ -4,8 +4,8 @@ import java.util.Arrays;
 import org.trixel.piece.GridPatch;
 
 /**
- * Which cells of its grid a {@link GridPatch} has. Patches of other times and other ingests mostly have the same, and
- * then share all that depends on position.
+ * The set of its grid's cells that a {@link GridPatch} has, as a cache key. Patches of other times and other ingests
+ * mostly have the same footprint, and then share everything that depends on position alone.
  *
  * @param rows a row bitmap, which nobody may change
  */

@@ -9,8 +9,9 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.codec.bitmap.CellMask;
 
 /**
- * The {@code cell} match from a rectangle of one grid to another grid, a row at a time. Rows map to rows and columns to
- * columns, so a row bitmap of the partner becomes one of the driver in a few instructions for each {@link CellLink}.
+ * The {@code cell} match between two rectilinear grids, 64 cells at a time, for {@code GridScanner}. Rows map to rows
+ * and columns to columns, so a row bitmap of the partner becomes one of the driver in a few instructions for each
+ * {@link CellLink}. One map covers one driving rectangle, at every step.
  */
 public final class RowMap {
     static final int OUTSIDE = -1;

@@ -9,7 +9,10 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import org.trixel.piece.GridPatch;
 
-/** Takes a vector of driving rows at a time: one shuffle finds their partners' rows, and {@link ColumnSegment#moves} widen those. */
+/**
+ * {@link LinkLoops} with the Vector API. It takes a vector of driving rows at a time: one shuffle finds their partners'
+ * rows, and the {@link ColumnSegment#moves} widen those rows to the driver's columns.
+ */
 final class VectorLinkLoops extends LinkLoops {
     private static final int LANES = LONGS.length();
 

@@ -5,12 +5,16 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 
 /**
- * The <i>strips</i>, of 16 neighbouring cells each, that hold any of a step's kept cells. Arrays of values have 16 elements
- * for each in turn, of which those of other cells are undefined. So expressions skip most of what a mask drops, and
- * nothing need be done cell by cell. There is no plain form of this: its twin is the scan of single cells.
+ * A selection vector at the grain of SIMD: lists the <i>strips</i>, of 16 neighbouring cells each, that hold any cell
+ * that a step's filter has kept. An array of values has 16 elements for each listed strip in turn, and the elements of
+ * cells that were not kept are undefined. Expressions thus skip most of what a filter drops, and nothing is done cell
+ * by cell.
+ *
+ * <p>Strips need the Vector API. They have no scalar fallback of their own: until they {@link #areReady}, the scan
+ * visits single cells instead.
  */
 public final class CellStrips {
-    /** Of an array for {@link #spread}. */
+    /** The length of an array for {@link #spread}. */
     public static final int LIST_LENGTH = GridPatch.MAX_CELLS + 16;
 
     static final int WIDTH = 16;
@@ -18,7 +22,7 @@ public final class CellStrips {
     /** So many rows have 64 strips. */
     static final int ROWS_IN_A_WORD = Long.SIZE * WIDTH / GridPatch.COLUMNS;
 
-    /** Of each one's first cell. */
+    /** For each strip, the place of its first cell. */
     final int[] places = new int[MAX_STRIPS];
     /** A bit for each kept cell. */
     final int[] masks = new int[MAX_STRIPS];
@@ -30,7 +34,7 @@ public final class CellStrips {
         return StripWarmUp.IS_DONE.best();
     }
 
-    /** Returns how many elements their arrays of values have. */
+    /** Lists the strips that hold a kept cell, and returns how many elements their arrays of values have. */
     public int list(long[] kept) {
         int found = 0;
         for (int first = 0; first < GridPatch.ROWS; first += ROWS_IN_A_WORD) {
@@ -64,7 +68,7 @@ public final class CellStrips {
         StripLoads.copy(this, byPlace, values);
     }
 
-    /** From the values of the kept cells alone. */
+    /** Fills an array of values from a list that has those of the kept cells alone. */
     public void spread(double[] ofKept, double[] values) {
         StripLoads.spread(this, ofKept, values);
     }

@@ -3,8 +3,10 @@ package org.trixel.compute.dense;
 import java.util.Optional;
 
 /**
- * The 2^23 values {@code (first + m) * quantum}, where m is the value's <i>mantissa</i>. For each of them, {@code value *
- * scale + addend} lies from 2^17 up to 2^18 and never rounds in float32. So its bits are 9 * 2^27 + m.
+ * Lets floats that lie close together be summed exactly as integers, for {@link NarrowTotals}. The range is the 2^23
+ * values {@code (first + m) * quantum}, and m is called a value's <i>mantissa</i>. One multiply and add, {@code value *
+ * scale + addend}, maps each of them into [2^17, 2^18) without rounding. All floats there share an exponent, so the
+ * result's bits are 9 * 2^27 + m. With a quantum of 2^-16, a range spans 128 K of temperature.
  */
 record MantissaRange(double quantum, long first, float scale, float addend) {
     static final MantissaRange NONE = new MantissaRange(Double.NaN, 0, 0, 0);
@@ -14,7 +16,10 @@ record MantissaRange(double quantum, long first, float scale, float addend) {
     private static final double RESULT_QUANTUM = MIN_RESULT / SIZE;
     private static final double MAX_FIRST = 0x1p30;
 
-    /** One that holds some multiples of a power of two, with as much room again on either side, if there is any. */
+    /**
+     * A range that holds the multiples of {@code divisor}, a power of two, between two bounds, with as much room again
+     * on either side. Empty if there is none.
+     */
     static Optional<MantissaRange> around(double least, double greatest, double divisor) {
         double spread = greatest - least;
         // Smaller values may have a finer quantum.

@@ -4,7 +4,10 @@ import java.util.Arrays;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.state.Moments;
 
-/** The parts of {@link NarrowTotals} by bin, and their way to the groups. Sums are unsigned. */
+/**
+ * The second stage of {@link NarrowTotals}: accumulates its 32-bit totals by bin (see {@link RowBands}), and converts
+ * them to exact doubles for the groups' {@link Moments} before a bin can overflow. Sums are unsigned.
+ */
 final class NarrowBins {
     static final int SUM = 0;
     static final int HIGHS = 1;
@@ -23,7 +26,7 @@ final class NarrowBins {
     private final RowBands bands;
     private final int[][] parts;
     private final int[] counts = new int[RowBands.MAX_BINS];
-    /** No bin has more. */
+    /** An upper bound on the number of terms in any bin. */
     private int terms;
 
     private final int[] runs = new int[RowBands.MAX_BINS];
@@ -38,7 +41,7 @@ final class NarrowBins {
         parts = partsFor(state, RowBands.MAX_BINS);
     }
 
-    /** Those that the state does not need are empty. */
+    /** Makes an array for each part. Those that the state does not need are empty. */
     static int[][] partsFor(Moments state, int length) {
         int[][] parts = new int[COMPLEMENT + 1][];
         Arrays.setAll(parts, part -> {
@@ -86,7 +89,9 @@ final class NarrowBins {
         terms = 0;
     }
 
-    /** Those that have any cells. Up to 2^15 values of under 2^31 quanta add up exactly. */
+    /**
+     * Lists the runs that have any cells, and returns how many. Up to 2^15 values of under 2^31 quanta add up exactly.
+     */
     private int listRuns(MantissaRange mantissaRange) {
         int[] sums = parts[SUM];
         int found = 0;

@@ -2,7 +2,10 @@ package org.trixel.compute.dense;
 
 import org.trixel.piece.codec.bitmap.BitStreams;
 
-/** The step that {@link NarrowTotals} has in hand, by rank. The JIT compiles these loops to vector instructions. */
+/**
+ * The working arrays for the step that {@link NarrowTotals} is adding, with an element for each non-zero cell, by rank.
+ * The JIT auto-vectorises its loops.
+ */
 final class NarrowStep {
     static final int MANTISSA = (1 << 23) - 1;
     static final int LOW_BITS = 12;
@@ -11,7 +14,7 @@ final class NarrowStep {
     final float[] numbers = new float[RankLoops.LENGTH];
     /** The bits of {@code number * scale + addend}, which are positive, for a kept cell; and 0 for any other. */
     final int[] terms = new int[RankLoops.LENGTH];
-    /** Of the non-zero cells. */
+    /** The number of non-zero cells. */
     int count;
 
     float scale;

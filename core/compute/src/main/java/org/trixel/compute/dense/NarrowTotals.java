@@ -12,11 +12,14 @@ import org.trixel.piece.Layer;
 import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
- * The {@link Moments} of float32 values that lie close together, as temperatures and pressures do, in 32-bit integers. A
- * step is taken only if its bounds show that its values are in a {@link MantissaRange}, and then their mantissas stand for them.
+ * A fast path for the {@link Moments} of a stored float32 layer whose values lie close together, as temperatures and
+ * pressures do: it sums them exactly, as 32-bit fixed-point integers. {@code DenseCollector} offers it each dense step.
+ * It takes a step only if the step's bounds show that all values lie in one {@link MantissaRange}, and then their
+ * mantissas stand for them.
  *
- * <p>Totals are first kept by rank, for up to 16 steps that have the same non-zero cells. The window's floats are added as
- * bits, straight from the stored codes: the low 27 are then the mantissas' sum, and the top five tell their number.
+ * <p>Totals are first kept by rank, for up to 16 steps that have the same non-zero cells, and then move to
+ * {@link NarrowBins}. The mapped floats are added as raw bits, straight from the stored codes: the low 27 bits of a
+ * total are then the sum of the mantissas, and the top five tell how many there were.
  */
 public final class NarrowTotals {
     private static final Set<Moments.Part> SUPPORTED_PARTS =

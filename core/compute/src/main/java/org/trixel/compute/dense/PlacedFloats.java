@@ -5,8 +5,9 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 
 /**
- * A step's non-zero numbers by row and column: that of a cell is at its row's start plus its column. What lies at any
- * other cell is undefined. Usually each row's are one run, and then they stay where they were unpacked.
+ * Makes a step's non-zero float32 numbers addressable by row and column, so that {@link CellStrips} can load them as
+ * vectors. A cell's number is at its row's start plus its column, and the element of any other cell is undefined.
+ * Usually each row's non-zero cells are one run, and then the numbers stay where they were unpacked.
  */
 public final class PlacedFloats {
     /** Rows start before the first number, and end after the last. */

@@ -5,8 +5,9 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.simd.VectorKernels;
 
 /**
- * Loops over arrays with an element for each non-zero cell of a step, by its <i>rank</i> among them, and 64 to spare. This
- * is the plain way, and {@link VectorRankLoops} is its twin.
+ * The inner loops of {@link NarrowTotals} and {@link PlacedFloats}. Their arrays have an element for each non-zero cell
+ * of a step, indexed by its <i>rank</i> among those cells, and 64 to spare. This class is the scalar fallback, and
+ * {@link VectorRankLoops} overrides it with the Vector API.
  */
 class RankLoops {
 

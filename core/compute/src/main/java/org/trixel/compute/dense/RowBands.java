@@ -5,8 +5,10 @@ import java.util.function.IntUnaryOperator;
 import org.trixel.piece.GridPatch;
 
 /**
- * A patch's rows, in <i>bands</i> within which the groups depend on the column alone. Totals are kept in a <i>bin</i> for
- * each column of each band. A <i>run</i> is the bins of neighbouring columns that are in the same groups.
+ * Lays out the accumulators of {@link NarrowTotals} and {@link StripTotals}, so that adding a value needs no lookup of
+ * its group. A patch's rows are divided into <i>bands</i>, within which a cell's groups depend on its column alone.
+ * There is one accumulator, a <i>bin</i>, for each column of each band. A <i>run</i> is the bins of neighbouring
+ * columns that lie in the same groups, and groups are looked up once for each run.
  */
 public final class RowBands {
     static final int MAX_BINS = GridPatch.MAX_CELLS;

@@ -1,9 +1,10 @@
 package org.trixel.compute.dense;
 
 /**
- * Two doubles for each bin, which add values under a <i>ceiling</i>, a power of two. The high one takes each value
- * rounded to a multiple of 2^-37 of the ceiling, and the low one the rest. If all are multiples of 2^-75 of the ceiling,
- * then {@link #MAX_TERMS} of them add up to 53 bits at most in either, in any order, so nothing is ever rounded.
+ * Exact summation by error-free splitting, for {@link StripTotals}: two doubles for each bin, which add values below a
+ * <i>ceiling</i>, a power of two. The high double takes each value rounded to a multiple of 2^-37 of the ceiling, and
+ * the low one takes the remainder. If all values are multiples of 2^-75 of the ceiling, then {@link #MAX_TERMS} of them
+ * need at most 53 bits in either double, in any order, so nothing is ever rounded.
  */
 record SplitBins(double[] high, double[] low) {
     static final int MAX_TERMS = 1 << 16;

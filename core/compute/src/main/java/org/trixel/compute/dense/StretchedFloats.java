@@ -7,8 +7,10 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 
 /**
- * A partner's numbers at a driving patch's places, from any number of the partner's patches, if its grid is no finer.
- * Driving rows that look into the same row of the partner share the numbers of the first, their <i>leader</i>.
+ * A partner's float32 numbers, upsampled (<i>stretched</i>) to the places of a driving patch, so that
+ * {@link CellStrips} can load them as vectors. They may come from any number of the partner's patches, but its grid
+ * must be no finer than the driver's. Driving rows that lie in the same row of the partner share the numbers of the
+ * first such row, their <i>leader</i>.
  */
 public final class StretchedFloats {
     final float[] numbers = new float[GridPatch.MAX_CELLS];
@@ -63,7 +65,7 @@ public final class StretchedFloats {
         return true;
     }
 
-    /** Once all is taken. */
+    /** Makes a row share its leader's numbers. To be called after the last {@link #take}. */
     public void follow(int row, int leader) {
         rowStarts[row] = leader * GridPatch.COLUMNS;
         nonZero[row] = nonZero[leader];

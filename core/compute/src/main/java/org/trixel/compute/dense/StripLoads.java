@@ -15,7 +15,7 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import org.trixel.model.cells.Packing;
 
-/** The loops that fill an array of values for some {@link CellStrips}. */
+/** The Vector API loops that load the values of {@link CellStrips} into an expression's input array. */
 final class StripLoads {
     private static final int LANES = DOUBLES.length();
 

@@ -10,7 +10,10 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 
-/** The loops that add an array of values for some {@link CellStrips} to bins. Each strip has a mask of the cells taken. */
+/**
+ * The Vector API loops of {@link StripTotals}, which add the values of {@link CellStrips} to bins. The first loop of a
+ * step leaves a mask, for each strip, of the cells that it has taken, and the other loops add those cells only.
+ */
 final class StripSums {
     private static final int LANES = DOUBLES.length();
 
@@ -27,8 +30,8 @@ final class StripSums {
     }
 
     /**
-     * Takes the kept values that are zero, or in size from a floor up to a ceiling, and adds and counts them. Returns how
-     * many others there are.
+     * Takes the kept values that are zero, or in size from a floor up to a ceiling, and adds and counts them. Returns
+     * how many others there are.
      */
     int add(double[] values, double floor, double ceiling, SplitBins sums, double[] counts) {
         double[] highs = sums.high();
@@ -108,7 +111,7 @@ final class StripSums {
         }
     }
 
-    /** And what that rounding lost. */
+    /** Adds the rounding errors of {@link #addSquares}. */
     void addSquareErrors(double[] values, double ceiling, SplitBins errors) {
         double[] highs = errors.high();
         double[] lows = errors.low();
@@ -132,7 +135,7 @@ final class StripSums {
         }
     }
 
-    /** Of the values taken. */
+    /** Updates the extremes with the values taken. */
     void addExtremes(double[] values, double[] minima, double[] maxima) {
         for (int strip = 0; strip < strips.count; strip++) {
             int bin = binOf(strip);

@@ -11,8 +11,9 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
 /**
- * The {@link Moments} of any float64 values of {@link CellStrips}, in {@link SplitBins}. Those that are too large or too
- * small for the bins go to their groups one by one. If they are many, the ceiling moves.
+ * A fast path for the {@link Moments} of any float64 expression over {@link CellStrips}: it sums a vector of values at
+ * a time, exactly, in {@link SplitBins}. A value that is too large or too small for the bins' ceiling is added to its
+ * groups on the general path. If there are many such values, the ceiling moves.
  */
 public final class StripTotals {
     private static final Set<Moments.Part> SUPPORTED_PARTS =
@@ -46,7 +47,7 @@ public final class StripTotals {
     private int terms;
     private boolean hasErrors;
 
-    /** What all the totals of a scan may share. */
+    /** Scratch arrays that all the totals of a scan may share. */
     public static final class Scratch {
         private final int[] places = new int[RowBands.MAX_BINS];
         private final int[] runs = new int[RowBands.MAX_BINS];
@@ -112,7 +113,7 @@ public final class StripTotals {
         }
     }
 
-    /** Returns how many were not missing. */
+    /** Adds the values that the bins did not take, one by one. Returns how many were not missing. */
     private int addOthers(double[] values) {
         int count = 0;
         for (int strip = 0; strip < strips.count; strip++) {
@@ -128,7 +129,7 @@ public final class StripTotals {
         return count;
     }
 
-    /** With room for later values to be a few times larger than these. */
+    /** Moves the ceiling, with room for later values to be a few times larger than these. */
     private void aim(double[] values) {
         int largest = -MAX_EXPONENT;
         for (int strip = 0; strip < strips.count; strip++) {
@@ -167,7 +168,7 @@ public final class StripTotals {
         hasErrors = false;
     }
 
-    /** Those that have any cells. */
+    /** Lists the runs that have any cells, and returns how many. */
     private int listRuns() {
         int found = 0;
         for (int run = 0; run < bands.runs; run++) {

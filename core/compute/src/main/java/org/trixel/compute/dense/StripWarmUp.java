@@ -5,7 +5,10 @@ import org.trixel.model.cells.Packing;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.simd.VectorKernels;
 
-/** Gets the loops over {@link CellStrips} compiled before they are used. */
+/**
+ * A JIT warm-up: runs the loops over {@link CellStrips} on dummy data until they are compiled. Scans do not use strips
+ * before then, since interpreted vector code is far slower than visiting single cells.
+ */
 final class StripWarmUp implements Runnable {
     static final VectorKernels<Boolean> IS_DONE = new VectorKernels<>(false, () -> true, _ -> new StripWarmUp());
 

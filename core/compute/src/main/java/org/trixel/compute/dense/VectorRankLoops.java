@@ -9,6 +9,7 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
 import org.trixel.piece.GridPatch;
 
+/** {@link RankLoops} with the Vector API. */
 final class VectorRankLoops extends RankLoops {
     private static final int LANES = INTS.length();
 

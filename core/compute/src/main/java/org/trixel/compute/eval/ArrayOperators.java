@@ -5,9 +5,9 @@ import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.UnaryOperator;
 
 /**
- * The operators, over arrays. Each gives what the operator's own {@code apply} gives, but for the sign of a zero, which
- * no result shows. The common ones have no branches, so that the JIT compiles them to vector instructions: a comparison
- * is the sign of a difference, which is exact and carries NaN along.
+ * The kernels of an {@link ExpressionProgram}: each operator, applied to whole arrays. Each gives what the operator's
+ * own {@code apply} gives, except for the sign of a zero, which no result shows. The common ones have no branches, so
+ * that the JIT auto-vectorises them: a comparison is the sign of a difference, which is exact and carries NaN along.
  */
 final class ArrayOperators {
     private ArrayOperators() {}

@@ -5,14 +5,18 @@ import java.util.function.IntToDoubleFunction;
 import org.trixel.job.expression.ComputeEntry;
 import org.trixel.job.expression.Expression;
 
-/** Does a job's arithmetic on aggregates. */
+/**
+ * The last step of a merge: evaluates a job's {@code compute} entries, which are arithmetic on aggregates, for a block
+ * of finished groups.
+ */
 public final class EntryEvaluator {
     private EntryEvaluator() {}
 
     /**
-     * Returns each entry's value for each of some slots. Zero is +0, and every missing value is the same NaN.
+     * Returns each entry's value for each of the given group indexes. Zero is +0, and every missing value is the same
+     * NaN.
      *
-     * @param aggregates for each of the job's aggregates, its value by slot
+     * @param aggregates for each of the job's aggregates, its value by group index
      */
     public static double[][] evaluate(
             List<ComputeEntry> entries, List<IntToDoubleFunction> aggregates, int[] groupIndexes) {

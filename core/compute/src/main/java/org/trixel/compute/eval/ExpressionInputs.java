@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Set;
 import org.trixel.job.expression.Expression;
 
-/** The leaves on which an expression's value may depend. */
+/**
+ * The leaves of an expression: the stored values and coordinates on which it may depend. Scanners use them to choose a
+ * fast path, such as one for a condition that reads a single layer.
+ */
 public record ExpressionInputs(Set<Expression.Input> inputs) {
 
     public static ExpressionInputs of(Expression expression) {

@@ -16,9 +16,9 @@ import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 
 /**
- * Some expressions, compiled to be evaluated for up to {@link #LENGTH} cells or groups at a time. The caller fills the
- * arrays of its {@link #inputs}, runs it, and reads each {@link #output}. What the expressions share is computed once.
- * Not thread-safe.
+ * A vectorised interpreter, as in a column store: expressions are compiled to a list of instructions, each of which
+ * works on arrays of up to {@link #LENGTH} cells or groups. The caller fills the arrays of its {@link #inputs}, runs
+ * it, and reads each {@link #output}. Common subexpressions are computed once. Not thread-safe.
  */
 public final class ExpressionProgram {
     public static final int LENGTH = Patch.MAX_CELLS;

@@ -15,9 +15,10 @@ import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.UnaryOperator;
 
 /**
- * Several arithmetic operations as one instruction of a {@link ExpressionProgram}. They run one after another, each over whole
- * arrays, until expressions of their shape have had enough cells to pay for a {@link LoopGenerator}. Constants are no part of a
- * shape, so jobs that differ only in those share its compiled code.
+ * Operator fusion: several arithmetic operations as one instruction of an {@link ExpressionProgram}. At first they run
+ * one after another, each over whole arrays. Once expressions of the same shape have been evaluated for enough cells to
+ * pay for it, {@link LoopGenerator} compiles them into a single loop. Constants are no part of a shape, so jobs that
+ * differ only in their constants share the compiled code.
  */
 final class FusedInstruction implements IntConsumer {
     private static final Map<Object, Character> SYMBOLS = Map.of(

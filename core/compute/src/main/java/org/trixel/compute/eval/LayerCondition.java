@@ -11,8 +11,9 @@ import org.trixel.piece.Layer;
 import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
- * A condition on one stored layer and nothing else, tested on the layer's sparse form: once for all zeros, and once for
- * all missing cells. The other values are decoded only if neither their bounds nor their palette settles it. Not
+ * Predicate pushdown: a condition that reads one stored layer and nothing else, tested on the layer's encoded form. It
+ * is evaluated once for all zeros, and once for all missing cells. The other values are decoded only if neither their
+ * bounds nor their palette settles the outcome. Both fast scanners use it, for drivers and partners alike. Not
  * thread-safe.
  */
 public final class LayerCondition {

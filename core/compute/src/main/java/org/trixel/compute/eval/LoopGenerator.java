@@ -15,9 +15,10 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 
 /**
- * Makes a class with one loop for a whole arithmetic expression, which the JIT compiles to vector instructions. The
- * expression is given in postfix: {@code a} to {@code z} are arrays, {@code A} to {@code Z} constants, and {@code + - * /}
- * and {@code |} (the absolute value) and {@code ~} (the negative) operators.
+ * Run-time code generation for {@link FusedInstruction}: makes a class with one loop for a whole arithmetic expression,
+ * which the JIT auto-vectorises. The expression is given in postfix: {@code a} to {@code z} are arrays, {@code A} to
+ * {@code Z} are constants, and the operators are {@code + - * /}, {@code |} (the absolute value) and {@code ~} (the
+ * negative).
  */
 final class LoopGenerator {
     interface Loop {

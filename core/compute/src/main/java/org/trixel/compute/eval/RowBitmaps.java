@@ -4,14 +4,15 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
- * A <i>row bitmap</i> has a word for each row of a patch's rectangle, and a bit for each column. A cell's <i>place</i> is
- * its row times 64 plus its column, and its <i>rank</i> in a bitmap is the number of cells before it there.
+ * Operations on <i>row bitmaps</i>, the sets of cells that the fast scanners work with. A row bitmap has a 64-bit word
+ * for each of the 32 rows of a patch's rectangle, and a bit for each column. A cell's <i>place</i> is its row times 64
+ * plus its column, and its <i>rank</i> in a bitmap is the number of cells before it there.
  */
 public final class RowBitmaps {
     /** Lists are written a few entries at a time, since a row's count is too random to branch on. */
     private static final int STRIDE = 4;
 
-    /** Of an array that takes a list. */
+    /** The length of an array for {@link #listPlaces} or {@link #listRanks}. */
     public static final int LIST_LENGTH = GridPatch.MAX_CELLS + STRIDE;
 
     /** Binary digits of a count up to 32. */
@@ -32,7 +33,9 @@ public final class RowBitmaps {
         return RowLoops.best().intersect(left, right, both);
     }
 
-    /** Writes those of some cells that are in a bitmap that starts at index {@code at}. Returns whether there are any. */
+    /**
+     * Writes those of some cells that are in a bitmap that starts at index {@code at}. Returns whether there are any.
+     */
     public static boolean select(long[] cells, long[] allowed, int at, long[] selected) {
         return RowLoops.best().select(cells, allowed, at, selected);
     }

@@ -3,7 +3,10 @@ package org.trixel.compute.eval;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.simd.VectorKernels;
 
-/** The loops of {@link RowBitmaps} that every frame needs. This is the plain way, and {@link VectorRowLoops} is its twin. */
+/**
+ * The hottest loops of {@link RowBitmaps}, which run for every frame. This class is the scalar fallback, and
+ * {@link VectorRowLoops} overrides it with the Vector API.
+ */
 class RowLoops {
     /** Kept apart, since a class whose initialiser makes an instance of its own subclass can deadlock. */
     private static final class Holder {

@@ -4,7 +4,10 @@ import java.util.Optional;
 import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
 
-/** A condition that compares a stored value with a constant: either {@code value < limit}, or its opposite. */
+/**
+ * A comparison of a stored value with a constant, normalised to {@code value < limit} or its opposite.
+ * {@link LayerCondition} can often decide it for a whole frame from the frame's least and greatest value.
+ */
 record ThresholdCondition(double limit, boolean holdsBelow) {
 
     static Optional<ThresholdCondition> of(Expression condition) {
@@ -42,7 +45,9 @@ record ThresholdCondition(double limit, boolean holdsBelow) {
         return (value < limit) == holdsBelow;
     }
 
-    /** A bit for each of up to 64 finite values. It is the sign of a difference, so there is no branch to mispredict. */
+    /**
+     * A bit for each of up to 64 finite values. It is the sign of a difference, so there is no branch to mispredict.
+     */
     long test(double[] values, int from, int to) {
         long below = 0;
         for (int i = from; i < to; i++) {

@@ -10,7 +10,7 @@ import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
 import jdk.incubator.vector.LongVector;
 
-/** Takes four or eight rows at a time. */
+/** {@link RowLoops} with the Vector API, which takes four or eight rows at a time. */
 final class VectorRowLoops extends RowLoops {
     private static final int LANES = LONGS.length();
 

@@ -2,7 +2,10 @@ package org.trixel.compute.exact;
 
 import java.math.BigInteger;
 
-/** The exact number {@code mantissa * 2^exponent}. Slow, and used only to finish a group. */
+/**
+ * The exact number {@code mantissa * 2^exponent}, in arbitrary precision. It is slow, and {@link ExactSums} uses it
+ * only to round a finished sum or variance that doubles cannot settle.
+ */
 record DyadicRational(BigInteger mantissa, int exponent) {
     static final DyadicRational ZERO = new DyadicRational(BigInteger.ZERO, 0);
     /** The exponent of the least float64. */

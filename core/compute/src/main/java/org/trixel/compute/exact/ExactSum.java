@@ -3,7 +3,10 @@ package org.trixel.compute.exact;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 
-/** One of {@link ExactSums}: a sum of finite values that is the same in any order. Not thread-safe. */
+/**
+ * A single exact sum of finite float64 values, which is the same in any order of adding. It wraps {@link ExactSums} of
+ * size one. Not thread-safe.
+ */
 public final class ExactSum {
     private final ExactSums sum = new ExactSums(1);
 

@@ -10,11 +10,11 @@ import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 
 /**
- * Numbered sums of finite float64 values that never round or overflow, so that no order of adding or merging changes
- * the result. Each is two doubles, which hold about 106 bits: enough for almost all real data. A term that they cannot
- * take exactly goes to a {@link WideSum}, made only then.
+ * An array of exact sums of finite float64 values. They never round or overflow, so no order of adding or merging
+ * changes a result; this is why a job's answer does not depend on how its data is placed.
  *
- * <p>Not thread-safe.
+ * <p>Each sum is a double-double: two doubles, which hold about 106 bits, enough for almost all real data. A term that
+ * they cannot take exactly goes to a {@link WideSum}, which is made only then. Not thread-safe.
  */
 public final class ExactSums {
     /** Above this, the rounding error of a product is itself a float64. */
@@ -64,7 +64,9 @@ public final class ExactSums {
         }
     }
 
-    /** Adds each value to the sum at the same place in {@code indexes}, and counts it. Skips NaN and negative indexes. */
+    /**
+     * Adds each value to the sum at the same place in {@code indexes}, and counts it. Skips NaN and negative indexes.
+     */
     public void addEach(int[] indexes, double[] values, int count, long[] counts) {
         if (count > 0 && values[0] == (float) values[0] && values[count / 2] == (float) values[count / 2]) {
             addEachShort(indexes, values, count, counts);
@@ -194,7 +196,7 @@ public final class ExactSums {
         }
     }
 
-    /** The others must be zero already. */
+    /** Clears the sums below an index. The others must be zero already. */
     public void clearBelow(int end) {
         Arrays.fill(parts, 0, 2 * end, 0);
         wide = new WideSum[0];
@@ -214,7 +216,9 @@ public final class ExactSums {
         return Double.isNaN(quick) ? plainVariance(values, squares, index, count) : quick;
     }
 
-    /** Without big integers. NaN if two doubles cannot hold the numerator, or the quotient is too near a tie to tell. */
+    /**
+     * Without big integers. NaN if two doubles cannot hold the numerator, or the quotient is too near a tie to tell.
+     */
     private static double quickVariance(double high, double low, ExactSums squares, int index, double count) {
         ExactSums spread = new ExactSums(1);
         spread.addProduct(0, count, squares.parts[2 * index]);

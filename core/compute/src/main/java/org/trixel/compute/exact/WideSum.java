@@ -6,8 +6,9 @@ import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 
 /**
- * A fixed-point sum as wide as it needs to be: digits of 32 bits, kept in longs so that carries can wait. It stores
- * only the digits between the lowest and the highest that were touched: at most 70 for values, and 136 for squares.
+ * A superaccumulator: a fixed-point sum as wide as it needs to be, for the terms that overflow the two doubles of
+ * {@link ExactSums}. Its digits have 32 bits, and are kept in longs so that carries can wait. It stores only the digits
+ * between the lowest and the highest that were touched: at most 70 for values, and 136 for squares.
  */
 final class WideSum {
     private static final int DIGIT_BITS = 32;

@@ -8,8 +8,9 @@ import org.trixel.compute.scan.DriverLayers;
 import org.trixel.job.expression.Expression;
 
 /**
- * Cells of one layout, from any number of steps, for which some expressions are yet to be evaluated. A sparse step has
- * too few cells to pay for starting each loop.
+ * Batches cells for an {@link ExpressionProgram}: gathers the inputs of cells of one {@link GridLayout}, from any
+ * number of steps, and then evaluates them together. A sparse step alone has too few cells to pay for starting each
+ * loop.
  */
 final class CellBatch {
     private final ExpressionProgram program;
@@ -34,7 +35,7 @@ final class CellBatch {
         return program;
     }
 
-    /** Of its cells. */
+    /** The places of its cells. */
     int[] places() {
         return places;
     }

@@ -6,9 +6,10 @@ import org.trixel.job.expression.Expression;
 import org.trixel.piece.GridPatch;
 
 /**
- * Sorts the chunk's cells in a patch into <i>classes</i> whose cells are alike but for their stored values: they lie in
- * the same groups, and an expression cannot tell them apart by position. A class is a run of columns in a <i>band</i> of
- * rows. It may span cells outside the chunk, since none is ever counted.
+ * Partitions the chunk's cells in a patch into equivalence <i>classes</i>, so that equal values can be counted rather
+ * than added one by one. The cells of a class lie in the same groups, and an expression cannot tell them apart by
+ * position. A class is a run of columns in a <i>band</i> of rows. It may span cells outside the chunk, since none of
+ * those is ever counted.
  */
 final class CellClasses {
     /** How much of the position an expression sees. */
@@ -68,7 +69,7 @@ final class CellClasses {
         return Math.min(GridPatch.ROWS, row + 1 + Integer.numberOfTrailingZeros(bandStarts >>> row >>> 1));
     }
 
-    /** In rows. */
+    /** The number of rows in the tallest band. */
     int tallestBand() {
         return tallestBand;
     }

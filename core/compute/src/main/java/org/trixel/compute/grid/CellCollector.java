@@ -5,7 +5,10 @@ import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
 
-/** Collects any expressions, by evaluating them for each cell that it is given. */
+/**
+ * The general {@link GridCollector}, which supports every expression and every kind of state: it evaluates the
+ * expressions for each cell that it is given, and adds each value to the cell's groups.
+ */
 final class CellCollector implements GridCollector {
     private final GroupRouter router;
     private final CellBatch batch;

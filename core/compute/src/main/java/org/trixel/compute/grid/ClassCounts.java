@@ -5,9 +5,9 @@ import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.piece.GridPatch;
 
 /**
- * Counts the cells of each of some {@link CellClasses} in a series of row bitmaps. They are added column by column, 64 at
- * once, into a word for each binary digit: first over the steps, and then over the rows of a band. Only those few words
- * are then counted for each class.
+ * Bit-sliced counters: counts the cells of each of the {@link CellClasses} in a series of row bitmaps. The bitmaps are
+ * added 64 columns at once, into a word for each binary digit, first over the steps and then over the rows of a band.
+ * Only those few words then need a population count for each class.
  */
 final class ClassCounts {
     private static final int MAX_BITMAPS = GridPatch.MAX_STEPS;

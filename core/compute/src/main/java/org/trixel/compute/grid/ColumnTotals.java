@@ -11,8 +11,9 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 
 /**
- * The count and sum of a bare layer of floats. Cells are counted from bitmaps. Values are added as plain doubles, for each
- * column of a band of {@link CellClasses}, and groups are looked up only at the end.
+ * A fast path of {@link SparseCollector} for the count and sum of a stored float32 layer, as in
+ * {@code mean(rain.rate)}. Cells are counted from bitmaps. Values are added as plain doubles, one for each column of a
+ * band of {@link CellClasses}, and groups are looked up only at the end.
  *
  * <p>Nothing rounds: each frame says what power of two divides its values and how large they can be, and the totals are
  * drained before one could need more bits than a double has.
@@ -20,7 +21,7 @@ import org.trixel.piece.Layer;
 final class ColumnTotals {
     private static final Set<Moments.Part> SUPPORTED_PARTS = EnumSet.of(Moments.Part.SUM);
 
-    /** A bit fewer than there are, since the bounds themselves are added with rounding. */
+    /** One bit fewer than a double has, since the bounds themselves are added with rounding. */
     private static final double MAX_QUANTA = 0x1p52;
 
     private static final long[] NO_CELLS = new long[GridPatch.ROWS];

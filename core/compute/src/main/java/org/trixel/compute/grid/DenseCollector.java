@@ -16,19 +16,20 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.GridPatch;
 
 /**
- * Takes the steps at which many neighbouring cells have to be visited, and leaves the rest to a collector of single cells.
- * A bare layer goes to {@link NarrowTotals} if it can, and all else to a {@link StripCollector}. Their memory
- * is taken only when it is needed.
+ * Chooses, step by step, between the vectorised fast paths and a collector of single cells, which it wraps. It takes
+ * the steps at which many neighbouring cells have to be visited. A stored layer without arithmetic goes to
+ * {@link NarrowTotals} if its values suit, and anything else to a {@link StripCollector}. Steps that are sparse, or
+ * that both decline, go to the wrapped collector. The fast paths' memory is taken only when they are first used.
  */
 final class DenseCollector implements GridCollector {
     /** A layer is sparse if more than one in so many of its kept values is zero. */
     private static final int MAX_ZEROS = 8;
-    /** And then it is not asked again for so many steps. */
+    /** A layer that was found sparse is not examined again for this many steps. */
     private static final int STEPS_LEFT_ALONE = 24;
 
     private static final int MIN_CELLS = 16;
 
-    /** About what narrow totals take, or what the strips of all aggregates share. */
+    /** About the memory of one {@link NarrowTotals}, or that which the strips of all aggregates share. */
     private static final int TOTALS_BYTES = 160 << 10;
 
     private final List<ScanState.Target> targets;

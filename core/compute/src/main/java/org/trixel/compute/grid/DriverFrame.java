@@ -8,7 +8,10 @@ import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
 import org.trixel.piece.codec.BlockBuffer;
 
-/** One layer of the driving patch in hand, at one step. The layer is read from storage when it is first needed. */
+/**
+ * A cursor on one layer of the current driving patch, at one step. The layer is read from storage when it is first
+ * needed, so a layer that the filter makes unnecessary is never read.
+ */
 final class DriverFrame {
     private final int number;
     private final BlockBuffer buffer = new BlockBuffer();
@@ -55,7 +58,9 @@ final class DriverFrame {
         return layer.nonZero(step);
     }
 
-    /** Writes the places and values of the {@code count} cells of a row bitmap, in order and from index {@code at} on. */
+    /**
+     * Writes the places and values of the {@code count} cells of a row bitmap, in order and from index {@code at} on.
+     */
     void read(long[] cells, int count, int[] places, double[] values, int at) {
         int nonZeros = RowBitmaps.intersect(cells, nonZero(), chosen);
         if (nonZeros == count) {

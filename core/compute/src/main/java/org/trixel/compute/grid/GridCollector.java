@@ -10,9 +10,12 @@ import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.job.expression.Expression;
 
-/** Adds the cells that a grid scan keeps to the states of some of the job's aggregates. */
+/**
+ * The aggregation operator of a {@link GridScanner}: adds the cells that pass the filter to the states of some of the
+ * job's aggregates. {@link #of} divides the aggregates among the implementations, by the shape of their arguments.
+ */
 interface GridCollector {
-    /** About what one holds besides its programs. */
+    /** About how much memory a collector holds besides its programs. */
     int SCRATCH_BYTES = 96 << 10;
 
     /** Takes the cells of a row bitmap. It may hold some back until {@link #flush}. */
@@ -22,8 +25,10 @@ interface GridCollector {
     void flush(GridLayout layout);
 
     /**
-     * One for each driver layer that is all that some arguments need besides the position, one for each product of a
-     * driver layer, and one for the rest.
+     * Makes the collectors for a job. Arguments that read only one driver layer and the position share a
+     * {@link SparseCollector} for that layer. Each product of a driver layer gets a {@link ProductCollector}, and all
+     * other arguments share a {@link CellCollector}. Each is wrapped in a {@link DenseCollector} unless it serves a
+     * quantile.
      */
     static List<GridCollector> of(List<ScanState.Target> targets, GroupRouter router) {
         Map<Expression.Value, List<ScanState.Target>> byLayer = new LinkedHashMap<>();

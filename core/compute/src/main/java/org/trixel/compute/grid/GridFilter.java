@@ -12,15 +12,15 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
- * A condition, tested 64 cells at a time. It is taken apart at {@code and}, {@code or} and {@code not}, until each part
- * depends on the position alone, on one layer alone, or cannot be split further. Only that last kind needs a value for
- * every driving cell.
+ * The filter operator of a {@link GridScanner}: tests a job's {@code where} on row bitmaps, 64 cells at a time. The
+ * condition is taken apart at {@code and}, {@code or} and {@code not}, until each part depends on the position alone,
+ * depends on one layer alone, or cannot be split further. Only that last kind needs a value for every driving cell.
  */
 interface GridFilter {
     /** Clears the cells of a row bitmap for which the condition is false or missing. */
     void narrow(GridStep at, long[] cells);
 
-    /** Writes the cells of the window in hand that pass, and returns whether there are any. */
+    /** Writes the cells of the current section that pass, and returns whether there are any. */
     default boolean select(GridStep at, long[] cells) {
         System.arraycopy(at.section(), 0, cells, 0, cells.length);
         narrow(at, cells);

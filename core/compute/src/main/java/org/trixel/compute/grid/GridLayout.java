@@ -19,7 +19,11 @@ import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
 import org.trixel.piece.GridPatch;
 
-/** All that depends only on where the cells of a grid patch lie. Patches with the same {@link PatchFootprint} share it. */
+/**
+ * Everything that a {@link GridScanner} can precompute from the positions of a patch's cells: their groups, their
+ * partners' positions, and the values of expressions of latitude and longitude. Patches with the same
+ * {@link PatchFootprint} share one layout, whatever their times.
+ */
 final class GridLayout {
     private static final int BLOCKS_ALONG_A_SECTION = 4;
 
@@ -65,8 +69,9 @@ final class GridLayout {
     }
 
     /**
-     * Row bitmaps, none empty, that share out the cells in the chunk. There is only one, unless a partner is so much finer that
-     * its blocks under the whole patch could not stay in memory from one step to the next.
+     * Row bitmaps, none empty, that partition the cells in the chunk. Each is scanned through all steps before the
+     * next. There is only one, unless a partner is so much finer that its blocks under the whole patch could not stay
+     * in memory from one step to the next.
      */
     List<long[]> sections() {
         return sections;

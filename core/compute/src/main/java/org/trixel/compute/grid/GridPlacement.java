@@ -13,11 +13,11 @@ import org.trixel.job.group.SpaceGroups;
 import org.trixel.piece.GridPatch;
 
 /**
- * Which cells of a grid patch lie in a chunk, and in which groups.
+ * The part of a {@link GridLayout} that says which cells of a grid patch lie in the chunk, and in which space groups.
  *
  * @param inChunk a row bitmap
  * @param localGroups by place
- * @param bandStarts a bit for each row whose members may differ from those of the row before
+ * @param bandStarts a bit for each row whose local groups may differ from those of the row before
  * @param runStarts likewise for the columns, or 0 if that is not known
  */
 record GridPlacement(long[] inChunk, LocalGroups localGroups, int bandStarts, long runStarts) {

@@ -27,8 +27,10 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
 
 /**
- * The fast scan, for a rectilinear driver whose joins all match by {@code cell}. It works on row bitmaps: a {@link
- * GridFilter} narrows them, and {@link GridCollector}s add what is left. {@link PlainScanner} is its twin.
+ * The fast path for a rectilinear driver whose joins all match by {@code cell}. It works on row bitmaps, one step of
+ * one patch at a time: a {@link GridFilter} clears the cells that fail {@code where}, and {@link GridCollector}s add
+ * the rest to their groups. Patches of the same footprint are scanned together, so that they share a
+ * {@link GridLayout}. It leaves the same state as {@link PlainScanner}, which tests compare it with.
  */
 public final class GridScanner implements TileScanner {
     /** Enough for a trixel of level 2 on a grid of a tenth of a degree. */
@@ -106,7 +108,9 @@ public final class GridScanner implements TileScanner {
         return new GridLayout(state.chunk(), footprint, axes, positionalPrograms);
     }
 
-    /** Patches of one footprint are taken in order of time, so that a period ingested an hour at a time is flushed once. */
+    /**
+     * Patches of one footprint are taken in order of time, so that a period ingested an hour at a time is flushed once.
+     */
     private void scan(GridLayout layout, List<Patch> stack, List<PartnerGrid> partners) {
         stack.sort(Comparator.comparingLong(patch -> patch.times().start()));
         for (long[] section : layout.sections()) {

@@ -11,7 +11,10 @@ import org.trixel.compute.state.CellCounts;
 import org.trixel.job.expression.Expression;
 import org.trixel.piece.Patch;
 
-/** Where a grid scan stands: one step of one driving patch, and the matching step of each partner. */
+/**
+ * The cursor of a {@link GridScanner}: the current step of the current driving patch, and the matching step of each
+ * partner. Filters and collectors read all their values through it.
+ */
 final class GridStep {
     private final int[] ranks = new int[RowBitmaps.LIST_LENGTH];
     private final double[] decoded = new double[Patch.MAX_CELLS];
@@ -44,7 +47,7 @@ final class GridStep {
         cellsOutside = new int[joins];
     }
 
-    /** Turns to some of a layout's cells in the chunk. */
+    /** Moves to one of a layout's {@link GridLayout#sections}. */
     void enter(GridLayout layout, long[] section, List<PartnerGrid> partners) {
         this.layout = layout;
         this.partners = partners;
@@ -88,7 +91,7 @@ final class GridStep {
         return frames[layer].at(patch, step);
     }
 
-    /** Moves to a step, and counts the window's cells as scanned. */
+    /** Moves to a step, and counts the section's cells as scanned. */
     void visit(int step, CellCounts cellCounts) {
         this.step = step;
         cellCounts.addScanned(cellCount);
@@ -98,7 +101,7 @@ final class GridStep {
         }
     }
 
-    /** Writes a row bitmap for this step and each later one: the window's cells whose partners pass a test. */
+    /** Writes a row bitmap for this step and each later one: the section's cells whose partners pass a test. */
     void findPassing(int join, LayerCondition test, long[] bitmaps) {
         layout.rowMap(join)
                 .findPassing(partners.get(join), stepMatches.partnerSteps()[join], step, test, section, bitmaps);

@@ -4,7 +4,11 @@ import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.piece.GridPatch;
 
-/** A test of a partner's value. It is carried over to all steps of a driving patch at once, in long loops. */
+/**
+ * A {@link GridFilter} for a condition on one layer of a partner, such as a cloud mask. The condition is tested on the
+ * partner's own grid, and the resulting bitmaps are translated to the driver's, for all steps of a driving patch at
+ * once so that the loops are long.
+ */
 final class PartnerFilter implements GridFilter {
     private final int join;
     private final LayerCondition test;

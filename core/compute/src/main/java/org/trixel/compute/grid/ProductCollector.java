@@ -14,8 +14,9 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.GridPatch;
 
 /**
- * Collects a driver's value times, or divided by, anything else. Where that value is zero the product is too, unless it
- * is missing; so those cells are merely filtered and counted, and the other factors are never read for them.
+ * A {@link GridCollector} for a driver's value multiplied or divided by anything else, which exploits sparse data.
+ * Where the driver's value is zero the product is zero too, unless it is missing. So those cells are only filtered and
+ * counted, and the product is never evaluated for them.
  */
 final class ProductCollector implements GridCollector {
     private final Expression.Value factor;

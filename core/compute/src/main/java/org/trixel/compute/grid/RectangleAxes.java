@@ -12,7 +12,10 @@ import org.trixel.mesh.Box;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
 
-/** What depends on the rows alone of a driving rectangle, or on its columns alone, which many rectangles share. */
+/**
+ * A cache for building {@link GridLayout}s. It holds the coordinates, groups and partner positions that depend only on
+ * a driving rectangle's rows, or only on its columns, since many rectangles share either.
+ */
 final class RectangleAxes {
     static final int OUTSIDE = -1;
 

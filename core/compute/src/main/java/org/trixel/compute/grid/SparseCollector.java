@@ -16,9 +16,10 @@ import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
 
 /**
- * Collects expressions of one driver layer and the position, visiting only the cells that are not zero. Zeros are
- * merely counted, by {@link CellClasses}; when the period ends, the expressions are evaluated for one zero of each class, and
- * added that many times. So are missing cells, if any expression has a value for them.
+ * A {@link GridCollector} for expressions of one driver layer and the position, which visits only the cells that are
+ * not zero. Zeros are only counted, by {@link CellClasses}. When the period ends, the expressions are evaluated for one
+ * zero of each class, and the value is added as many times as were counted. Missing cells are treated likewise, if any
+ * expression has a value for them.
  */
 final class SparseCollector implements GridCollector {
     private final Expression.Value value;

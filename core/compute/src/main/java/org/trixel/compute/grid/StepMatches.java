@@ -6,7 +6,8 @@ import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.scan.PeriodFinder;
 
 /**
- * What the steps of a patch are matched with in one tile. Most patches of a piece have the same steps, and share this.
+ * For each step of a driving patch, its period in the result and the step of each partner that it is matched with. Most
+ * patches of a piece have the same steps, and share one instance within a tile.
  *
  * @param periods by step
  * @param partnerSteps by join and step; none for a step outside the chunk

@@ -22,7 +22,10 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.GridPatch;
 
-/** Collects the moments of any expressions, by evaluating them for whole {@link CellStrips} of cells. */
+/**
+ * A fast path of {@link DenseCollector} for the moments of any cheap expressions: it loads their inputs for whole
+ * {@link CellStrips}, evaluates them, and adds the values to {@link StripTotals}.
+ */
 final class StripCollector {
     /** These are worked out one by one, and cost too much to be spent on cells that are not kept. */
     private static final Set<Object> COSTLY =

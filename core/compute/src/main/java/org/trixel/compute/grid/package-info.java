@@ -1,2 +1,5 @@
-/** The fast scan of a rectilinear grid, on bitmaps and without decoding zeros. */
+/**
+ * The fast path for a rectilinear driver, which works on bitmaps and does not decode zeros. Read {@code GridScanner}
+ * first.
+ */
 package org.trixel.compute.grid;

@@ -2,7 +2,11 @@ package org.trixel.compute.match;
 
 import org.trixel.piece.Patch;
 
-/** One join, prepared for one tile. Used by one thread at a time. */
+/**
+ * A spatial join on the general path: finds the partners of driving cells for one join in one tile, and gives their
+ * values. {@code JoinMatchers} picks the implementation, and {@code PlainScanner} calls it. Used by one thread at a
+ * time.
+ */
 public interface JoinMatcher {
 
     /** Prepares what is the same at every step of a driving patch. */

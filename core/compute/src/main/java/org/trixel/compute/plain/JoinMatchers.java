@@ -22,7 +22,10 @@ import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
 
-/** Picks the matcher for a join. None reads a partner's cell before a driving cell near it is asked for. */
+/**
+ * Picks the {@link JoinMatcher} for a join of {@link PlainScanner}, by its match and the geometries on both sides. No
+ * matcher reads a partner's cell before a driving cell near it is asked for.
+ */
 public final class JoinMatchers {
     private JoinMatchers() {}
 

@@ -31,8 +31,12 @@ import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 
 /**
- * Scans any job on any geometry, in the plainest way: for each step of each patch it lists the cells in the chunk,
- * finds their partners, evaluates {@code where} for them all, and adds the values of those that it keeps.
+ * The general path: scans any job on any geometry, without short cuts. For each step of each patch it lists the cells
+ * in the chunk, finds their partners with a {@link JoinMatcher}, evaluates {@code where} for them all, and adds the
+ * values of those that pass to their groups.
+ *
+ * <p>It runs the jobs and patches that {@code GridScanner} and {@code PointScanner} do not support, and tests use it as
+ * the oracle for both.
  */
 public final class PlainScanner implements TileScanner {
     private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);

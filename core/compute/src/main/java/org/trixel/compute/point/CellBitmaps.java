@@ -3,7 +3,10 @@ package org.trixel.compute.point;
 import java.util.Arrays;
 import org.trixel.piece.Layer;
 
-/** Sets of the cells of a patch of points, laid out as a {@link Layer}'s bitmaps are. */
+/**
+ * Makes bitmaps of the cells of a swath's or curvilinear grid's patch, with one bit for each cell in order, as a
+ * {@link Layer}'s own bitmaps have.
+ */
 public final class CellBitmaps {
     private CellBitmaps() {}
 

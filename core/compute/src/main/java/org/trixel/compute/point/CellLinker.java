@@ -18,7 +18,11 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
-/** The {@code cell} match for points. A page is a block of the grid: the rectangle that a {@link GridPatch} lies in. */
+/**
+ * The {@link PartnerLinker} for the {@code cell} match: finds the cell of a rectilinear grid that holds each driving
+ * point, by arithmetic where the axes are evenly spaced. A page is a block of the grid: the rectangle that a
+ * {@link GridPatch} lies in.
+ */
 final class CellLinker implements PartnerLinker {
     static final int ROW_BITS = Integer.numberOfTrailingZeros(GridPatch.ROWS);
     static final int COLUMN_BITS = Integer.numberOfTrailingZeros(GridPatch.COLUMNS);

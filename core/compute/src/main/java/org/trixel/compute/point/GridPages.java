@@ -15,7 +15,10 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
 
-/** What a tile has of a partner's grid, by block and step. Owned and halo patches may share a block at one step. */
+/**
+ * Serves one tile's patches of a rectilinear partner to a {@link CellLinker}, as cached {@link PartnerPage}s by block
+ * and step. Owned and halo patches may share a block at one step.
+ */
 final class GridPages {
     /** For pages, and as much again for layers, shared among the joins. */
     static final long CACHE_BYTES = 16 << 20;

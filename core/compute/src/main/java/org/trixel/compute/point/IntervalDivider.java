@@ -3,8 +3,9 @@ package org.trixel.compute.point;
 import org.trixel.model.dataset.EvenIntervals;
 
 /**
- * Gives {@link EvenIntervals#intervalOf} in 32 bits, with neither a division nor a branch, as vectors need it. The guess from an
- * offset's highest 15 bits is too low by less than one, and is then mended.
+ * Division by a reciprocal multiplication: computes {@link EvenIntervals#intervalOf} in 32 bits, with neither a
+ * division nor a branch, so that it can be vectorised. The estimate from an offset's highest 15 bits is too low by less
+ * than one, and is then corrected.
  */
 record IntervalDivider(int origin, int size, int shift, int factor, int added) {
     static final int MAX_INTERVALS = 1 << 11;
@@ -12,7 +13,9 @@ record IntervalDivider(int origin, int size, int shift, int factor, int added) {
 
     private static final int KEPT_BITS = 15;
 
-    /** For values from the origin to the greatest, in at most {@link #MAX_INTERVALS}. Numbers count from {@code base}. */
+    /**
+     * For values from the origin to the greatest, in at most {@link #MAX_INTERVALS}. Numbers count from {@code base}.
+     */
     static IntervalDivider of(EvenIntervals evenIntervals, int greatest, int base) {
         int shift =
                 Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(greatest - evenIntervals.origin()) - KEPT_BITS);

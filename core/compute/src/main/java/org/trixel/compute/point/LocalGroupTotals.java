@@ -15,9 +15,13 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
- * Counts and sums the values of a patch by member, with one addition of longs for each, so that a group's state is
- * visited once for each patch. It never rounds: a value is taken only if it is a whole number of <i>units</i> below 2^40,
- * and then 2,048 of them leave room for their count in the highest bits.
+ * A fast path of {@link PointScanner} for counts and sums: pre-aggregates a patch's values by local group (see
+ * {@link LocalGroups}), in fixed point, with one addition of longs for each value. A group's state is then visited once
+ * for each patch.
+ *
+ * <p>It never rounds: a value is taken only if it is a whole number of <i>units</i> below 2^40, and then 2,048 of them
+ * leave room for their count in the highest bits. Other values, and states that need more than a sum, go through the
+ * {@link GroupRouter} one by one.
  */
 final class LocalGroupTotals {
     private static final Set<Moments.Part> SUPPORTED_PARTS = EnumSet.of(Moments.Part.SUM);
@@ -66,8 +70,8 @@ final class LocalGroupTotals {
     }
 
     /**
-     * Adds some cells of a stored layer straight from its floats, if those are whole numbers of one unit in 31 bits, as an
-     * instrument's mostly are. Otherwise it returns false, and adds nothing.
+     * Adds some cells of a stored layer straight from its floats, if those are whole numbers of one unit in 31 bits, as
+     * an instrument's mostly are. Otherwise it returns false, and adds nothing.
      */
     boolean addStored(
             GroupState state, LocalGroups placed, int period, Layer layer, int step, long[] cells, int count) {
@@ -162,7 +166,7 @@ final class LocalGroupTotals {
         return others;
     }
 
-    /** Lists the members that have values, and clears the totals. */
+    /** Lists the local groups that have values, and clears the totals. */
     private int collect(int localGroupCount, double unit) {
         int found = 0;
         for (int localGroup = 0; localGroup < localGroupCount; localGroup++) {

@@ -14,7 +14,10 @@ import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 import org.trixel.piece.codec.BlockBuffer;
 
-/** {@code nearest} from one swath to another. A page is a patch of the partner, and there is only one step. */
+/**
+ * The {@link PartnerLinker} for {@code nearest} between two swaths, which takes its links from {@link NearestMaps}. A
+ * page is a patch of the partner, and there is only one step.
+ */
 final class NearestLinker implements PartnerLinker {
     private final NearestMaps maps;
     private final RecentValues<PointPatch, PartnerPage> pages;

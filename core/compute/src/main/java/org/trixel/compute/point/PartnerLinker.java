@@ -11,8 +11,10 @@ import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
 /**
- * A join that gives each driving cell at most one partner, prepared for one tile. It finds them for a whole patch, as
- * <i>links</i>: the number of a {@link PartnerPage} times {@link PartnerPage#CELLS}, plus an offset there. Page 0 stands for no partner.
+ * A spatial join on the fast path of {@link PointScanner}, for matches that give each driving cell at most one partner.
+ * It is prepared for one tile, and finds the partners of a whole patch as <i>links</i>. A link is the number of a
+ * {@link PartnerPage} times {@link PartnerPage#CELLS}, plus the partner's offset in that page. Page 0 stands for no
+ * partner.
  */
 interface PartnerLinker {
     int MAX_PAGES = 128;
@@ -48,9 +50,9 @@ interface PartnerLinker {
     /** The partner's step that a driving time is matched with, or {@link #NO_STEP}. */
     int stepAt(long time);
 
-    /** That of all these times, or {@link #VARIOUS_STEPS} unless it is easily seen that there is one. */
+    /** The partner's step for all these times, or {@link #VARIOUS_STEPS} unless it is easily seen that there is one. */
     int stepOfAll(TimeRange times);
 
-    /** One of those that the last patch was linked to, from 1 on. */
+    /** One of the pages that the last patch was linked to, which are numbered from 1. */
     PartnerPage page(int number, int step);
 }

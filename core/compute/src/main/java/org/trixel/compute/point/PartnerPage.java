@@ -8,8 +8,9 @@ import org.trixel.job.join.Join;
 import org.trixel.piece.Patch;
 
 /**
- * Up to {@link #CELLS} partner cells at one step: a block of a grid, or a patch of a swath. Each is tested and decoded
- * once, however many driving cells look at it.
+ * Up to {@link #CELLS} partner cells at one step, which the links of a {@link PartnerLinker} point into: a block of a
+ * grid, or a patch of a swath. It caches its decoded layers and the outcomes of conditions, so each is computed once,
+ * however many driving cells look at the page.
  */
 public abstract class PartnerPage {
     public static final int CELLS = Patch.MAX_CELLS;

@@ -15,14 +15,17 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
-/** One join's partners for the driving patch in hand. Its arrays serve one patch after another. */
+/**
+ * One join's links for the current patch of a {@link PointScanner}. It follows them to filter the driving cells by a
+ * condition on their partners, and to gather the partners' values. Its arrays are reused for one patch after another.
+ */
 final class PatchPartners {
     private final Join join;
     private final int[] links = new int[Patch.MAX_CELLS];
 
     private final int[] scratch = new int[Long.SIZE];
 
-    /** Those of all the pages, one after another. */
+    /** The outcomes of a condition for all the pages, one after another. */
     private int[] outcomes = {};
 
     private final double[] @Nullable [] values = new double[PartnerLinker.MAX_PAGES][];

@@ -9,7 +9,9 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
 
 /**
- * Some cells of a patch, at one of its steps, that share a period and the step of each join's partner.
+ * The unit of work of a {@link PointScanner}: the cells of a patch, at one of its steps, that share a period of the
+ * result and the step of each join's partner. A swath's cells each have a time of their own, so one patch may need
+ * several slices.
  *
  * @param partnerSteps by join
  */
@@ -17,7 +19,7 @@ record PatchSlice(int step, int period, int[] partnerSteps, long[] cells) {
     /** Each slice costs a good part of what the whole patch does. */
     private static final int MAX_OF_A_SWATH = 8;
 
-    /** Of a curvilinear grid's cells. */
+    /** The slices of a curvilinear grid's patch: one for each step in the chunk. */
     static List<PatchSlice> ofSteps(Patch patch, long[] cells, PeriodFinder periods, PatchPartners[] joins) {
         List<PatchSlice> slices = new ArrayList<>();
         for (int step = 0; step < patch.stepCount(); step++) {
@@ -30,7 +32,10 @@ record PatchSlice(int step, int period, int[] partnerSteps, long[] cells) {
         return slices;
     }
 
-    /** Null if there would be too many. Mostly there is one, which the patch's range of times shows. */
+    /**
+     * The slices of a swath's patch, or null if there would be too many. Mostly there is one, which the patch's range
+     * of times shows.
+     */
     static @Nullable List<PatchSlice> ofSwath(
             Patch patch, PointBuffer points, long[] cells, PeriodFinder periods, PatchPartners[] joins) {
         int period = periods.periodOfAll(patch.times());

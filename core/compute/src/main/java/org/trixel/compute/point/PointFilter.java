@@ -13,8 +13,9 @@ import org.trixel.job.expression.Expression;
 import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
- * A condition, taken apart at {@code and}. A part that asks about one layer alone is tested where that layer is stored,
- * so once for each partner. The rest is evaluated for the cells that those parts leave.
+ * The filter operator of a {@link PointScanner}: tests a job's {@code where}, taken apart at {@code and}. A part that
+ * reads one layer alone is pushed down to where that layer is stored, so it is tested once for each partner. The other
+ * parts are then evaluated for the cells that remain.
  */
 final class PointFilter {
     private record Test(int join, LayerCondition test) {}

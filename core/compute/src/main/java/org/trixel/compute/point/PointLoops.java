@@ -8,8 +8,9 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.simd.VectorKernels;
 
 /**
- * The loops over all of a patch's cells. This is the plain way, and {@link VectorPointLoops} is its twin, which works on
- * whole vectors: arrays must have room for whole words of cells.
+ * The inner loops of a {@link PointScanner}, over all the cells of a patch. This class is the scalar fallback, and
+ * {@link VectorPointLoops} overrides it with the Vector API. That works on whole vectors, so arrays must have room for
+ * a multiple of 64 cells.
  */
 class PointLoops {
     /** Kept apart, since a class whose initialiser makes an instance of its own subclass can deadlock. */
@@ -59,7 +60,7 @@ class PointLoops {
         }
     }
 
-    /** Likewise, times a factor that makes ints of them. */
+    /** As {@link #pick}, for floats, which are multiplied by a factor that makes ints of them. */
     void pickUnits(float[] values, long[] chosen, float factor, int[] picked) {
         for (int word = 0, count = 0; word < Layer.WORDS; word++) {
             for (long bits = chosen[word]; bits != 0; bits &= bits - 1) {
@@ -77,8 +78,8 @@ class PointLoops {
     }
 
     /**
-     * Clears the cells whose link leads to an outcome that has not {@link PartnerPage#PASSED}. Returns whether all the cells'
-     * outcomes were {@link PartnerPage#PRESENT}. All links of a word that has a cell must be valid.
+     * Clears the cells whose link leads to an outcome that has not {@link PartnerPage#PASSED}. Returns whether all the
+     * cells' outcomes were {@link PartnerPage#PRESENT}. All links of a word that has a cell must be valid.
      */
     boolean lookUp(int[] links, int[] outcomes, long[] cells, int[] scratch) {
         long absent = 0;

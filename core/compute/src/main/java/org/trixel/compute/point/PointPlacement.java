@@ -14,8 +14,9 @@ import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
 /**
- * As {@link PatchPlacement}, but by arithmetic alone for groups by degrees or no groups, and without testing any cell of a
- * patch that lies wholly in the chunk. What it returns is good until the next patch.
+ * Finds which cells of a patch lie in the chunk, and in which space groups, for a {@link PointScanner}. It is a faster
+ * {@link PatchPlacement} for groups by degrees or no groups, which need only arithmetic, and it tests no cell of a
+ * patch that lies wholly in the chunk. Its result is valid until the next patch.
  */
 final class PointPlacement {
     private final Chunk chunk;
@@ -29,7 +30,7 @@ final class PointPlacement {
         region = chunk.grouping().region();
     }
 
-    /** Writes the cells that are the chunk's. The members of other cells may be anything. */
+    /** Writes the cells that are the chunk's. The local groups of other cells may be anything. */
     LocalGroups place(PointPatch patch, PointBuffer points, long[] cells) {
         Box extent = patch.extent();
         CellBitmaps.fill(cells, points.count());

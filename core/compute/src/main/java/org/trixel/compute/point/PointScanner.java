@@ -25,9 +25,13 @@ import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
 /**
- * The fast scan for a driver of points, whose joins all have a {@link PartnerLinker}. It takes a patch at a time through a few
- * tight loops, on bitmaps of its cells. {@link PlainScanner} is its twin, and is left the patches that do not suit it:
- * those that span many periods or steps, or whose partners lie all over.
+ * The fast path for a driver that is a swath or a curvilinear grid, if every join has a {@link PartnerLinker}. It takes
+ * a patch at a time through a few tight loops, on bitmaps of its cells: {@link PointPlacement} finds their groups,
+ * {@link PatchPartners} their partners, {@link PointFilter} tests {@code where}, and {@link LocalGroupTotals} adds the
+ * values.
+ *
+ * <p>It hands to {@link PlainScanner} the patches that do not suit it: those that span many periods or steps, or whose
+ * partners are widely scattered.
  */
 public final class PointScanner implements TileScanner {
     private final Job job;

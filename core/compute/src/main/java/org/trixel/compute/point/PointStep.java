@@ -14,7 +14,10 @@ import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 import org.trixel.piece.codec.BlockBuffer;
 
-/** The driving patch and step in hand, with its partners: where conditions and formulas get their values. */
+/**
+ * The cursor of a {@link PointScanner}: the current driving patch and step, with its partners. Conditions and formulas
+ * read all their values through it.
+ */
 final class PointStep {
     private static final long NAN_BITS = Double.doubleToRawLongBits(Double.NaN);
 
@@ -112,7 +115,7 @@ final class PointStep {
         }
     }
 
-    /** Of the driver. */
+    /** A layer of the driving patch, which is read when first needed. */
     Layer layer(int layer) {
         if (buffers[layer] == null) {
             buffers[layer] = new BlockBuffer();

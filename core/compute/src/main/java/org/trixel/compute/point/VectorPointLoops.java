@@ -23,7 +23,7 @@ import org.trixel.mesh.Microdegrees;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 
-/** {@link PointLoops}, with the Vector API. */
+/** {@link PointLoops} with the Vector API. */
 final class VectorPointLoops extends PointLoops {
     private static final int LANES = INTS.length();
     private static final VectorSpecies<Short> HALF_SHORTS =
@@ -104,7 +104,7 @@ final class VectorPointLoops extends PointLoops {
         }
     }
 
-    /** Of the last word that has a bit. */
+    /** The end, in bits, of the last word that is not zero. */
     private static int endOf(long[] bitmap) {
         int words = Layer.WORDS;
         while (words > 0 && bitmap[words - 1] == 0) {

@@ -1,2 +1,5 @@
-/** The fast scan of swaths and curvilinear grids, whose cells each have a position of their own. */
+/**
+ * The fast path for swaths and curvilinear grids, whose cells each have a position of their own. Read
+ * {@code PointScanner} first.
+ */
 package org.trixel.compute.point;

@@ -8,9 +8,10 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
 /**
- * Counts keys in buckets of {@code 2^shift}, as fine as a bound on the number of occupied buckets allows: when there
- * are too many, neighbours are joined. With a shift of 0 it holds the values themselves. Histograms of any shifts can
- * be merged, so it does not matter which scans could share values and which only counts.
+ * A mergeable histogram of bounded size, over the keys of a quantile's values (see {@link KeyRange}). It counts keys in
+ * buckets of {@code 2^shift}, as fine as a limit on the number of occupied buckets allows: when there are too many,
+ * neighbours are joined. With a shift of 0 it holds the values themselves. Histograms of any shifts can be merged, so
+ * it does not matter which scans could share values and which only counts.
  */
 final class KeyHistogram {
     /** What a full histogram takes for each bucket that it may hold. */

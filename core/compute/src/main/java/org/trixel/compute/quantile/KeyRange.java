@@ -1,9 +1,10 @@
 package org.trixel.compute.quantile;
 
 /**
- * The values among which a quantile is known to lie: those whose <i>keys</i> share all but their lowest {@code bits}
- * with {@code floor}. Keys are longs in the same order as the values. A key ends in as many zeros as its value's
- * mantissa does, so float32 and whole numbers are found in fewer passes.
+ * The range of values in which a quantile is known to lie, which each pass of the radix selection narrows. A value's
+ * <i>key</i> is a long that sorts as the value does, and the range holds the keys that share all but their lowest
+ * {@code bits} with {@code floor}. A key ends in as many zeros as its value's mantissa does, so float32 and whole
+ * numbers are found in fewer passes.
  */
 public record KeyRange(long floor, int bits) {
     public static final KeyRange ALL = new KeyRange(Long.MIN_VALUE, Long.SIZE);
@@ -26,7 +27,9 @@ public record KeyRange(long floor, int bits) {
         return bits == Long.SIZE || (key ^ floor) >>> bits == 0;
     }
 
-    /** Buckets of at least {@code 2^this} keys are counts. Finer ones are taken for cell values, and stay at their site. */
+    /**
+     * Buckets of at least {@code 2^this} keys are counts. Finer ones are taken for cell values, and stay at their site.
+     */
     int finestCountingShift() {
         return Math.max(0, bits - (bits == Long.SIZE ? FIRST_DIGIT_BITS : DIGIT_BITS));
     }

@@ -7,14 +7,18 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.wire.WireWriter;
 
-/** A scan's side of one quantile in one pass: for each group, a histogram of its values in the group's window. */
+/**
+ * The scan's side of one quantile in one pass: for each group, a {@link KeyHistogram} of the values that lie in the
+ * group's {@link KeyRange}. If the merger is at another site the buckets are kept coarse, so that only counts cross,
+ * and never cell values.
+ */
 public final class QuantileCandidates implements GroupState {
     private final IntFunction<@Nullable KeyRange> keyRangeOfGroup;
     private final int bucketLimit;
     private final boolean mayShareValues;
     private @Nullable KeyHistogram[] histograms = {};
 
-    /** A slot without a window needs nothing more. */
+    /** A group without a key range needs nothing more. */
     public QuantileCandidates(
             IntFunction<@Nullable KeyRange> keyRangeOfGroup, int bucketLimit, boolean mayShareValues) {
         this.keyRangeOfGroup = keyRangeOfGroup;

@@ -5,8 +5,9 @@ import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 
 /**
- * What a merger asks of the scans in one pass. The first pass is asked for with no bytes at all, and looks at every
- * value of every group. A later one is for quantiles alone, and names the groups that are still open.
+ * The request that a merger sends to the scans for one pass of the quantiles' radix selection. The first pass is
+ * serialised as no bytes at all, and looks at every value of every group. A later pass is for quantiles alone, and
+ * names the groups that are still open, each with the {@link KeyRange} to look in.
  *
  * @param pass counted from 0
  * @param keys the open groups; none in the first pass
@@ -15,10 +16,12 @@ import org.trixel.compute.wire.WireWriter;
 public record QuantileQuery(int pass, long[] keys, @Nullable KeyRange[][] keyRanges) {
     public static final QuantileQuery FIRST = new QuantileQuery(0, new long[0], new KeyRange[0][]);
 
-    /** A window of a few bytes becomes an object. */
+    /** How much a query grows when it is parsed: a key range of a few bytes becomes an object. */
     public static final long BYTES_PER_WIRE_BYTE = 8;
 
-    /** The histograms of a scan or a merger take at most this, unless they would then be too coarse to make progress. */
+    /**
+     * The histograms of a scan or a merger take at most this, unless they would then be too coarse to make progress.
+     */
     private static final long HISTOGRAM_BYTES = 32 << 20;
 
     private static final int MIN_BUCKETS = 32;
@@ -28,7 +31,9 @@ public record QuantileQuery(int pass, long[] keys, @Nullable KeyRange[][] keyRan
         return pass == 0;
     }
 
-    /** A histogram's share of the memory. Every pass settles at least {@code log2(limit) - 1} bits, or a whole digit. */
+    /**
+     * A histogram's share of the memory. Every pass settles at least {@code log2(limit) - 1} bits, or a whole digit.
+     */
     public int bucketLimit(int groupsOfChunk, int quantiles) {
         long histograms = Math.max(1, (long) quantiles * (isFirst() ? groupsOfChunk : keys.length));
         long share = HISTOGRAM_BYTES / KeyHistogram.BYTES_PER_BUCKET / histograms;

@@ -7,11 +7,12 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * A merger's side of one quantile. After each pass it finds, for every open group, the bucket that holds the wanted
- * rank. If that bucket has one value, it is the answer; otherwise it is the next pass's {@link KeyRange}.
+ * The merger's side of one exact quantile, by distributed radix selection. It merges the scans' histograms, and after
+ * each pass finds, for every open group, the bucket that holds the wanted rank. If that bucket has one value, that is
+ * the answer; otherwise the bucket is the next pass's {@link KeyRange}.
  */
 public final class QuantileSelection {
-    /** A group that needs another pass: the answer has this rank among the {@code count} values in the window. */
+    /** A group that needs another pass: the answer has this rank among the {@code count} values in the key range. */
     private record Search(KeyRange keyRange, long rank, long count) {}
 
     private final double q;
@@ -79,7 +80,7 @@ public final class QuantileSelection {
         return searches[groupIndex] == null ? null : searches[groupIndex].keyRange();
     }
 
-    /** NaN for a group without values. Only once the group has no window. */
+    /** NaN for a group without values. Only once the group has no key range. */
     public double answer(int groupIndex) {
         return answers[groupIndex];
     }

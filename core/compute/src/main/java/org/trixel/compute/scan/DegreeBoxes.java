@@ -3,7 +3,11 @@ package org.trixel.compute.scan;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 
-/** Numbers the boxes of a grouping by degrees that lie under a patch's extent, and finds a position's without dividing. */
+/**
+ * Numbers the latitude-longitude boxes of a grouping by degrees that lie under a patch's extent, so that
+ * {@link PatchPlacement} looks each group up only once. It finds a position's box by a reciprocal multiplication,
+ * without dividing.
+ */
 final class DegreeBoxes {
     /** With so long a fraction, multiplying divides exactly all that is under a turn, which is under 2^29. */
     private final int shift;

@@ -5,7 +5,10 @@ import java.util.Map;
 import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
 
-/** The layers of the driving patch in hand. One is read from storage only when a value of it is first needed. */
+/**
+ * Reads the values of the current driving patch for {@code PlainScanner}. A layer is read from storage only when one of
+ * its values is first needed.
+ */
 public final class DriverLayers {
     private final Map<Integer, Layer> opened = new HashMap<>();
     private final double[] decoded = new double[Patch.MAX_CELLS];

@@ -9,7 +9,12 @@ import org.trixel.compute.state.GroupState;
 import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 
-/** Takes the values of a patch's cells to the states of their groups. */
+/**
+ * The scatter step of a grouped aggregation: adds the values of a patch's cells to the states of their groups. It
+ * translates each cell's local group (see {@link LocalGroups}) into a group index of the {@link ScanState}, and
+ * remembers the translation until the patch or the period changes. Every scanner and fast path reaches the states
+ * through it.
+ */
 public final class GroupRouter {
     /** A state, and the array where a program leaves its values. */
     public record Feed(GroupState state, double[] values) {
@@ -80,7 +85,7 @@ public final class GroupRouter {
         }
     }
 
-    /** Gives an action the slot of each of some cells, once for each sheet. */
+    /** Gives an action the group index of each of the cells, once for each sheet. */
     public void withGroupIndexes(int[] cells, int count, Consumer<int[]> action) {
         for (int[] sheet : localGroups.sheets()) {
             pauseIfLong(1);
@@ -115,7 +120,7 @@ public final class GroupRouter {
         }
     }
 
-    /** A loop that calls nothing is twice as fast, which is worth a few empty slots where slots cannot run out. */
+    /** A loop that calls nothing is twice as fast, which is worth a few empty groups where indexes cannot run out. */
     private void findAllGroupIndexes() {
         for (int localGroup = 1; !knowsAllIndexes && localGroup < localGroups.groups().length; localGroup++) {
             groupIndexOf(localGroup);

@@ -15,7 +15,10 @@ import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
-/** Which of a patch's cells lie in a chunk, and in which space groups. */
+/**
+ * Finds which of a patch's cells lie in a chunk, and their {@link LocalGroups}, for any geometry and any kind of
+ * grouping in space. The fast scanners have quicker forms for groups by degrees, and use this class for the rest.
+ */
 public final class PatchPlacement {
     public static final long OUTSIDE = -1;
 
@@ -152,12 +155,12 @@ public final class PatchPlacement {
         return placement;
     }
 
-    /** Those in the chunk, ascending. */
+    /** The cells that lie in the chunk, ascending. */
     public int[] cells() {
         return cells;
     }
 
-    /** Each sheet holds a member for every cell of the patch. */
+    /** Each sheet holds a local group for every cell of the patch. */
     public LocalGroups localGroups() {
         long[] spaceGroups = new long[groups.size()];
         Arrays.setAll(spaceGroups, groups::key);

@@ -6,7 +6,10 @@ import org.trixel.job.group.Chunk;
 import org.trixel.mesh.Box;
 import org.trixel.piece.Patch;
 
-/** Decides from headers alone what a chunk need not read. */
+/**
+ * Data skipping: drops the driving patches whose headers show that they lie outside a chunk's time or area, so that
+ * they are never read.
+ */
 public final class PatchPruner {
     private final Chunk chunk;
     private final Box box;

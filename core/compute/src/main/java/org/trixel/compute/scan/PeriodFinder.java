@@ -4,7 +4,10 @@ import org.trixel.job.group.Chunk;
 import org.trixel.job.group.TimeGroups;
 import org.trixel.model.time.TimeRange;
 
-/** Finds the periods of times that mostly come in runs, without doing calendar arithmetic for each. */
+/**
+ * Finds the period of the result that a time falls in. It remembers the last period's span, so times that come in runs
+ * need no calendar arithmetic. Not thread-safe.
+ */
 public final class PeriodFinder {
     public static final int OUTSIDE = -1;
 

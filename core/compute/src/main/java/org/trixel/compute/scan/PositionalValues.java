@@ -9,7 +9,10 @@ import org.trixel.job.expression.Expression;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
-/** The values, at each cell of a patch, of expressions that depend on the position alone. Each is computed once. */
+/**
+ * Memoises, for each cell of a patch, the values of expressions that depend on the position alone, such as
+ * {@code cos(radians(lat))}. They are the same at every step.
+ */
 public final class PositionalValues {
     /** The programs, which all patches of a scan share. */
     public static final class Programs {

@@ -20,11 +20,12 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
 /**
- * All that a scan has gathered since it was last drained.
+ * The aggregation table of a {@code ChunkScan}: the state of every group that its {@link TileScanner} has met since the
+ * last {@link #drain}, which serialises them as a {@link Partial}.
  *
- * <p>A partial is: the pass; the {@link CellCounts}; the number of groups that are not empty; a column of their keys; and
- * then each state for all of them. The states are the {@link Moments}, in the first pass only, and then
- * the quantiles' {@link QuantileCandidates}.
+ * <p>A partial holds the pass; the {@link CellCounts}; the number of groups that are not empty; a column of their keys;
+ * and then each state for all of them. The states are the {@link Moments}, in the first pass only, and then the
+ * quantiles' {@link QuantileCandidates}.
  */
 public final class ScanState {
     /** A state, and the expression whose values it takes. */
@@ -71,7 +72,7 @@ public final class ScanState {
         targets.forEach(target -> target.state().clear(groups.size()));
         groups.clear();
         MemoryAccount.current().release(MemoryUse.HISTOGRAMS, MemoryUse.WIDE_SUMS);
-        // So that a slot is also an index into the question's windows.
+        // So that a group index is also an index into the query's key ranges.
         for (long key : quantileQuery.keys()) {
             groups.add(key);
         }

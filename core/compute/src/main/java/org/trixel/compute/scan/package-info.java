@@ -1,2 +1,5 @@
-/** What every scan needs, and the plain scan that serves any job. */
+/**
+ * The parts that all three scanners share: finding the groups of cells, and holding the groups' states. Read
+ * {@code TileScanner} and {@code ScanState} first.
+ */
 package org.trixel.compute.scan;

@@ -4,7 +4,10 @@ import java.util.Arrays;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 
-/** How many driving cells were in a chunk's time and region, and how many of those had no partner in each join. */
+/**
+ * The counters that a job reports beside its result: how many driving cells were in a chunk's time and region, and how
+ * many of those had no partner in each join.
+ */
 public final class CellCounts {
     private final long[] unmatched;
     private long cellsScanned;

@@ -9,8 +9,9 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
 /**
- * Gives the groups of a chunk their slots in some {@link GroupState}s, and keeps those large enough. A group's
- * <i>key</i> is its place in the chunk, in row-major order.
+ * The hash table of a grouped aggregation: maps the key of each group that has been met to a dense <i>group index</i>
+ * into the {@link GroupState}s, and grows those as needed. A group's <i>key</i> is its place in the chunk, in row-major
+ * order by period and space group.
  */
 public final class GroupTable {
     /** For the index of the keys, and the columns in which they are written. */
@@ -23,9 +24,9 @@ public final class GroupTable {
     private int capacity;
 
     /**
-     * Calls {@code grow} with a larger capacity before it hands out a slot beyond the last one.
+     * Calls {@code grow} with a larger capacity before it hands out an index beyond the last one.
      *
-     * @param stateBytes what the states take for each slot, which is charged first
+     * @param stateBytes what the states take for each group, which is charged first
      */
     public GroupTable(Chunk chunk, long stateBytes, IntConsumer grow) {
         if (chunk.groupCount() == Long.MAX_VALUE) {
@@ -37,7 +38,7 @@ public final class GroupTable {
         keys = chunk.isSparse() ? new LongIndex() : new PagedIndex(maxGroups(chunk));
     }
 
-    /** How many groups of a chunk may have a slot. */
+    /** How many groups of a chunk may have an index. */
     public static int maxGroups(Chunk chunk) {
         long all = chunk.groupCount();
         return Math.toIntExact(chunk.isSparse() ? Math.min(all, chunk.grouping().groupsPerChunk()) : all);
@@ -47,7 +48,9 @@ public final class GroupTable {
         return (period - chunk.firstPeriod()) * chunk.spaceCount() + spaceGroup - chunk.firstSpace();
     }
 
-    /** Makes a slot if the group has none. Throws {@link TooManyGroups} if that is one too many. */
+    /**
+     * Returns the group's index, which is new if the group is. Throws {@link TooManyGroups} if that is one too many.
+     */
     public int add(long key) {
         int groupIndex = keys.add(key);
         if (groupIndex >= capacity) {
@@ -62,12 +65,12 @@ public final class GroupTable {
         return groupIndex;
     }
 
-    /** The group's slot, or {@link GroupState#NO_GROUP}. */
+    /** The group's index, or {@link GroupState#NO_GROUP}. */
     public int find(long key) {
         return keys.find(key);
     }
 
-    /** Slots will be handed out anew, within the capacity that the states already have. */
+    /** Indexes will be handed out anew, within the capacity that the states already have. */
     public void clear() {
         keys.clear();
     }
@@ -80,7 +83,7 @@ public final class GroupTable {
         return keys.key(groupIndex);
     }
 
-    /** As their distances from the least, which are shorter. */
+    /** Writes the groups' keys as their distances from the least key, which take fewer bytes. */
     public void writeKeys(int[] groupIndexes, WireWriter out) {
         long[] column = out.column(groupIndexes.length);
         long least = Long.MAX_VALUE;
@@ -95,7 +98,9 @@ public final class GroupTable {
         out.writeColumn(groupIndexes.length);
     }
 
-    /** Reads so many keys, and gives their slots in a merge. In a dense chunk, those are the keys themselves. */
+    /**
+     * Reads so many keys, and gives their group indexes in a merge. In a dense chunk, those are the keys themselves.
+     */
     public int[] readGroupIndexes(int count, WireReader in) {
         long least = in.readUnsigned();
         long[] column = in.readColumn(count);

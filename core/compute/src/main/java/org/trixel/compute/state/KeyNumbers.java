@@ -1,6 +1,9 @@
 package org.trixel.compute.state;
 
-/** Numbers distinct keys from 0, in the order in which they are added. Not thread-safe. */
+/**
+ * The dictionary behind a {@link GroupTable}: numbers distinct keys from 0, in the order in which they are added. Not
+ * thread-safe.
+ */
 sealed interface KeyNumbers permits LongIndex, PagedIndex {
     int size();
 

@@ -2,7 +2,10 @@ package org.trixel.compute.state;
 
 import java.util.Arrays;
 
-/** Numbers distinct longs from 0, in the order in which they are added, without boxing them. Not thread-safe. */
+/**
+ * An open-addressing hash table that numbers distinct longs from 0, in the order in which they are added, without
+ * boxing them. Not thread-safe.
+ */
 public final class LongIndex implements KeyNumbers {
     public static final int ABSENT = -1;
 

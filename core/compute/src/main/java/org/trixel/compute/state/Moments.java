@@ -9,7 +9,13 @@ import org.trixel.compute.wire.WireWriter;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
-/** The count of an expression's values in each group, and whichever of their sums and extremes the job needs. */
+/**
+ * The mergeable state behind every aggregate but quantiles: for each group, the count of an expression's values, and
+ * whichever {@link Part}s the job needs. Sums are exact, so states may be merged in any order.
+ *
+ * <p>The general path calls {@link #add} and {@link #addRepeated}, which compute every part. A fast path computes
+ * totals of its own and adds them part by part, so it must first check {@link #needsOnly}.
+ */
 public final class Moments implements GroupState {
     /** What may be kept besides the count. A new part is computed here alone, until a fast path lists it. */
     public enum Part {
@@ -39,7 +45,7 @@ public final class Moments implements GroupState {
         hasMax = parts.contains(Part.MAX);
     }
 
-    /** Without wide sums, which are charged as they are made. */
+    /** The bytes that each group takes, without wide sums, which are charged as they are made. */
     static int bytesPerGroup(Set<Part> parts) {
         return Long.BYTES
                 + parts.stream()
@@ -164,7 +170,7 @@ public final class Moments implements GroupState {
         }
     }
 
-    /** NaN changes neither. */
+    /** Updates a group's minimum and maximum. NaN changes neither. */
     public void addExtremes(int groupIndex, double least, double greatest) {
         if (hasMin && least < minima[groupIndex]) {
             minima[groupIndex] = least;

@@ -2,7 +2,10 @@ package org.trixel.compute.state;
 
 import java.util.Arrays;
 
-/** For keys from 0 up to a small limit. Neighbouring keys share a cache line, as they would not in a hash table. */
+/**
+ * A two-level page table that numbers keys from 0 up to a small limit, for the {@link GroupTable} of a dense chunk.
+ * Neighbouring keys share a cache line, as they would not in a hash table.
+ */
 final class PagedIndex implements KeyNumbers {
     private static final int PAGE_BITS = 5;
     private static final int PAGE = 1 << PAGE_BITS;

@@ -16,11 +16,12 @@ import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
 
 /**
- * Which states a job's aggregates need. Aggregates of the same expression share one {@link Moments}; each quantile is
- * selected on its own. Scan and merger both derive this from the job, so partials need not describe themselves.
+ * Maps a job's aggregates to the states that compute them, and each merged state back to an aggregate's value.
+ * Aggregates of the same expression share one {@link Moments}; each quantile is selected on its own. Scans and mergers
+ * both derive the plan from the job, so partials need not describe themselves.
  */
 public final class StatePlan {
-    /** A group's window, in the question and as it is kept, its rank, and its answer. */
+    /** A group's key range, in the query and as it is kept, its rank, and its answer. */
     private static final int QUANTILE_BYTES = 128;
 
     private final Map<Expression, Set<Moments.Part>> parts = new LinkedHashMap<>();
@@ -67,7 +68,7 @@ public final class StatePlan {
         return moments;
     }
 
-    /** Of the arrays by slot. Wide sums and histograms come on top. */
+    /** The bytes that each group takes in the states' arrays. Wide sums and histograms come on top. */
     public long bytesPerGroup() {
         return parts.values().stream().mapToLong(Moments::bytesPerGroup).sum()
                 + (long) QUANTILE_BYTES * quantiles.size();
@@ -77,7 +78,7 @@ public final class StatePlan {
         return quantiles;
     }
 
-    /** Gives an aggregate's value for each slot, NaN if it is missing, from the merged states of this plan. */
+    /** Gives an aggregate's value for each group index, NaN if it is missing, from the merged states of this plan. */
     public IntToDoubleFunction finisher(
             Aggregate aggregate, Map<Expression, Moments> moments, List<IntToDoubleFunction> selected) {
         Function<Expression, Moments> stateOf = argument -> requireNonNull(moments.get(argument));

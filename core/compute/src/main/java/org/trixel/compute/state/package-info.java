@@ -1,2 +1,5 @@
-/** What is remembered of each group, and how it becomes an aggregate. */
+/**
+ * The accumulators of each group, and how they become aggregates. Read {@code StatePlan} first, and then
+ * {@code Moments}.
+ */
 package org.trixel.compute.state;

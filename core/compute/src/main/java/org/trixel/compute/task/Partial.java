@@ -1,10 +1,8 @@
 package org.trixel.compute.task;
 
-import org.trixel.compute.ChunkMerge;
-import org.trixel.compute.ChunkScan;
-
 /**
- * The state of some tiles' groups, on its way from a {@link ChunkScan} to a {@link ChunkMerge}.
+ * A partial aggregate: the serialised, exactly mergeable state of the groups of some tiles, on its way from a
+ * {@code ChunkScan} at a holder to the {@code ChunkMerge} at a merger. {@code ScanState} describes its format.
  *
  * @param rawBytes how many of the bytes are cell values not yet reduced, which must stay within a site
  */

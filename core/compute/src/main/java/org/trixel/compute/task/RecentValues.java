@@ -8,7 +8,10 @@ import java.util.function.ToLongFunction;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
-/** Keeps the most recently used values, up to a total weight. For one thread, so it needs none of a shared cache's locks. */
+/**
+ * A least-recently-used cache, bounded by the total weight of its entries. It serves one thread, so it needs none of a
+ * shared cache's locks.
+ */
 public final class RecentValues<K, V> {
     private final LinkedHashMap<K, V> values = new LinkedHashMap<>(16, 0.75f, true);
     private final long limit;
@@ -30,7 +33,7 @@ public final class RecentValues<K, V> {
         this.sizer = sizer;
     }
 
-    /** Likewise, where a value's weight is its size. */
+    /** A cache that is charged likewise, in which a value's weight is its size. */
     public static <K, V> RecentValues<K, V> ofBytes(long limit, ToLongFunction<V> sizer) {
         return new RecentValues<>(limit, (_, value) -> sizer.applyAsLong(value), sizer);
     }

@@ -9,7 +9,8 @@ import org.trixel.model.tile.Tile;
 import org.trixel.piece.Patch;
 
 /**
- * All that a scan may read for one tile: exactly the cells that are visible at the job's snapshot, each once.
+ * The input of a scan for one tile: exactly the cells that are visible at the job's snapshot, each once. A node's
+ * {@code ScanService} assembles it from the tile's pieces, and gives it to a {@code ChunkScan}.
  *
  * @param driving the driving dataset's patches that the tile owns
  * @param partners for each alias, its dataset's patches: owned and halo, out to at least the join's reach

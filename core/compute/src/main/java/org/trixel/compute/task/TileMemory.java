@@ -11,8 +11,9 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.Patch;
 
 /**
- * Charges, before a tile is scanned, the memory that follows from its patches' headers alone. That keeps accounting out
- * of the loops which build those indexes. Caches and groups are charged as they grow.
+ * Estimates, from the headers of a tile's patches, the memory that scanning the tile will take for open layers and
+ * indexes, and charges it to the current {@link MemoryAccount} beforehand. That keeps accounting out of the loops that
+ * build those indexes. Caches and groups are charged as they grow.
  */
 public final class TileMemory {
     /** A patch's place in the scanners' lists and maps. */

@@ -4,7 +4,10 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.piece.codec.ByteReader;
 
-/** Reads what a {@link WireWriter} wrote. Whatever is cut short or out of bounds is {@link ErrorCode#CORRUPT_DATA}. */
+/**
+ * Deserialises what a {@link WireWriter} wrote. Input that is cut short or out of bounds fails with
+ * {@link ErrorCode#CORRUPT_DATA}.
+ */
 public final class WireReader {
     private final ByteReader in;
     private final int length;

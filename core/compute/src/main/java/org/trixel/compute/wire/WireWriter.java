@@ -2,7 +2,10 @@ package org.trixel.compute.wire;
 
 import org.trixel.piece.codec.ByteWriter;
 
-/** Writes untagged numbers to memory. States have millions of small fields, too many for messages. */
+/**
+ * Serialises partials, quantile queries and trixel summaries, as untagged varints and byte-packed columns in memory.
+ * States have millions of small fields, too many for protobuf messages.
+ */
 public final class WireWriter {
     private final ByteWriter out = new ByteWriter(1024);
     private long[] column = {};
@@ -30,8 +33,8 @@ public final class WireWriter {
     }
 
     /**
-     * Writes numbers side by side, all in as few bytes as hold the bits that any of them uses. So a column of zeros takes
-     * none, and the bits of doubles with short mantissas take few.
+     * Writes numbers side by side, all in as few bytes as hold the bits that any of them uses. So a column of zeros
+     * takes none, and the bits of doubles with short mantissas take few.
      */
     public void writeColumn(int length) {
         long[] values = column;

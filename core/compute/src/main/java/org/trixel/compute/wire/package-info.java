@@ -1,2 +1,2 @@
-/** The primitives that partials and questions are made of. */
+/** The serialisation of partials, quantile queries and trixel summaries. Read {@code WireWriter} first. */
 package org.trixel.compute.wire;

@@ -16,7 +16,10 @@ import org.trixel.model.dataset.EvenIntervals;
 import org.trixel.piece.Patch;
 import org.trixel.piece.simd.VectorModule;
 
-/** Both twins against the definitions. Whole scans compare the other loops, under either twin. */
+/**
+ * The vector loops and their scalar fallback against the definitions. Whole scans compare the other loops, in either
+ * form.
+ */
 class PointLoopsTest {
     private static List<PointLoops> implementations() {
         return VectorModule.isUsable() ? List.of(new PointLoops(), new VectorPointLoops()) : List.of(new PointLoops());

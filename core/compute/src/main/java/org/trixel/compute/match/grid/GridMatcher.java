@@ -20,9 +20,10 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.Patch;
 
 /**
- * Any match but {@code cell} in a rectilinear or curvilinear grid. Since all steps have the same positions, partners
- * are a {@link Neighbourhood}, found once for the driving positions, at each of the steps that the {@link EligibleTimes}
- * picks for a driving time. {@code nearest} and {@code offset} are the case of one position and one step.
+ * The {@link JoinMatcher} for a partner that is a rectilinear or curvilinear grid, under any match but {@code cell}.
+ * All steps of a grid have the same positions, so space and time are matched separately: the partners are a
+ * {@link Neighbourhood}, found once for the driving positions, at each of the steps that {@link EligibleTimes} picks
+ * for a driving time. {@code nearest} and {@code offset} are the case of one position and one step.
  */
 public final class GridMatcher implements JoinMatcher {
     /** Bounds what a neighbourhood keeps for each of its driving cells. */

@@ -9,8 +9,8 @@ import org.trixel.compute.match.search.PartnerRuns;
 import org.trixel.compute.match.search.QueryPoints;
 
 /**
- * Where in a grid the partners of some driving cells lie, whatever the time. Driving cells that have the same partners
- * may share a <i>target</i>.
+ * The spatial half of a match in a grid: where the partners of a list of driving cells lie, whatever the time. Partners
+ * are reduced once for each <i>target</i>, and driving cells that have the same partners may share a target.
  *
  * @param targets for each driving cell, its target
  * @param identity equal for neighbourhoods whose targets have the same partners, which then share their totals

@@ -17,7 +17,10 @@ import org.trixel.job.join.TimeEligibility;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 
-/** What each kind of match means on a grid, with the indexes that it needs, built stack by stack when first used. */
+/**
+ * Finds the {@link Neighbourhood} of driving cells for {@link GridMatcher}, and so defines what each kind of match
+ * means on a grid. It builds the spatial index of a {@link PositionStack} when that is first needed, and caches it.
+ */
 final class NeighbourhoodFinder {
     /** A stack's positions all have the time 0. */
     private static final TimeEligibility.Within SAME_TIME = new TimeEligibility.Within(0, false);

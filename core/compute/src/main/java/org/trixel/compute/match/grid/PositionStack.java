@@ -14,7 +14,10 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
-/** Some positions of a grid, and all the steps at which patches hold exactly those: they are indexed only once. */
+/**
+ * All patches of a partner grid that have exactly the same cells, stacked in time. Their positions are then indexed
+ * only once, for all their steps.
+ */
 final class PositionStack {
     private final Patch first;
     private final CellGroup positions;

@@ -16,8 +16,9 @@ import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
 
 /**
- * The totals of a {@link Neighbourhood}'s targets over steps. Those of 1, 2, 4, ... steps are kept, so a long {@code
- * within} costs the logarithm of its steps, and each step's values are read about once.
+ * Reduces the partners of a {@link Neighbourhood}'s targets over ranges of steps, with a lazily built segment tree. The
+ * totals of aligned blocks of 1, 2, 4, ... steps are cached, so a long {@code within} costs the logarithm of its steps,
+ * and each step's values are read about once.
  */
 final class StepTotals {
     private final Reduce reduce;
@@ -25,7 +26,7 @@ final class StepTotals {
     private final EligibleTimes eligibleTimes;
     private final double[] decoded = new double[Patch.MAX_CELLS];
 
-    /** A memo for each length, or making one long block would push out all the others. */
+    /** A cache for each length, or making one long block would push out all the others. */
     private final Map<Integer, ScanCache<Block, PartnerTotals>> blocks = new HashMap<>();
 
     private final ScanCache<PositionStack, Reached> cellsOfStacks = new ScanCache<>(16, _ -> 8L * Patch.MAX_CELLS);

@@ -9,7 +9,10 @@ import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
 
-/** The windows around some cells of a rectilinear grid: in a patch, each row of a window is a run. */
+/**
+ * The {@code window} match: lists the partners of driving cells in one patch of a rectilinear grid, as
+ * {@link PartnerRuns}. Each row of a window is one run of the patch's cells, or two where it wraps round the globe.
+ */
 final class WindowRuns {
     private final int gridColumns;
     private final boolean wraps;

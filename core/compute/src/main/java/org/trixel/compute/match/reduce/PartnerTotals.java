@@ -9,7 +9,11 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 
-/** The partners of some numbered targets, reduced so far, layer by layer. No order of adding changes them. */
+/**
+ * The accumulators of a join's {@code reduce}: for each numbered <i>target</i> and each layer, the count and the exact
+ * sum or the extreme of the partners so far. A target is a driving cell, or anything else that partners are reduced
+ * for, such as a time or a block of cells. No order of adding changes the totals. Not thread-safe.
+ */
 public final class PartnerTotals implements PartnerSequence {
     private static final int BYTES_PER_ENTRY = 24;
     private static final int VALUES_PER_PAUSE = 1 << 16;

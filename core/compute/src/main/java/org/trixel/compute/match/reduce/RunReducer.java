@@ -4,8 +4,8 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.compute.match.search.PartnerRuns;
 
 /**
- * Reduces any run of a sequence in logarithmic time, from the totals of blocks, of blocks of blocks, and so on. Those
- * are computed only once a long run is asked for.
+ * Answers range queries over a {@link PartnerSequence} in logarithmic time, like a segment tree: it keeps the totals of
+ * blocks of eight, of blocks of those blocks, and so on. A level is computed only once a long run is asked for.
  */
 public final class RunReducer implements PartnerSequence {
     private static final int BLOCK = 8;

@@ -24,11 +24,12 @@ import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
 
 /**
- * Serves a {@code trixel} match whose trixels are larger than a tile. Each tile in the trixel reduces its own cells,
- * exactly, for each distinct time; a driving tile then needs only those summaries.
+ * The {@link JoinMatcher} for a {@code trixel} match whose trixel is larger than a tile, by partial aggregation. Each
+ * tile in the trixel reduces its own cells, exactly, for each distinct time ({@link #of}). A driving tile then needs
+ * only those summaries, which a node's {@code TrixelSummaryService} gathers, and none of the partners' cells.
  *
- * <p>A summary is the number of its times; for each, ascending, the step from the time before it (at first from 0)
- * and, under {@code within: bounds}, its bounds; and then each time's {@link PartnerTotals}.
+ * <p>A serialised summary holds the number of its times; for each time, ascending, its distance from the one before (at
+ * first from 0) and, under {@code within: bounds}, its bounds; and then each time's {@link PartnerTotals}.
  */
 public final class TrixelSummary implements JoinMatcher {
     private record Part(Patch patch, BitSet cells) {}

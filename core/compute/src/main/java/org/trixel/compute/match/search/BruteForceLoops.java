@@ -20,7 +20,10 @@ import jdk.incubator.vector.VectorMask;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 
-/** The loops of a {@link BruteForceSearch}, with the Vector API. They work on whole vectors, so arrays need a word of cells to spare. */
+/**
+ * The Vector API loops of a {@link BruteForceSearch}. They work on whole vectors, so their arrays need room for 64
+ * cells past the last.
+ */
 final class BruteForceLoops {
     /** How many queries are searched for together. */
     static final int LANES = INTS.length();
@@ -108,7 +111,9 @@ final class BruteForceLoops {
         }
     }
 
-    /** Takes the {@link #turn}s in latitude from {@code across} and {@code down}, and in longitude from the other two. */
+    /**
+     * Takes the {@link #turn}s in latitude from {@code across} and {@code down}, and in longitude from the other two.
+     */
     void project(BruteForcePoints points, float[] eastVersines, BruteForcePoints.Frame frame) {
         for (int i = 0; i < points.count; i += FLOATS.length()) {
             FloatVector sine = FloatVector.fromArray(FLOATS, points.across, i);

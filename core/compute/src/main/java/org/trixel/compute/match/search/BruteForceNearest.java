@@ -8,7 +8,11 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
-/** The nearest cell, by a {@link BruteForceSearch}. {@link VicinitySearch} is its twin, and takes the patches that this declines. */
+/**
+ * The first choice for {@code nearest} between two swaths: a {@link BruteForceSearch} for the nearest partner of every
+ * cell of a driving patch. {@link VicinitySearch} is its scalar fallback, and takes the patches that this class
+ * declines.
+ */
 public final class BruteForceNearest extends BruteForceSearch {
     static final int DOUBTFUL = -3;
     static final int NO_KEY = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);

@@ -11,7 +11,10 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
-/** The cells of a swath that lie in a box around one driving patch, numbered from 0. Its arrays serve one patch after another. */
+/**
+ * The candidates of a {@link BruteForceSearch}: the cells of the partner swath that lie in a box around one driving
+ * patch, numbered from 0. Its arrays are reused for one patch after another.
+ */
 final class BruteForcePartners {
     final BruteForcePoints points = new BruteForcePoints(BruteForceSearch.MAX_PARTNERS);
 

@@ -5,8 +5,9 @@ import org.trixel.mesh.Microdegrees;
 import org.trixel.mesh.Trigonometry;
 
 /**
- * Some cells as points on the unit sphere, in float32. To keep the digits that matter they are measured from a centre
- * among them: along a direction there, across it, and down. The arrays serve one patch after another.
+ * The driving cells or the candidates of a {@link BruteForceSearch}, as float32 points on the unit sphere. To keep the
+ * digits that matter, they are measured in a local frame around a centre among them: along the scan line, across it,
+ * and down. The arrays are reused for one patch after another.
  */
 final class BruteForcePoints {
     /** A centre, the sine and cosine of its latitude, and the two components of a direction. */
@@ -30,8 +31,9 @@ final class BruteForcePoints {
         }
 
         /**
-         * No point of a box that holds the centre is misplaced by more. A sine or versine errs by at most 20 times 2^-24
-         * of its angle, and all the roundings that follow add up to about 70 times 2^-24 of the size that is found here.
+         * No point of a box that holds the centre is misplaced by more. A sine or versine errs by at most 20 times
+         * 2^-24 of its angle, and all the roundings that follow add up to about 70 times 2^-24 of the size that is
+         * found here.
          */
         double errorWithin(Box box) {
             double north = Math.max(box.north() - latitude, latitude - box.south()) * Microdegrees.RADIANS;

@@ -7,7 +7,10 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
-/** All the cells within a distance, by a {@link BruteForceSearch}. {@link RadiusSearch} is its twin. */
+/**
+ * The first choice for {@code radius} between two swaths: a {@link BruteForceSearch} for all partners within the
+ * distance of every cell of a driving patch. {@link RadiusSearch} is its scalar fallback.
+ */
 public final class BruteForceRadius extends BruteForceSearch {
     /** In units of the partners' spacing. A wider search gains more from a tree, which takes whole nodes at once. */
     private static final double MAX_SPACINGS = 4;

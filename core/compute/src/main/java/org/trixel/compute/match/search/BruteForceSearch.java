@@ -15,17 +15,20 @@ import org.trixel.piece.PointPatch;
 import org.trixel.piece.simd.VectorKernels;
 
 /**
- * Finds partners by brute force, for as many queries at a time as a vector has lanes. Cells that follow each other in a
- * swath lie on a line, so only a few partners are near that line, and no index is needed to list them. Chords in float32
- * decide wherever they differ by more than their error; the rest is settled exactly.
+ * A SIMD brute-force search for the partners of a swath's cells in another swath. It takes as many driving cells
+ * (<i>queries</i>) at a time as a vector has lanes. Cells that follow each other in a swath lie on a line, so only a
+ * few partners are near that line, and no index is needed to list them. Chords in float32 decide wherever they differ
+ * by more than their error, and exact distances settle the rest.
  *
- * <p>It needs the Vector API, and declines every patch until its loops are compiled. Its arrays serve one patch after
- * another.
+ * <p>It needs the Vector API, and declines every patch until its loops are compiled. Its arrays are reused for one
+ * patch after another, so it serves one thread.
  */
 abstract class BruteForceSearch {
     static final int MAX_PARTNERS = 1 << 12;
 
-    /** More than the factor by which two chords err for their own roundings, and for the bits that their keys have lost. */
+    /**
+     * More than the factor by which two chords err for their own roundings, and for the bits that their keys have lost.
+     */
     static final float SLACK = 1 + 0x1.2p-11f;
 
     /** For one vector of queries. Beyond this, an index does better. */

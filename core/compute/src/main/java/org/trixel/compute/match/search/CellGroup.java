@@ -8,7 +8,10 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.Patch;
 
-/** The cells of some patches, numbered in one sequence: what one index is built over. */
+/**
+ * The cells of several partner patches, numbered in one sequence. A spatial index is built over one such group: a shard
+ * of a swath, or the positions of a grid's patch.
+ */
 public final class CellGroup {
     static final int NUMBER_BITS = 20;
     private static final int INDEX_BYTES_PER_CELL = 100;

@@ -15,7 +15,10 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 
-/** Distinct times in order, and which of them are eligible for a driving time. */
+/**
+ * The time half of a match: the distinct times of a join's partners in ascending order, searched for those that are
+ * eligible for a driving time.
+ */
 public final class EligibleTimes {
     private final TimeEligibility eligibility;
     private final long[] times;
@@ -119,12 +122,12 @@ public final class EligibleTimes {
         return bounds[number];
     }
 
-    /** Of a time that is on the line. */
+    /** The number of a time, which must be one of these. */
     public int numberOf(long time) {
         return Arrays.binarySearch(times, time);
     }
 
-    /** Ascending, and none of them empty. */
+    /** The spans of the times that are eligible for a driving time: ascending, and none of them empty. */
     public List<Span> eligible(long drivingTime) {
         return switch (eligibility) {
             case TimeEligibility.Always _ -> span(0, times.length);

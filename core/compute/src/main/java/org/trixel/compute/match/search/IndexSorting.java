@@ -4,7 +4,10 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Works on orders: arrays of item numbers, sorted by keys that are kept elsewhere. */
+/**
+ * Indirect sorting, as numpy's {@code argsort}, and binary search, on primitive arrays. An <i>order</i> is an array of
+ * item numbers, sorted by keys that are kept in another array.
+ */
 public final class IndexSorting {
     private static final int MAX_DIGIT_BITS = 11;
 

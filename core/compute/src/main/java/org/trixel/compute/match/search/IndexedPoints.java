@@ -5,7 +5,8 @@ import org.trixel.mesh.Microdegrees;
 import org.trixel.mesh.Vector3;
 
 /**
- * The unit vectors and times of a group's cells, in an order that suits some index. Vectors know no seam and no pole.
+ * The points of a spatial index: the unit vectors and times of a {@link CellGroup}'s cells, in the order that the index
+ * needs. With vectors, neither the antimeridian nor a pole is a special case.
  *
  * @param order the number in the group of the cell at each <i>place</i>
  * @param vectors three coordinates for each place

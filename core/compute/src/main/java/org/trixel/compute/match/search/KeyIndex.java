@@ -2,7 +2,10 @@ package org.trixel.compute.match.search;
 
 import org.trixel.mesh.HtmLocator;
 
-/** Cells in order of a key, such as their trixel, and then of time. */
+/**
+ * A sorted index of cells, by a key such as their trixel and then by time. The cells with one key in a range of times
+ * are one run, which binary search finds.
+ */
 public final class KeyIndex {
     private final int[] order;
     private final long[] keys;

@@ -7,7 +7,10 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
-/** A possible partner, with all that breaks a tie in distance and in time difference. The least wins. */
+/**
+ * A possible partner under {@code nearest}, with the fields of the tie-breaking rule. Among candidates at the same
+ * distance and the same time difference, the least in this order wins.
+ */
 record NearestCandidate(long time, int latitude, int longitude, String granule, long indexInFile)
         implements Comparable<NearestCandidate> {
     private static final Comparator<NearestCandidate> ORDER = Comparator.comparingLong(NearestCandidate::time)

@@ -9,8 +9,10 @@ import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Distance;
 
 /**
- * Finds the nearest eligible cell for each of some queries, in any number of groups. Chords
- * decide wherever they differ by more than a millimetre; the rest is left to exact distances and the rule for ties.
+ * The general nearest-neighbour search, which copes with any spread of cells: finds the nearest eligible partner of
+ * each of the {@link QueryPoints}, in any number of {@link CellGroup}s. It searches {@link PointBuckets} first, and a
+ * {@link PointTree} where those are too crowded. Chords decide wherever they differ by more than a millimetre; exact
+ * distances and the rule for ties settle the rest.
  */
 public final class NearestSearch extends TreeSearch {
     /** In buckets. Chosen by measurement, as the next is; see journal/nearest.md. */

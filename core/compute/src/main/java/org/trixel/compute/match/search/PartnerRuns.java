@@ -2,7 +2,10 @@ package org.trixel.compute.match.search;
 
 import java.util.Arrays;
 
-/** Says, for numbered targets, which runs of consecutive cells in some order are their partners. */
+/**
+ * The run-length encoded result of a search: for each numbered target, the runs of consecutive cells, in an index's
+ * order, that are its partners. A {@code RunReducer} then reduces each run without visiting all its cells.
+ */
 public final class PartnerRuns {
     private final int[] order;
     private int[] triples = new int[48];

@@ -4,12 +4,12 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.time.TimeRange;
 
 /**
- * Cells sorted into square buckets of less than one cell each, row by row, on the coordinate plane in which they spread
- * most. Projecting never lengthens a chord, so all cells within a chord of a point lie in the square of that half-side
- * around it, which is a run of places in each row.
+ * A uniform-grid spatial index for {@link NearestSearch}. Cells are sorted into square buckets of less than one cell
+ * each, row by row, on the coordinate plane in which they spread most. Projecting never lengthens a chord, so all cells
+ * within a chord of a point lie in the square of that half-side around it, which is one run of cells in each row.
  *
- * <p>That is several times quicker than a {@link PointTree} where cells are evenly spread and near, and hopeless where
- * they are not. For those searches there is a tree too, built when first needed.
+ * <p>That is several times quicker than a {@link PointTree} where cells are evenly spread and near, and far slower
+ * where they are not. For those searches it also has a tree, built when first needed.
  */
 public final class PointBuckets {
     private static final int BUCKETS_PER_CELL = 2;

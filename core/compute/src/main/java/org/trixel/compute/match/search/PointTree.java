@@ -1,11 +1,12 @@
 package org.trixel.compute.match.search;
 
 /**
- * A binary tree of boxes in space and time over some {@link IndexedPoints}. Every node is a run of their places, and its first
- * child is the next node.
+ * A bounding volume hierarchy in space and time, for {@link RadiusSearch} and {@link NearestSearch}: a binary tree of
+ * boxes over {@link IndexedPoints}. The cells of every node are one run of the points, and a node's first child is the
+ * next node.
  *
- * <p>A leaf has a few cells, or else it is a <i>pile</i>: any number of cells at one place, such as a row on a pole or
- * a moored buoy, in the order of {@link NearestCandidate}.
+ * <p>A leaf has a few cells, or else it is a <i>pile</i>: any number of cells at one position, such as a row on a pole
+ * or a moored buoy, in the order of {@link NearestCandidate}.
  */
 public final class PointTree {
     static final int LEAF_SIZE = 16;

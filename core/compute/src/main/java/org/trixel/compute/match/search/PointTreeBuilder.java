@@ -4,11 +4,12 @@ import java.util.Arrays;
 import java.util.Map;
 
 /**
- * Builds a {@link PointTree} by sorting, which is quicker than partitioning level by level: cells get a key, and nodes
- * are split at the highest bit in which their keys differ. Cells whose keys are all equal get finer ones.
+ * Builds a {@link PointTree} by sorting on Morton codes, which is quicker than partitioning level by level. Cells get a
+ * key, and a node is split at the highest bit in which its keys differ. Cells whose keys are all equal get finer ones.
  *
- * <p>Time comes first, in slabs as long as the searches' window. A search then meets at most two slabs, and in each the
- * ineligible cells are all too early or all too late, so a node's span of time says whether it has an eligible one.
+ * <p>Time comes before position, in slabs as long as the searches' time window. A search then meets at most two slabs,
+ * and in each the ineligible cells are all too early or all too late, so a node's span of time says whether it has an
+ * eligible cell.
  */
 final class PointTreeBuilder {
     private static final int AXIS_BITS = 10;

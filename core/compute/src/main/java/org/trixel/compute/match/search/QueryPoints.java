@@ -6,7 +6,10 @@ import org.trixel.mesh.Microdegrees;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
-/** The positions of some driving cells. Equal if they are the same positions in the same order. */
+/**
+ * The positions of the driving cells that a search finds partners for, each of which is called a <i>query</i>. Two
+ * instances are equal if they have the same positions in the same order, so they can be a cache key.
+ */
 public final class QueryPoints {
     private final int[] latitudes;
     private final int[] longitudes;

@@ -3,7 +3,10 @@ package org.trixel.compute.match.search;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Distance;
 
-/** Finds all eligible cells within a distance. A node that lies wholly inside is one run, however large it is. */
+/**
+ * The general range search: finds all eligible cells of a {@link PointTree} within a distance of each query. A node
+ * that lies wholly inside is reported as one run, however many cells it has.
+ */
 public final class RadiusSearch extends TreeSearch {
 
     public RadiusSearch(QueryPoints queryPoints, long[] times, TimeEligibility.Within within, long radiusMillimetres) {

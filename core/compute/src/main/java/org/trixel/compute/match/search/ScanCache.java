@@ -10,9 +10,9 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.YieldPoint;
 
 /**
- * A least-recently-used cache of what is costly to make again, for the scan of one tile. It grows up to its own limit
- * while the task's {@link CacheAllowance} has room, and always keeps its newest value. Values are held softly. Used by one
- * thread at a time.
+ * A least-recently-used cache of search indexes and totals, for the scan of one tile. It grows up to its own limit
+ * while the task's {@link CacheAllowance} has room, and always keeps its newest value. Values are held by soft
+ * references. Used by one thread at a time.
  */
 public final class ScanCache<K, V> {
     private static final int ENTRY_BYTES = 200;
@@ -30,7 +30,7 @@ public final class ScanCache<K, V> {
         this.bytesOf = bytesOf;
     }
 
-    /** {@code make} may use this memo too. All long work passes here, so this is where it pauses, or is cancelled. */
+    /** {@code make} may use this cache too. All long work passes here, so this is where it pauses, or is cancelled. */
     public V get(K key, Function<K, V> make) {
         YieldPoint.offer();
         Entry<V> entry = entries.get(key);

@@ -3,7 +3,10 @@ package org.trixel.compute.match.search;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.model.time.TimeRange;
 
-/** What searches share: the query in hand, and the chords that leave no doubt about it. */
+/**
+ * The base of {@link NearestSearch} and {@link RadiusSearch}. It holds the current query's position and eligible times,
+ * and the two chords outside which a comparison with the search's limit needs no exact distance.
+ */
 abstract sealed class TreeSearch permits NearestSearch, RadiusSearch {
     final QueryPoints queryPoints;
     final long radiusMillimetres;

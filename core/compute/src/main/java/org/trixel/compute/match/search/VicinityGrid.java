@@ -10,9 +10,10 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.piece.PointPatch;
 
 /**
- * The few cells of a swath that lie in a box around one driving patch, in buckets by latitude and longitude. A
- * <i>strip</i> lists the cells of three rows of buckets, column by column, so the nine buckets around a position are one
- * run of <i>entries</i>. Every cell has an entry in three strips. Its arrays serve one patch after another.
+ * The uniform-grid index of a {@link VicinitySearch}: the few cells of a swath that lie in a box around one driving
+ * patch, in buckets by latitude and longitude. A <i>strip</i> lists the cells of three rows of buckets, column by
+ * column, so the nine buckets around a position are one run of <i>entries</i>. Every cell has an entry in three strips.
+ * Its arrays are reused for one patch after another.
  */
 final class VicinityGrid {
     static final int ENTRY_BITS = 14;
@@ -82,7 +83,9 @@ final class VicinityGrid {
         return count;
     }
 
-    /** A counting sort into buckets at least so high and wide. Counting two ahead leaves each start in its own place. */
+    /**
+     * A counting sort into buckets at least so high and wide. Counting two ahead leaves each start in its own place.
+     */
     void sort(int bucketHeight, int bucketWidth) {
         rowsPerUnit = (1L << Integer.SIZE) / bucketHeight;
         columnsPerUnit = (1L << Integer.SIZE) / bucketWidth;

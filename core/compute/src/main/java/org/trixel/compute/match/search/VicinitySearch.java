@@ -13,12 +13,13 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
 /**
- * The short cut to the nearest cell, for the usual case: it is close by, and cells are spread evenly. It leaves {@link
- * #OPEN} what it cannot decide cheaply, for {@link NearestSearch}: crowds, far partners and the poles.
+ * A scalar nearest-neighbour search in a swath for the usual case, in which the partner is close by and cells are
+ * spread evenly. It builds a small {@link VicinityGrid} for each driving patch. Queries that it cannot decide cheaply
+ * (in crowds, with far partners, or at the poles) are left {@link #OPEN} for {@link NearestSearch}.
  *
  * <p>Lengths are microdegrees of arc. If two positions differ by at most {@code m} radians in latitude and longitude,
- * the root of {@link VicinityGrid#squaredDistance} is within a factor of {@code 1 + m * m / 20} of their distance. Whatever
- * that and the rounding to millimetres leave in doubt is settled exactly.
+ * the root of {@link VicinityGrid#squaredDistance} is within a factor of {@code 1 + m * m / 20} of their distance.
+ * Whatever that error and the rounding to millimetres leave in doubt is settled by exact distances.
  */
 public final class VicinitySearch {
     public static final int NONE = -1;

@@ -6,8 +6,8 @@ import org.trixel.compute.match.search.VicinitySearch;
 import org.trixel.piece.Patch;
 
 /**
- * The nearest partner of each cell of a driving patch. Neighbours often share theirs, so it is stored once for each run
- * of them. Immutable.
+ * A join index for {@code nearest}: the partner of each cell of one driving patch. It is run-length encoded, since
+ * neighbouring cells often share their partner. Immutable.
  */
 public final class JoinMap {
     /** So that a patch's number and a cell there fit in two bytes, with number 0 for no partner. */
@@ -78,19 +78,19 @@ public final class JoinMap {
     }
 
     /**
-     * By run from 1 on, with a vector to spare: the number of the partner's patch times {@link Patch#MAX_CELLS}, plus its
-     * cell there; or 0. The caller must not change it.
+     * By run from 1 on, with a vector to spare: the number of the partner's patch times {@link Patch#MAX_CELLS}, plus
+     * its cell there; or 0. The caller must not change it.
      */
     public char[] partners() {
         return partners;
     }
 
-    /** Those that hold a partner, which are numbered from 1. */
+    /** How many patches hold a partner. They are numbered from 1. */
     public int patchCount() {
         return patches.length;
     }
 
-    /** Its place among the patches that were searched. */
+    /** A numbered patch's place among the patches that were searched. */
     public int patch(int number) {
         return patches[number - 1];
     }

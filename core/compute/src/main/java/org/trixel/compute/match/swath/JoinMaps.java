@@ -14,8 +14,9 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.PointPatch;
 
 /**
- * {@link JoinMap}s, kept from job to job in a small part of the heap. A key has all that decides the matches, so no
- * snapshot, replacement, compaction or split can make an entry wrong. No value of any variable is kept.
+ * A process-wide cache of {@link JoinMap}s, which lets a later job skip the search. It takes at most a sixteenth of the
+ * heap. A key holds everything that decides the matches, including digests of the patches, so no snapshot, replacement,
+ * compaction or split can make an entry wrong. No value of any variable is cached.
  */
 public final class JoinMaps {
     private static final long BYTES = Runtime.getRuntime().maxMemory() / 16;
@@ -28,7 +29,9 @@ public final class JoinMaps {
             .<Key, JoinMap>weigher((key, map) -> ENTRY_BYTES + key.bytes() + map.bytes())
             .build();
 
-    /** The join's distance and time, the digests of the driving patch and of the near ones, and their granules' names. */
+    /**
+     * The join's distance and time, the digests of the driving patch and of the near ones, and their granules' names.
+     */
     private record Key(long[] numbers, List<String> granules) {
         int bytes() {
             return Long.BYTES * numbers.length

@@ -12,7 +12,10 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
-/** Finds those of a swath's patches that are near a driving patch, from their headers alone. */
+/**
+ * The coarse filter of a join between two swaths: finds the partner's patches that are near a driving patch in space
+ * and time, from their headers alone.
+ */
 public final class NearPatches {
     private static final int MAX_NEAR = 256;
 
@@ -39,7 +42,10 @@ public final class NearPatches {
         Arrays.setAll(ends, i -> Math.max(patches.get(i).times().end(), i == 0 ? Long.MIN_VALUE : ends[i - 1]));
     }
 
-    /** All that may hold a partner of one of its cells, or null if there are too many. Reads no cell. */
+    /**
+     * The patches that may hold a partner of any of the driving patch's cells, or null if there are too many. Reads no
+     * cell.
+     */
     public @Nullable List<PointPatch> of(PointPatch driver) {
         TimeRange eligible = eligible(driver);
         int from = firstAbove(ends, eligible.start());

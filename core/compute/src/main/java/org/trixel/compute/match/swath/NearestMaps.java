@@ -14,8 +14,10 @@ import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
 /**
- * Gives the {@link JoinMap} of each patch of a swath, among one tile's patches of another swath. A map is of all the
- * patch's cells, whatever the job's time and region, so that other jobs can use it.
+ * The {@code nearest} match between two swaths on the fast path: gives the {@link JoinMap} of each driving patch, among
+ * one tile's patches of the partner. It asks the {@link JoinMaps} cache first, then a {@link BruteForceNearest}, and
+ * leaves the rest to {@link SwathNearest}. A map covers all the patch's cells, whatever the job's time and region, so
+ * that other jobs can use it.
  */
 public final class NearestMaps {
     private final NearPatches patches;

@@ -20,7 +20,11 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
-/** {@code nearest} in a swath: first among the cells just around the driving patch, and what that leaves open in shards. */
+/**
+ * The {@link JoinMatcher} for {@code nearest} with a swath as the partner. It first tries a {@link VicinitySearch}
+ * among the cells just around the driving patch. Cells that remain undecided go to a {@link NearestSearch} in the
+ * {@link SwathShards}.
+ */
 public final class SwathNearest implements JoinMatcher {
     private final TimeEligibility.Within within;
     private final long millimetres;

@@ -20,9 +20,12 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 
-/** {@code radius} from one swath to another: by a sweep where that suits, and otherwise by {@link SwathReducer}. */
+/**
+ * The {@link JoinMatcher} for {@code radius} between two swaths. It tries a {@link BruteForceRadius} for each driving
+ * patch, and falls back on {@link SwathReducer} if that declines.
+ */
 public final class SwathRadius implements JoinMatcher {
-    /** A sweep takes a whole patch, so it pays only if at least one in so many cells is asked for. */
+    /** A brute-force search takes a whole patch, so it pays only if at least one in so many cells is asked for. */
     private static final int MIN_SHARE = 8;
 
     private final Reduce reduce;
@@ -59,7 +62,7 @@ public final class SwathRadius implements JoinMatcher {
         };
     }
 
-    /** By cell. Null if the sweep declines. */
+    /** The totals of every cell of the patch, or null if the brute-force search declines. */
     private @Nullable PartnerTotals reduceByBruteForce(PointPatch driver) {
         List<PointPatch> near = patches.of(driver);
         if (near == null) {

@@ -22,8 +22,9 @@ import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 
 /**
- * {@code radius} or {@code trixel} in a swath. Each shard is put in an order in which a driving cell's partners form
- * few runs, so the work does not grow with their number.
+ * The general {@link JoinMatcher} for {@code radius} or {@code trixel} with a swath as the partner. Each of the
+ * {@link SwathShards} is indexed in an order in which a driving cell's partners form few runs, and a {@link RunReducer}
+ * reduces each run, so the work does not grow with the number of partners.
  *
  * @param <I> the index of a shard
  */

@@ -21,9 +21,9 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
 /**
- * A swath's patches, in groups that lie close together in time and space. A shard is the grain at which cells are read
- * and indexed: large enough that overlapping granules share a tree, and small enough that a small job builds little and
- * a large one need not hold every tree at once.
+ * Partitions a partner swath's patches, as a k-d tree does, into <i>shards</i> that lie close together in time and
+ * space. A shard is the grain at which cells are read and indexed: large enough that overlapping granules share an
+ * index, and small enough that a small job builds little and a large one need not hold every index at once.
  */
 final class SwathShards {
     private static final int MAX_CELLS = 1 << 16;
@@ -89,7 +89,7 @@ final class SwathShards {
         return within.latest(0) - within.earliest(0);
     }
 
-    /** Those that may hold a partner of a driving patch's cell at one of some times. Reads no cell. */
+    /** The shards that may hold a partner of a driving patch's cell at one of some times. Reads no cell. */
     List<CellGroup> near(Patch driver, long[] times) {
         if (times.length == 0) {
             return List.of();
