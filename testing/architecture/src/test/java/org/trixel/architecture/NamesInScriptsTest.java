@@ -3,7 +3,6 @@ package org.trixel.architecture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.architecture.Project.CLASSES;
 
-import com.tngtech.archunit.core.domain.JavaMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -13,21 +12,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The launcher names classes and methods in text, where neither a compiler nor an IDE notices that one was renamed. */
+/** Scripts name classes in text, where neither a compiler nor an IDE notices that one was renamed. */
 class NamesInScriptsTest {
-    private static final Pattern CLASS_AND_METHODS = Pattern.compile("(org\\.trixel\\.[\\w.$]+)(?:::([\\w*]+))?");
+    private static final Pattern CLASS_NAME = Pattern.compile("org\\.trixel\\.[\\w.]+");
 
-    /** The JVM ignores a compiler command that matches nothing, and jobs would only be slower. */
     @ParameterizedTest
-    @ValueSource(strings = {"trixel", "scripts/build.sh", "scripts/jvm.options", "scripts/node.options"})
-    void everyClassAndMethodThatTheLauncherNamesExists(String script) throws IOException {
-        List<MatchResult> names = CLASS_AND_METHODS
-                .matcher(Files.readString(Project.ROOT.resolve(script)))
-                .results()
-                .toList();
-        assertThat(names).isNotEmpty();
-        assertThat(names.stream().filter(name -> !exists(name)).map(MatchResult::group))
-                .isEmpty();
+    @ValueSource(strings = {"trixel", "scripts/build.sh"})
+    void everyClassThatTheLauncherStartsExists(String script) throws IOException {
+        assertThat(CLASS_NAME
+                        .matcher(Files.readString(Project.ROOT.resolve(script)))
+                        .results()
+                        .map(MatchResult::group))
+                .isNotEmpty()
+                .allMatch(CLASSES::contain);
     }
 
     @Test
@@ -40,13 +37,5 @@ class NamesInScriptsTest {
         assertThat(Files.readAllLines(Project.ROOT.resolve("testing/slow-tests.txt")).stream()
                         .filter(line -> line.endsWith(".java") && !line.startsWith("#") && !files.contains(line)))
                 .isEmpty();
-    }
-
-    private static boolean exists(MatchResult name) {
-        String methods = name.group(2) == null ? ".*" : name.group(2).replace("*", ".*");
-        return CLASSES.contain(name.group(1))
-                && CLASSES.get(name.group(1)).getMethods().stream()
-                        .map(JavaMethod::getName)
-                        .anyMatch(method -> method.matches(methods));
     }
 }

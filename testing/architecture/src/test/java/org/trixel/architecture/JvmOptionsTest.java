@@ -1,13 +1,10 @@
-package org.trixel.cli;
+package org.trixel.architecture;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.architecture.Project.CLASSES;
 
-import com.tngtech.archunit.core.domain.JavaClasses;
-import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,10 +14,6 @@ import org.junit.jupiter.api.Test;
 class JvmOptionsTest {
     private static final Pattern COMMAND =
             Pattern.compile("-XX:CompileCommand=\\w+,(?<type>[\\w.$]+)::(?<method>[\\w*]+)(,[\\d.]+)?");
-
-    private static final JavaClasses CLASSES = new ClassFileImporter()
-            .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages("org.trixel.piece", "org.trixel.compute");
 
     @Test
     void everyCompileCommandOfAllJvmsMatchesAMethod() throws IOException {
@@ -41,7 +34,7 @@ class JvmOptionsTest {
     }
 
     private static List<String> compileCommandsIn(String file) throws IOException {
-        return Files.readAllLines(Path.of("..", "..", "scripts", file)).stream()
+        return Files.readAllLines(Project.ROOT.resolve("scripts", file)).stream()
                 .filter(line -> line.startsWith("-XX:CompileCommand=") && !line.endsWith("=quiet"))
                 .toList();
     }
