@@ -11,14 +11,14 @@ import org.trixel.protocol.rpc.TaskGroup;
 /** Tells the federation that an ingest is still wanted, for as long as it runs; and that it is not, if it fails. */
 final class IngestLease implements AutoCloseable {
     /** Abandoning only saves the federation some waiting, so it is not worth much of the user's. */
-    private static final Duration ABANDON_WAIT = Duration.ofSeconds(2);
+    private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(2);
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
     private final IngestCalls calls;
     private final UUID ingest;
     private final TaskGroup renewer = new TaskGroup(1);
-    private volatile @Nullable TrixelException loss;
+    private volatile @Nullable TrixelException abortedBy;
     private boolean hasPieces;
 
     /** An ingest that is shorter than one period costs the catalog nothing. */
@@ -26,7 +26,7 @@ final class IngestLease implements AutoCloseable {
         this.calls = calls;
         this.ingest = ingest;
         renewer.start(() -> {
-            for (boolean isRenewed = true; loss == null; isRenewed = renew(period)) {
+            for (boolean isRenewed = true; abortedBy == null; isRenewed = renew(period)) {
                 InterruptibleWaits.sleep(isRenewed ? period : RETRY_PAUSE);
             }
         });
@@ -34,9 +34,9 @@ final class IngestLease implements AutoCloseable {
 
     /** Throws {@link ErrorCode#STALE_INGEST} if the ingest is known to be aborted, so that it can start again early. */
     void beforeSending() {
-        TrixelException lost = loss;
-        if (lost != null) {
-            throw lost;
+        TrixelException failure = abortedBy;
+        if (failure != null) {
+            throw failure;
         }
         hasPieces = true;
     }
@@ -57,7 +57,7 @@ final class IngestLease implements AutoCloseable {
             return true;
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.STALE_INGEST) {
-                loss = e;
+                abortedBy = e;
             }
             return false;
         }
@@ -70,7 +70,7 @@ final class IngestLease implements AutoCloseable {
         boolean wasInterrupted = Thread.interrupted();
         try {
             if (hasPieces) {
-                abort(ABANDON_WAIT);
+                abort(ABORT_TIMEOUT);
             }
         } catch (TrixelException _) {
             // The lease runs out instead.

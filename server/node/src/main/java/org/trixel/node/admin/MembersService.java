@@ -23,7 +23,7 @@ import org.trixel.protocol.v1.MembersRequest;
 import org.trixel.protocol.v1.NodeStatus;
 
 /** Takes the operator's requests about members. They only change the catalog; the {@link Rebalancer} does the rest. */
-public record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollector completenessCollector) {
+public record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollector collector) {
     public MemberList change(MembersRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         catalog.sync(timeout);
@@ -49,7 +49,7 @@ public record MembersService(PeerNetwork network, Catalog catalog, CompletenessC
                 if (!nodes.stream().allMatch(catalog.view().federation()::hasLeft)) {
                     memberWriter.leave(
                             nodes,
-                            completenessCollector
+                            collector
                                     .collect(catalog.view().federation().active())
                                     .set(),
                             timeout);
@@ -59,22 +59,22 @@ public record MembersService(PeerNetwork network, Catalog catalog, CompletenessC
         }
         TileMap map = catalog.view().tileMap();
         Map<String, Long> awaited = request.getChangeCase() == MembersRequest.ChangeCase.CHANGE_NOT_SET
-                ? completenessCollector.piecesAwaited(takersFrom(nodes, map))
+                ? collector.piecesAwaited(receiversFrom(nodes, map))
                 : Map.of();
-        NodeAssignments nodeAssignments = new NodeAssignments(catalog);
+        NodeAssignments assignments = new NodeAssignments(catalog);
         return MemberList.newBuilder()
                 .setMapIndex(map.index())
                 .putAllPiecesAwaited(awaited)
                 .addAllNodes(nodes.stream()
-                        .map(node -> nodeAssignments.describe(
+                        .map(node -> assignments.describe(
                                 node, NodeStatus.newBuilder().setUp(isUp(node))))
                         .toList())
                 .build();
     }
 
-    private static List<Member> takersFrom(List<Member> givers, TileMap map) {
+    private static List<Member> receiversFrom(List<Member> sources, TileMap map) {
         return map.moves().keySet().stream()
-                .filter(slot -> !Collections.disjoint(map.holdersOfSlot(slot), givers))
+                .filter(slot -> !Collections.disjoint(map.holdersOfSlot(slot), sources))
                 .flatMap(slot -> map.moves().get(slot).stream()
                         .filter(node -> !map.holdersOfSlot(slot).contains(node)))
                 .distinct()

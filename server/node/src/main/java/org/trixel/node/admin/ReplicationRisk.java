@@ -26,16 +26,16 @@ final class ReplicationRisk {
                 lacking.put(node, BitSet.valueOf(status.getIncompleteSlots().toByteArray()));
             }
         });
-        List<List<Member>> whole = IntStream.range(0, TileMap.SLOTS)
+        List<List<Member>> completeCopies = IntStream.range(0, TileMap.SLOTS)
                 .mapToObj(slot -> catalog.tileMap().holdersOfSlot(slot).stream()
                         .filter(node ->
                                 lacking.containsKey(node) && !lacking.get(node).get(slot))
                         .toList())
                 .toList();
         return Risk.newBuilder()
-                .setFewestCopies(whole.stream().mapToInt(List::size).min().orElseThrow())
-                .setBelowCopyRule(share(whole, copies -> !catalog.copyRule().isMet(copies)))
-                .setWithoutCopy(share(whole, List::isEmpty))
+                .setFewestCopies(completeCopies.stream().mapToInt(List::size).min().orElseThrow())
+                .setBelowCopyRule(share(completeCopies, copies -> !catalog.copyRule().isMet(copies)))
+                .setWithoutCopy(share(completeCopies, List::isEmpty))
                 .build();
     }
 

@@ -32,8 +32,8 @@ import org.trixel.protocol.v1.VectorLoopUse;
 
 /** Answers {@code status} by asking every node now, rather than from what it last heard. */
 public final class StatusService {
-    private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
-    private static final Duration SURVEY_WAIT = Duration.ofSeconds(2);
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration ANTI_ENTROPY_TIMEOUT = Duration.ofSeconds(2);
 
     private final PeerNetwork network;
     private final Catalog catalog;
@@ -66,18 +66,18 @@ public final class StatusService {
         Map<Member, NodeStatus> nodes = new ConcurrentHashMap<>();
         Federation federation = catalog.view().federation();
         TaskGroup.forEach(federation.members(), member -> nodes.put(member, ask(member, request)));
-        NodeAssignments nodeAssignments = new NodeAssignments(catalog);
+        NodeAssignments assignments = new NodeAssignments(catalog);
         List<NodeStatus> rows = federation.members().stream()
-                .map(node -> nodeAssignments.describe(
+                .map(node -> assignments.describe(
                         node, nodes.get(node).toBuilder().clearIncompleteSlots()))
                 .toList();
-        boolean allWhole =
+        boolean allComplete =
                 rows.stream().allMatch(node -> isDrained(node) || (node.getCaughtUp() && node.getMissingPieces() == 0));
         TileMap map = catalog.view().tileMap();
         return FederationStatus.newBuilder()
                 .setVersion(request.getVersion())
                 .setCatalogAvailable(current)
-                .setFullyReplicated(current && allWhole && catalog.votersHealthy())
+                .setFullyReplicated(current && allComplete && catalog.votersHealthy())
                 .setSurvives(catalog.view().copyRule().description())
                 .setRisk(ReplicationRisk.of(catalog.view(), nodes))
                 .addAllNodes(rows)
@@ -89,7 +89,7 @@ public final class StatusService {
     }
 
     public NodeStatus health(HealthRequest request) {
-        Optional<MissingPieces.Total> missing = repairService.missingAt(request.getVersion(), SURVEY_WAIT);
+        Optional<MissingPieces.Total> missing = repairService.missingAt(request.getVersion(), ANTI_ENTROPY_TIMEOUT);
         BitSet slots = missing.map(MissingPieces.Total::slots).orElseGet(BitSet::new);
         NodeStatus.Builder status = named(network.self());
         pieceFetcher.report(status);
@@ -121,7 +121,7 @@ public final class StatusService {
 
     private boolean catchUp() {
         try {
-            catalog.sync(network.health().stretch(CATALOG_WAIT));
+            catalog.sync(network.health().stretch(CATALOG_TIMEOUT));
             return true;
         } catch (TrixelException _) {
             return false;

@@ -41,13 +41,13 @@ public final class IngestCommitter {
     }
 
     public long commit(IngestManifest manifest, Duration timeout) {
-        IngestManifest sent = renew(manifest);
+        IngestManifest sent = renewReceipts(manifest);
         while (true) {
             try {
                 return catalog.commit(sent, timeout);
             } catch (TrixelException e) {
                 // The refusal has brought this node's view up to date, which may show further restarts.
-                IngestManifest renewed = e.code() == ErrorCode.STALE_INGEST ? renew(sent) : sent;
+                IngestManifest renewed = e.code() == ErrorCode.STALE_INGEST ? renewReceipts(sent) : sent;
                 if (renewed.equals(sent)) {
                     throw e;
                 }
@@ -56,23 +56,23 @@ public final class IngestCommitter {
         }
     }
 
-    private IngestManifest renew(IngestManifest manifest) {
+    private IngestManifest renewReceipts(IngestManifest manifest) {
         Map<ReceiptPosition, Receipt> fresh = new ConcurrentHashMap<>();
         TaskGroup.forEach(outdated(manifest).entrySet(), node -> {
-            List<Receipt> receipts = askToVouch(node.getKey(), manifest, node.getValue());
+            List<Receipt> receipts = askForReceipts(node.getKey(), manifest, node.getValue());
             for (int index = 0; index < receipts.size(); index++) {
                 fresh.put(node.getValue().get(index), receipts.get(index));
             }
         });
         IngestManifest.Builder renewed = manifest.toBuilder();
         fresh.forEach(
-                (place, receipt) -> renewed.getBatchesBuilder(place.batch()).setReceipts(place.receipt(), receipt));
+                (position, receipt) -> renewed.getBatchesBuilder(position.batch()).setReceipts(position.receipt(), receipt));
         return renewed.build();
     }
 
     private Map<Member, List<ReceiptPosition>> outdated(IngestManifest manifest) {
         Map<String, Optional<Receipt>> current = new LinkedHashMap<>();
-        Map<Member, List<ReceiptPosition>> places = new LinkedHashMap<>();
+        Map<Member, List<ReceiptPosition>> positions = new LinkedHashMap<>();
         for (int batch = 0; batch < manifest.getBatchesCount(); batch++) {
             List<Receipt> receipts = manifest.getBatches(batch).getReceiptsList();
             for (int index = 0; index < receipts.size(); index++) {
@@ -81,13 +81,13 @@ public final class IngestCommitter {
                         .filter(blank ->
                                 !blank.equals(receipt.toBuilder().clearTiles().build()))
                         .isPresent()) {
-                    places.computeIfAbsent(
+                    positions.computeIfAbsent(
                                     catalog.view().federation().member(receipt.getNode()), _ -> new ArrayList<>())
                             .add(new ReceiptPosition(batch, index));
                 }
             }
         }
-        return places;
+        return positions;
     }
 
     /** As the node would sign one now. Empty for a name that the catalog does not know. */
@@ -101,14 +101,14 @@ public final class IngestCommitter {
     }
 
     /** Nothing if the node does not answer. The catalog judges whether the other copies are enough. */
-    private List<Receipt> askToVouch(Member node, IngestManifest manifest, List<ReceiptPosition> places) {
+    private List<Receipt> askForReceipts(Member node, IngestManifest manifest, List<ReceiptPosition> positions) {
         UUID ingest = UUID.fromString(manifest.getIngest());
         GiveReceiptsRequest.Builder request = GiveReceiptsRequest.newBuilder();
-        for (ReceiptPosition place : places) {
+        for (ReceiptPosition position : positions) {
             request.addBatchesBuilder()
-                    .setId(ModelWire.encode(new BatchId(ingest, place.batch())))
-                    .setTiles(manifest.getBatches(place.batch())
-                            .getReceipts(place.receipt())
+                    .setId(ModelWire.encode(new BatchId(ingest, position.batch())))
+                    .setTiles(manifest.getBatches(position.batch())
+                            .getReceipts(position.receipt())
                             .getTiles());
         }
         try {

@@ -76,12 +76,12 @@ public final class LoaderService {
     }
 
     /** Gives one seal for each batch. */
-    public SealList mergeSeals(SealList some) {
+    public SealList mergeSeals(SealList unmerged) {
         SealList.Builder merged = SealList.newBuilder();
         cpu.run(
                 cpu.maintenance(),
                 () -> seals.open(
-                        some.getSealsList(), (batch, statement) -> merged.addSeals(seals.seal(batch, statement))));
+                        unmerged.getSealsList(), (batch, statement) -> merged.addSeals(seals.seal(batch, statement))));
         return merged.build();
     }
 

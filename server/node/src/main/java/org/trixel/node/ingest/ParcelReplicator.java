@@ -41,10 +41,10 @@ import org.trixel.protocol.v1.TilePiece;
 public final class ParcelReplicator {
     private static final Logger LOG = LoggerFactory.getLogger(ParcelReplicator.class);
     /** What the copy rule can ask of one site. */
-    private static final int MAX_COPIES_AT_A_SITE = 3;
+    private static final int MAX_COPIES_PER_SITE = 3;
 
     /** Each node keeps to a few, since a far connection that is seldom used starts slowly every time. */
-    private static final int RELAYS_AT_A_SITE = 3;
+    private static final int RELAYS_PER_SITE = 3;
 
     /** In one round. Each try may serialise the parcel again, and a site may have 60 nodes. */
     private static final int MAX_RELAYS_TRIED = 3;
@@ -70,36 +70,36 @@ public final class ParcelReplicator {
 
     public Receipts replicate(ReplicateRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        ParcelReceipts parcelReceipts = new ParcelReceipts(catalog);
+        ParcelReceipts receipts = new ParcelReceipts(catalog);
         new LeafParcels(catalog.tileMap(), work, request)
                 .forEach(
                         () -> datasets.requireById(
                                 DatasetId.parse(request.getCut().getDataset()), timeout),
-                        parcel -> replicate(parcel, parcelReceipts, new IdleTimeout(timeout)));
-        return parcelReceipts.receipts();
+                        parcel -> replicate(parcel, receipts, new IdleTimeout(timeout)));
+        return receipts.receipts();
     }
 
-    private void replicate(Parcel parcel, ParcelReceipts parcelReceipts, IdleTimeout idleTimeout) {
+    private void replicate(Parcel parcel, ParcelReceipts receipts, IdleTimeout idleTimeout) {
         List<TilePiece> lacking = parcel.getPiecesList();
         Duration pause = Duration.ZERO;
         for (int round = 0; ; round++) {
             List<TilePiece> pieces = lacking;
             Set<String> failing =
-                    round == 0 ? silentSites() : Set.copyOf(catalog.federation().sites());
+                    round == 0 ? unreachableSites() : Set.copyOf(catalog.federation().sites());
             int turn = catalog.federation().members().indexOf(network.self())
-                    + Math.floorMod(relayTurn.incrementAndGet(), RELAYS_AT_A_SITE);
+                    + Math.floorMod(relayTurn.incrementAndGet(), RELAYS_PER_SITE);
             Queue<TrixelException> overloads = new ConcurrentLinkedQueue<>();
             TaskGroup.forEach(
                     catalog.federation().sites(),
                     site -> relay(
                                     site,
                                     turn,
-                                    request(parcel, pieces, site, failing, parcelReceipts),
-                                    parcelReceipts,
+                                    request(parcel, pieces, site, failing, receipts),
+                                    receipts,
                                     idleTimeout)
                             .ifPresent(overloads::add));
             lacking = pieces.stream()
-                    .filter(piece -> !catalog.copyRule().isMet(parcelReceipts.of(tileOf(piece))))
+                    .filter(piece -> !catalog.copyRule().isMet(receipts.of(tileOf(piece))))
                     .toList();
             if (lacking.isEmpty()) {
                 return;
@@ -108,27 +108,27 @@ public final class ParcelReplicator {
                 throw !overloads.isEmpty()
                         ? overloads.remove()
                         : tooFew(
-                                parcelReceipts.of(tileOf(lacking.getFirst())),
-                                parcelReceipts.receipts().getFullNodesList());
+                                receipts.of(tileOf(lacking.getFirst())),
+                                receipts.receipts().getFullNodesList());
             }
             InterruptibleWaits.sleep(Comparators.min(pause, idleTimeout.left()));
             pause = pause.isZero() ? MIN_PAUSE : Comparators.min(pause.multipliedBy(2), MAX_PAUSE);
         }
     }
 
-    private Set<String> silentSites() {
+    private Set<String> unreachableSites() {
         return catalog.federation().sites().stream()
                 .filter(site -> catalog.federation().membersAt(site).stream().allMatch(network::isSuspect))
                 .collect(Collectors.toSet());
     }
 
     private RelayRequest request(
-            Parcel parcel, List<TilePiece> pieces, String site, Set<String> failing, ParcelReceipts parcelReceipts) {
+            Parcel parcel, List<TilePiece> pieces, String site, Set<String> failing, ParcelReceipts receipts) {
         RelayRequest.Builder request =
                 RelayRequest.newBuilder().setParcel(parcel.toBuilder().clearPieces());
         for (TilePiece piece : pieces) {
             int wanted = wantedAt(site, tileOf(piece), failing);
-            if (parcelReceipts.of(tileOf(piece)).stream()
+            if (receipts.of(tileOf(piece)).stream()
                             .filter(node -> node.site().equals(site))
                             .count()
                     < wanted) {
@@ -146,7 +146,7 @@ public final class ParcelReplicator {
         }
         List<Member> holders = catalog.tileMap().holders(tile);
         return holders.stream().anyMatch(holder -> failing.contains(holder.site()))
-                ? Math.min(nodes, MAX_COPIES_AT_A_SITE)
+                ? Math.min(nodes, MAX_COPIES_PER_SITE)
                 : (int) holders.stream()
                         .filter(holder -> holder.site().equals(site))
                         .count();
@@ -154,18 +154,18 @@ public final class ParcelReplicator {
 
     /** A site that is only busy is waited for, since a third copy elsewhere would add to the load. */
     private Optional<TrixelException> relay(
-            String site, int turn, RelayRequest request, ParcelReceipts parcelReceipts, IdleTimeout idleTimeout) {
-        Optional<TrixelException> overload = tryRelays(site, turn, request, parcelReceipts);
+            String site, int turn, RelayRequest request, ParcelReceipts receipts, IdleTimeout idleTimeout) {
+        Optional<TrixelException> overload = tryRelays(site, turn, request, receipts);
         while (overload.isPresent() && !idleTimeout.isOver()) {
             InterruptibleWaits.sleep(OVERLOAD_PAUSE);
-            overload = tryRelays(site, turn, request, parcelReceipts);
+            overload = tryRelays(site, turn, request, receipts);
         }
         return overload;
     }
 
     /** Returns a relay's refusal, if none took the parcel and one was overloaded. */
     private Optional<TrixelException> tryRelays(
-            String site, int turn, RelayRequest request, ParcelReceipts parcelReceipts) {
+            String site, int turn, RelayRequest request, ParcelReceipts receipts) {
         if (request.getCopiesCount() == 0) {
             return Optional.empty();
         }
@@ -180,7 +180,7 @@ public final class ParcelReplicator {
             try {
                 if (!network.isSuspect(relay) && ++tries <= MAX_RELAYS_TRIED) {
                     network.repairRateLimiter().recordForegroundBytes(site, request.getSerializedSize());
-                    parcelReceipts.add(network.call(relay, PeersGrpc.getRelayMethod(), request));
+                    receipts.add(network.call(relay, PeersGrpc.getRelayMethod(), request));
                     return Optional.empty();
                 }
             } catch (TrixelException e) {

@@ -22,7 +22,7 @@ public final class ParcelVerifier {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     /** Enough for the JIT to compile the verifier. */
-    private static final int REHEARSED_BYTES = 8 << 20;
+    private static final int WARM_UP_BYTES = 8 << 20;
 
     private final Tiling tiling;
     private final CpuScheduler cpu;
@@ -58,7 +58,7 @@ public final class ParcelVerifier {
                 if (dataset.schema().geometry() instanceof RectilinearGrid grid) {
                     owners.prefetch(grid);
                 }
-                for (int bytes = 0; bytes < REHEARSED_BYTES; bytes += sample.getSerializedSize()) {
+                for (int bytes = 0; bytes < WARM_UP_BYTES; bytes += sample.getSerializedSize()) {
                     verifyPieces(sample, dataset, sample.getVerifiedCut());
                 }
             });

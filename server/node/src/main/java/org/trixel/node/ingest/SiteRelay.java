@@ -48,14 +48,14 @@ public final class SiteRelay {
 
     /** Makes as many of the copies as the site can. The sender judges whether that is enough. */
     public Receipts relay(RelayRequest request) {
-        ParcelReceipts parcelReceipts = new ParcelReceipts(catalog.view());
+        ParcelReceipts receipts = new ParcelReceipts(catalog.view());
         Set<Member> failed = ConcurrentHashMap.newKeySet();
-        for (var shares = shares(request, parcelReceipts, failed);
+        for (var shares = shares(request, receipts, failed);
                 !shares.isEmpty();
-                shares = shares(request, parcelReceipts, failed)) {
+                shares = shares(request, receipts, failed)) {
             TaskGroup.forEach(shares.entrySet(), share -> {
                 try {
-                    parcelReceipts.add(send(share.getKey(), share.getValue().build()));
+                    receipts.add(send(share.getKey(), share.getValue().build()));
                 } catch (TrixelException e) {
                     if (e.code() == ErrorCode.BAD_PIECE) {
                         // The holder has other bytes for a piece. With a handoff node, the replicas would differ.
@@ -65,12 +65,12 @@ public final class SiteRelay {
                     LOG.info("Node {} did not store its pieces: {}", share.getKey(), e.getMessage());
                     failed.add(share.getKey());
                     if (e.code() == ErrorCode.DISK_FULL) {
-                        parcelReceipts.noteFull(share.getKey().name());
+                        receipts.noteFull(share.getKey().name());
                     }
                 }
             });
         }
-        return parcelReceipts.receipts();
+        return receipts.receipts();
     }
 
     /** Each call has its own copy of its bytes until the holder has read them, and a timeless piece goes to every node. */
@@ -83,12 +83,12 @@ public final class SiteRelay {
     }
 
     private Map<Member, Parcel.Builder> shares(
-            RelayRequest request, ParcelReceipts parcelReceipts, Set<Member> failed) {
+            RelayRequest request, ParcelReceipts receipts, Set<Member> failed) {
         Map<Member, Parcel.Builder> shares = new LinkedHashMap<>();
         for (int index = 0; index < request.getCopiesCount(); index++) {
             TilePiece piece = request.getParcel().getPieces(index);
             Tile tile = ModelWire.decode(piece.getTile());
-            Set<Member> have = parcelReceipts.of(tile);
+            Set<Member> have = receipts.of(tile);
             catalog.view().tileMap().candidates(tile, network.self().site()).stream()
                     .filter(node -> !have.contains(node) && !failed.contains(node) && !network.isSuspect(node))
                     .limit(Math.max(0, request.getCopies(index) - have.size()))

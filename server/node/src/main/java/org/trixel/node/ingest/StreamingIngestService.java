@@ -30,7 +30,7 @@ import org.trixel.protocol.v1.IngestRequest.StepCase;
  */
 public final class StreamingIngestService {
     private static final int PARCELS_IN_FLIGHT = 4;
-    private static final Duration START_WAIT = Duration.ofSeconds(20);
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(20);
 
     private final Catalog catalog;
     private final DatasetLookup datasets;
@@ -61,7 +61,7 @@ public final class StreamingIngestService {
     }
 
     public void serve(DuplexStream<IngestRequest, IngestReply> call) {
-        IngestRequest first = call.poll(START_WAIT)
+        IngestRequest first = call.poll(START_TIMEOUT)
                 .orElseThrow(() -> new TrixelException(ErrorCode.NODE_UNREACHABLE, "An ingest did not start in time."));
         IngestRequest.Start start = expect(first, StepCase.START).getStart();
         NodeIngestCalls calls = new NodeIngestCalls(
@@ -97,16 +97,16 @@ public final class StreamingIngestService {
                 dataset.schema(),
                 dataset.ingestHalo(),
                 catalog.view().federation().tiling());
-        IngestMemoryPlan size =
+        IngestMemoryPlan memoryPlan =
                 IngestMemoryPlan.of(dataset, start.getMaxCells(), (int) halo.copies(), memory.maxBytes());
-        try (IngestMemory.Reservation reservation = memory.reserve(start.getUser(), size.bytes(), calls.maxWait());
-                IngestPipeline ingestPipeline = newUpload(dataset, size, calls)) {
+        try (IngestMemory.Reservation reservation = memory.reserve(start.getUser(), memoryPlan.bytes(), calls.maxWait());
+                IngestPipeline pipeline = newPipeline(dataset, memoryPlan, calls)) {
             call.reply(IngestReply.newBuilder()
                     .setAccepted(IngestReply.Accepted.getDefaultInstance())
                     .build());
             PacedRequests requests = new PacedRequests(call, reservation::isContended);
-            receiveCells(requests, ingestPipeline, start.getMaxCells());
-            return commit(requests, ingestPipeline, call, calls);
+            receiveCells(requests, pipeline, start.getMaxCells());
+            return commit(requests, pipeline, call, calls);
         }
     }
 
@@ -114,11 +114,11 @@ public final class StreamingIngestService {
         return new DatasetId(start.getDataset(), start.getGeneration());
     }
 
-    private IngestPipeline newUpload(Dataset dataset, IngestMemoryPlan size, NodeIngestCalls calls) {
+    private IngestPipeline newPipeline(Dataset dataset, IngestMemoryPlan memoryPlan, NodeIngestCalls calls) {
         CutterLimits cutterLimits = new CutterLimits() {
             @Override
             public long bandBytes() {
-                return size.bandBytes();
+                return memoryPlan.bandBytes();
             }
 
             @Override
@@ -127,29 +127,29 @@ public final class StreamingIngestService {
             }
         };
         IngestPipeline.Settings settings = new IngestPipeline.Settings(
-                size.batchBytes(),
+                memoryPlan.batchBytes(),
                 cutterLimits,
-                size.manifestBytes(),
+                memoryPlan.manifestBytes(),
                 PARCELS_IN_FLIGHT,
                 renewalPeriod,
                 calls.maxWait());
         return new IngestPipeline(calls, dataset, catalog.view().federation().tiling(), settings, _ -> {});
     }
 
-    private static void receiveCells(PacedRequests requests, IngestPipeline ingestPipeline, long maxCells) {
+    private static void receiveCells(PacedRequests requests, IngestPipeline pipeline, long maxCells) {
         for (IngestRequest next = requests.next(); !next.hasEnd(); next = requests.next()) {
             SlabSource source = new SlabSource(
                     expect(next, StepCase.SOURCE).getSource(),
                     () -> expect(requests.next(), StepCase.SLAB).getSlab());
             double cells =
                     (double) source.rows() * source.columns() * source.units().size();
-            if (maxCells > 0 && ingestPipeline.cells() + ingestPipeline.dropped() + cells > maxCells) {
+            if (maxCells > 0 && pipeline.cells() + pipeline.dropped() + cells > maxCells) {
                 throw new TrixelException(
                         ErrorCode.BAD_ARGUMENT, "The ingest has more than the %d cells that it declared.", maxCells);
             }
-            ingestPipeline.add(source);
+            pipeline.add(source);
         }
-        ingestPipeline.finish();
+        pipeline.finish();
     }
 
     /**
@@ -159,7 +159,7 @@ public final class StreamingIngestService {
      */
     private Committed commit(
             PacedRequests requests,
-            IngestPipeline ingestPipeline,
+            IngestPipeline pipeline,
             DuplexStream<IngestRequest, IngestReply> call,
             NodeIngestCalls calls) {
         while (true) {
@@ -167,10 +167,10 @@ public final class StreamingIngestService {
             calls.commitAsOf(version);
             call.reply(IngestReply.newBuilder()
                     .setStaged(IngestReply.Staged.newBuilder()
-                            .setAttempt(ingestPipeline.id().toString())
+                            .setAttempt(pipeline.id().toString())
                             .setSeenVersion(version)
-                            .setCells(ingestPipeline.cells())
-                            .setDropped(ingestPipeline.dropped()))
+                            .setCells(pipeline.cells())
+                            .setDropped(pipeline.dropped()))
                     .build());
             if (expect(requests.next(), StepCase.COMMIT).getCommit().getSeenVersion() != version) {
                 throw new TrixelException(
@@ -178,7 +178,7 @@ public final class StreamingIngestService {
                         "A 'commit' must echo the 'seen_version' of the last 'staged'. Nothing was ingested.");
             }
             try {
-                return ingestPipeline.commit();
+                return pipeline.commit();
             } catch (TrixelException e) {
                 if (e.code() != ErrorCode.WRITE_CONFLICT) {
                     throw e;

@@ -24,13 +24,13 @@ public final class VerifierWarmUp {
     /** In a node's life. By then the code is compiled, and more grids would only evict each other from the cache. */
     static final int MAX_DATASETS = 16;
 
-    private final Consumer<Parcel> rehearsal;
+    private final Consumer<Parcel> warmUp;
     private final Executor background;
     private final Set<DatasetId> sampledDatasets = new HashSet<>();
     private boolean isBusy;
 
-    public VerifierWarmUp(Consumer<Parcel> rehearsal, Executor background) {
-        this.rehearsal = rehearsal;
+    public VerifierWarmUp(Consumer<Parcel> warmUp, Executor background) {
+        this.warmUp = warmUp;
         this.background = background;
     }
 
@@ -39,13 +39,13 @@ public final class VerifierWarmUp {
         if (parcel.hasVerifiedCut()
                 && parcel.getSerializedSize() >= MIN_SAMPLE_BYTES
                 && tryBegin(DatasetId.parse(parcel.getVerifiedCut().getDataset()))) {
-            background.execute(() -> rehearse(parcel));
+            background.execute(() -> runWarmUp(parcel));
         }
     }
 
-    private void rehearse(Parcel sample) {
+    private void runWarmUp(Parcel sample) {
         try {
-            rehearsal.accept(sample);
+            warmUp.accept(sample);
         } catch (TrixelException e) {
             // Memory may be short, and the pieces of split tiles are not as a loader sends them.
             LOG.debug("The verifier's warm-up ended early: {}", e.getMessage());

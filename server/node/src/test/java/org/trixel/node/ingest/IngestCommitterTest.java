@@ -48,7 +48,7 @@ class IngestCommitterTest {
     }
 
     @Test
-    void aNodeThatDoesNotVouchHasNoCopy() {
+    void aNodeThatGivesNoReceiptHasNoCopy() {
         network.routes.unary(PeersGrpc.getGiveReceiptsMethod(), PEER, _ -> {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Down");
         });

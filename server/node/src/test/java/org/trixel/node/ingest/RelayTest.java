@@ -91,10 +91,10 @@ class RelayTest {
 
     @Test
     void aRepeatedReceiptIsKeptOnce() {
-        ParcelReceipts parcelReceipts = new ParcelReceipts(viewWithLargeSite("b"));
-        parcelReceipts.add(receiptOf(A1));
-        parcelReceipts.add(receiptOf(A1));
-        assertThat(parcelReceipts.receipts().getReceiptsList()).hasSize(1);
+        ParcelReceipts receipts = new ParcelReceipts(viewWithLargeSite("b"));
+        receipts.add(receiptOf(A1));
+        receipts.add(receiptOf(A1));
+        assertThat(receipts.receipts().getReceiptsList()).hasSize(1);
     }
 
     @Test

@@ -15,10 +15,10 @@ import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.TilePiece;
 
 class VerifierWarmUpTest {
-    private final List<String> rehearsed = new ArrayList<>();
+    private final List<String> warmedUp = new ArrayList<>();
 
     @Test
-    void onlyALoadersFirstLargeParcelOfADatasetIsRehearsed() {
+    void onlyALoadersFirstLargeParcelOfADatasetWarmsUpTheVerifier() {
         VerifierWarmUp warmUp = new VerifierWarmUp(this::note, Runnable::run);
 
         warmUp.offer(parcel("small", MIN_SAMPLE_BYTES / 2));
@@ -28,11 +28,11 @@ class VerifierWarmUpTest {
         warmUp.offer(parcel("rain", MIN_SAMPLE_BYTES));
         warmUp.offer(parcel("rain", MIN_SAMPLE_BYTES));
 
-        assertThat(rehearsed).containsExactly("rain");
+        assertThat(warmedUp).containsExactly("rain");
     }
 
     @Test
-    void aParcelThatComesDuringARehearsalIsNotKeptAndItsDatasetGetsALaterTurn() {
+    void aParcelThatComesDuringAWarmUpIsNotKeptAndItsDatasetGetsALaterTurn() {
         List<Runnable> started = new ArrayList<>();
         VerifierWarmUp warmUp = new VerifierWarmUp(this::note, started::add);
 
@@ -43,11 +43,11 @@ class VerifierWarmUpTest {
         warmUp.offer(parcel("cloud", MIN_SAMPLE_BYTES));
         started.getLast().run();
 
-        assertThat(rehearsed).containsExactly("rain", "cloud");
+        assertThat(warmedUp).containsExactly("rain", "cloud");
     }
 
     @Test
-    void rehearsalsAreLimitedEvenIfEachFails() {
+    void warmUpsAreLimitedEvenIfEachFails() {
         VerifierWarmUp warmUp = new VerifierWarmUp(
                 sample -> {
                     note(sample);
@@ -59,11 +59,11 @@ class VerifierWarmUpTest {
             warmUp.offer(parcel("dataset" + dataset, MIN_SAMPLE_BYTES));
         }
 
-        assertThat(rehearsed).hasSize(MAX_DATASETS);
+        assertThat(warmedUp).hasSize(MAX_DATASETS);
     }
 
     private void note(Parcel sample) {
-        rehearsed.add(sample.getVerifiedCut().getDataset());
+        warmedUp.add(sample.getVerifiedCut().getDataset());
     }
 
     private static Parcel parcel(String dataset, int bytes) {

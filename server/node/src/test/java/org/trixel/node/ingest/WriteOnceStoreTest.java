@@ -122,7 +122,7 @@ class WriteOnceStoreTest {
     }
 
     @Test
-    void aDamagedPieceIsReplacedUntilTheCommit() {
+    void aCorruptPieceIsReplacedUntilTheCommit() {
         byte[] damaged = FIRST.clone();
         damaged[damaged.length - 1] ^= 1;
         pieces.put(Map.of(KEY, damaged));

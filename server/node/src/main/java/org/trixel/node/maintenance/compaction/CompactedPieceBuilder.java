@@ -28,7 +28,7 @@ import org.trixel.protocol.v1.TileSetProto;
 
 /** Makes this node's pieces of a merged batch from its own pieces of the sources, so that no cell leaves the node. */
 public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pieces, PieceTaskRunner work) {
-    private static final int BYTES_A_SYNC = 4 << 20;
+    private static final int BYTES_PER_SYNC = 4 << 20;
 
     /** @param first the index, in the merged batch, of the first unit that is kept */
     private record Source(BatchId id, TileSetProto footprint, int[] kept, int first) {
@@ -49,18 +49,18 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
     }
 
     private List<Tile> buildAll(BuildCompactedRequest request) {
-        BatchId merged = ModelWire.decode(request.getCompacted());
+        BatchId compacted = ModelWire.decode(request.getCompacted());
         List<Source> sources = sourcesOf(request);
         List<Tile> built = new ArrayList<>();
         Map<PieceKey, byte[]> unsynced = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
         for (Tile tile : TileSetWire.decode(request.getTiles())) {
             work.run(
-                    () -> merge(sources, tile),
+                    () -> compact(sources, tile),
                     made -> made.ifPresent(piece -> {
                         built.add(tile);
-                        unsynced.put(new PieceKey(merged, tile), piece);
-                        if (bytes.addAndGet(piece.length) >= BYTES_A_SYNC) {
+                        unsynced.put(new PieceKey(compacted, tile), piece);
+                        if (bytes.addAndGet(piece.length) >= BYTES_PER_SYNC) {
                             pieces.put(unsynced);
                             unsynced.clear();
                             bytes.set(0);
@@ -71,7 +71,7 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
         return built;
     }
 
-    private Optional<byte[]> merge(List<Source> sources, Tile tile) {
+    private Optional<byte[]> compact(List<Source> sources, Tile tile) {
         Tile base = catalog.view().tileMap().tiling().baseOf(tile);
         PieceCompactor compactor = new PieceCompactor();
         for (Source source : sources) {

@@ -35,7 +35,7 @@ import org.trixel.protocol.v1.Receipt;
  */
 final class CompactionAttempt {
     private static final Logger LOG = LoggerFactory.getLogger(CompactionAttempt.class);
-    private static final Duration CATALOG_WAIT = Duration.ofSeconds(10);
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
 
     private final PeerNetwork network;
     private final Catalog catalog;
@@ -57,17 +57,17 @@ final class CompactionAttempt {
     void run(Duration renewalPeriod) {
         List<CompactionSource> sources = batches.stream().map(this::sourceOf).toList();
         Map<Member, List<Tile>> shares = shares();
-        try (var _ = new PeriodicTask("merge-lease", renewalPeriod, this::renew)) {
-            catalog.compactions().commit(id, ingestHalo, sources, build(sources, shares), CATALOG_WAIT);
+        try (var _ = new PeriodicTask("compaction-lease", renewalPeriod, this::renew)) {
+            catalog.compactions().commit(id, ingestHalo, sources, build(sources, shares), CATALOG_TIMEOUT);
         } catch (TrixelException e) {
             // Harmless if the commit went through after all. If this fails too, the lease runs out.
-            catalog.ingests().abort(id, CATALOG_WAIT);
+            catalog.ingests().abort(id, CATALOG_TIMEOUT);
             throw e;
         }
     }
 
     private void renew() {
-        catalog.ingests().renew(id, CATALOG_WAIT);
+        catalog.ingests().renew(id, CATALOG_TIMEOUT);
     }
 
     private CompactionSource sourceOf(StoredBatch batch) {
@@ -104,7 +104,7 @@ final class CompactionAttempt {
                 .toList();
         if (leaves.size() > StoredBatch.MAX_TILES) {
             throw new TrixelException(
-                    ErrorCode.LIMIT_EXCEEDED, "The merged batch would have over %d tiles.", StoredBatch.MAX_TILES);
+                    ErrorCode.LIMIT_EXCEEDED, "The compacted batch would have over %d tiles.", StoredBatch.MAX_TILES);
         }
         return leaves;
     }
@@ -122,7 +122,7 @@ final class CompactionAttempt {
             try {
                 receipts.add(network.call(share.getKey(), PeersGrpc.getBuildCompactedMethod(), request));
             } catch (TrixelException e) {
-                LOG.info("Node {} did not build its merged pieces: {}", share.getKey(), e.getMessage());
+                LOG.info("Node {} did not build its compacted pieces: {}", share.getKey(), e.getMessage());
             }
         });
         return receipts;

@@ -26,13 +26,13 @@ import org.trixel.protocol.v1.CompactionSettings;
  * nothing is lost with it. For one thread.
  */
 final class CompactionBacklog {
-    private static final int INGESTS_A_ROUND = 4096;
+    private static final int INGESTS_PER_ROUND = 4096;
     private static final int MAX_GROUPS = 10_000;
     /** Of the records that are looked at together, which no budget charges: some 8,000 usual ones. */
     static final long MAX_CANDIDATE_BYTES = 4 << 20;
 
     /** A dataset's newest bucket is likely to get more, so it waits this many times as long. */
-    private static final int NEWEST_WAITS = 12;
+    private static final int NEWEST_BUCKET_QUIET_FACTOR = 12;
 
     /** Batches that may be merged with each other. One that straddles two buckets goes with the first. */
     record Group(DatasetId dataset, TimeRange bucket, Halo halo) {}
@@ -59,14 +59,14 @@ final class CompactionBacklog {
     /** Reads on in the catalog, and returns the groups that are to be looked at now. */
     List<Due> due(CompactionSettings settings) {
         if (groups.size() < MAX_GROUPS) {
-            catalog.ingestsAfter(serial, INGESTS_A_ROUND).forEach(this::note);
+            catalog.ingestsAfter(serial, INGESTS_PER_ROUND).forEach(this::note);
         }
         forgetDropped();
         List<Due> due = new ArrayList<>();
         groups.forEach((group, arrivals) -> {
             boolean isNewest =
                     newestBuckets.get(group.dataset()) == group.bucket().start();
-            long quietMillis = settings.getQuietMillis() * (isNewest ? NEWEST_WAITS : 1);
+            long quietMillis = settings.getQuietMillis() * (isNewest ? NEWEST_BUCKET_QUIET_FACTOR : 1);
             boolean isQuiet = arrivals.sinceLast.elapsed().toMillis() >= quietMillis;
             if (isQuiet || arrivals.count >= settings.getMany()) {
                 due.add(new Due(group, isQuiet));

@@ -26,8 +26,8 @@ import org.trixel.protocol.v1.CompactionState;
 public final class Compactor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
     private static final Duration PAUSE = Duration.ofSeconds(1);
-    private static final Duration MAX_REST = Duration.ofMinutes(2);
-    private static final int REWRITES_A_ROUND = 16;
+    private static final Duration MAX_BACKOFF = Duration.ofMinutes(2);
+    private static final int REWRITES_PER_ROUND = 16;
 
     private final PeerNetwork network;
     private final Catalog catalog;
@@ -35,7 +35,7 @@ public final class Compactor implements AutoCloseable {
     private final PeriodicTask periodicTask;
     private CompactionBacklog backlog;
     /** After a failure, which may have had every holder write pieces in vain. */
-    private Duration rest = Duration.ZERO;
+    private Duration backoff = Duration.ZERO;
 
     /** @param renewalPeriod how often a lease must be renewed */
     public Compactor(PeerNetwork network, Catalog catalog, Duration renewalPeriod) {
@@ -43,7 +43,7 @@ public final class Compactor implements AutoCloseable {
         this.catalog = catalog;
         this.renewalPeriod = renewalPeriod;
         backlog = new CompactionBacklog(catalog.view());
-        periodicTask = new PeriodicTask("compact", PAUSE, this::mergeSmall, this::rewriteWasteful);
+        periodicTask = new PeriodicTask("compaction", PAUSE, this::compactSmall, this::rewriteWasteful);
     }
 
     /** Answers {@code trixel compaction}. */
@@ -57,7 +57,7 @@ public final class Compactor implements AutoCloseable {
         return catalog.compactions().state();
     }
 
-    private void mergeSmall() {
+    private void compactSmall() {
         if (!isActive()) {
             backlog = new CompactionBacklog(catalog.view());
             return;
@@ -66,13 +66,13 @@ public final class Compactor implements AutoCloseable {
             CompactionBacklog.Candidates candidates = backlog.candidatesOf(due.group());
             Halo ingestHalo = ingestHaloOf(due.group().dataset());
             long maxBytes = SizeTieredPolicy.maxCompactedBytes(due.group().halo(), ingestHalo);
-            List<List<StoredBatch>> merges = SizeTieredPolicy.compactions(
+            List<List<StoredBatch>> compactions = SizeTieredPolicy.compactions(
                     candidates.batches(), SizeTieredPolicy.Size::of, maxBytes, due.isQuiet());
-            if (!merges.stream().allMatch(batches -> attempt(batches, Optional.of(ingestHalo)))) {
+            if (!compactions.stream().allMatch(batches -> attempt(batches, Optional.of(ingestHalo)))) {
                 backlog.postpone(due);
                 return;
             }
-            if (!candidates.isPartial() || merges.isEmpty()) {
+            if (!candidates.isPartial() || compactions.isEmpty()) {
                 backlog.done(due);
             }
         }
@@ -81,23 +81,23 @@ public final class Compactor implements AutoCloseable {
     private void rewriteWasteful() {
         if (isActive()) {
             catalog.compactions()
-                    .batchesWithDeadSpace(REWRITES_A_ROUND)
+                    .batchesWithDeadSpace(REWRITES_PER_ROUND)
                     .forEach(batch -> attempt(List.of(batch), Optional.empty()));
         }
     }
 
     private boolean attempt(List<StoredBatch> batches, Optional<Halo> ingestHalo) {
-        InterruptibleWaits.sleep(rest);
+        InterruptibleWaits.sleep(backoff);
         if (!isActive()) {
             return false;
         }
         try {
             new CompactionAttempt(network, catalog, batches, ingestHalo).run(renewalPeriod);
-            rest = Duration.ZERO;
+            backoff = Duration.ZERO;
             return true;
         } catch (TrixelException e) {
-            LOG.info("Cannot merge {} batches now: {}", batches.size(), e.getMessage());
-            rest = Comparators.min(MAX_REST, rest.plus(rest.dividedBy(2)).plus(PAUSE));
+            LOG.info("Cannot compact {} batches now: {}", batches.size(), e.getMessage());
+            backoff = Comparators.min(MAX_BACKOFF, backoff.plus(backoff.dividedBy(2)).plus(PAUSE));
             return false;
         }
     }

@@ -13,21 +13,21 @@ import org.trixel.node.data.HaloExchange;
  */
 final class SizeTieredPolicy {
     /** Half of what an ingest allows, which leaves room for blocks that compress less well once joined. */
-    private static final long PIECE_BYTES = 8 << 20;
+    private static final long MAX_PIECE_BYTES = 8 << 20;
 
-    private static final long BATCH_BYTES = 1 << 30;
+    private static final long MAX_BATCH_BYTES = 1 << 30;
 
     /** One halo supplement may take every cell of its batch, encoded again, and must stay small enough to be gathered. */
     private static final long MAX_BYTES_WITH_SUPPLEMENTS = HaloExchange.MAX_SUPPLEMENT_BYTES / 2;
     /** A batch's record lists its units, and is written again whenever one is hidden. */
-    private static final int UNITS = 4096;
+    private static final int MAX_UNITS = 4096;
     /** Such a batch is what a bulk ingest makes. */
     private static final long LARGE_BATCH_BYTES = 32 << 20;
 
     /** How many times the bytes of all the others a batch may have, and still be merged with them. */
-    private static final double WHILE_BUSY = 0.25;
+    private static final double RATIO_WHILE_BUSY = 0.25;
 
-    private static final double ONCE_QUIET = 8;
+    private static final double RATIO_ONCE_QUIET = 8;
 
     /** What is known of a batch. Its largest piece may be an overestimate. */
     record Size(long bytes, long largestPiece, int units) {
@@ -38,7 +38,7 @@ final class SizeTieredPolicy {
         }
 
         boolean isSmall() {
-            return bytes < LARGE_BATCH_BYTES && largestPiece < PIECE_BYTES / 2 && units < UNITS / 2;
+            return bytes < LARGE_BATCH_BYTES && largestPiece < MAX_PIECE_BYTES / 2 && units < MAX_UNITS / 2;
         }
 
         Size plus(Size other) {
@@ -46,7 +46,7 @@ final class SizeTieredPolicy {
         }
 
         private boolean fits(long maxBytes) {
-            return bytes <= maxBytes && largestPiece <= PIECE_BYTES && units <= UNITS;
+            return bytes <= maxBytes && largestPiece <= MAX_PIECE_BYTES && units <= MAX_UNITS;
         }
     }
 
@@ -54,40 +54,40 @@ final class SizeTieredPolicy {
 
     /** For a merge of batches that were cut with one halo, in a dataset whose ingests now store another. */
     static long maxCompactedBytes(Halo cutWith, Halo ingestHalo) {
-        return cutWith.covers(ingestHalo) ? BATCH_BYTES : MAX_BYTES_WITH_SUPPLEMENTS;
+        return cutWith.covers(ingestHalo) ? MAX_BATCH_BYTES : MAX_BYTES_WITH_SUPPLEMENTS;
     }
 
     /** Each merge has two or more of the batches, in the order in which they are given. */
     static <T> List<List<T>> compactions(List<T> batches, Function<T, Size> sizeOf, long maxBytes, boolean isQuiet) {
         List<T> small =
                 batches.stream().filter(batch -> sizeOf.apply(batch).isSmall()).toList();
-        long mostBytes = mostBytes(small.stream().map(sizeOf).toList(), isQuiet ? ONCE_QUIET : WHILE_BUSY);
-        List<List<T>> merges = new ArrayList<>();
+        long maxEligibleBytes = maxEligibleBytes(small.stream().map(sizeOf).toList(), isQuiet ? RATIO_ONCE_QUIET : RATIO_WHILE_BUSY);
+        List<List<T>> compactions = new ArrayList<>();
         Size sum = Size.NOTHING;
         for (T batch : small) {
             Size size = sizeOf.apply(batch);
-            if (size.bytes() <= mostBytes) {
-                if (merges.isEmpty() || !sum.plus(size).fits(maxBytes)) {
-                    merges.add(new ArrayList<>());
+            if (size.bytes() <= maxEligibleBytes) {
+                if (compactions.isEmpty() || !sum.plus(size).fits(maxBytes)) {
+                    compactions.add(new ArrayList<>());
                     sum = Size.NOTHING;
                 }
-                merges.getLast().add(batch);
+                compactions.getLast().add(batch);
                 sum = sum.plus(size);
             }
         }
-        return merges.stream().filter(merge -> merge.size() > 1).toList();
+        return compactions.stream().filter(compaction -> compaction.size() > 1).toList();
     }
 
     /** The size of the largest batch that the smaller ones outweigh enough; -1 if there is none. */
-    private static long mostBytes(List<Size> sizes, double ratio) {
-        long most = -1;
+    private static long maxEligibleBytes(List<Size> sizes, double ratio) {
+        long max = -1;
         long smaller = 0;
         for (long bytes : sizes.stream().mapToLong(Size::bytes).sorted().toArray()) {
             if (bytes <= ratio * smaller) {
-                most = bytes;
+                max = bytes;
             }
             smaller += bytes;
         }
-        return most;
+        return max;
     }
 }

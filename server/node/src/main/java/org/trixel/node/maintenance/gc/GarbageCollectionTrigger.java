@@ -13,8 +13,8 @@ import org.trixel.protocol.rpc.Stopwatch;
  */
 public final class GarbageCollectionTrigger {
     private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
-    private static final int ROUNDS_IN_RETENTION = 8;
-    private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+    private static final int ROUNDS_PER_RETENTION = 8;
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
     /** A backlog gets this much of each turn. Other planners, and other writes, get the rest. */
     private static final Duration TURN = Duration.ofMillis(250);
@@ -31,7 +31,7 @@ public final class GarbageCollectionTrigger {
         if (hasBacklog || sinceRound.elapsed().compareTo(pause()) >= 0) {
             IdleTimeout turn = new IdleTimeout(TURN);
             do {
-                hasBacklog = retentionRegistry.isWaiting() && retentionRegistry.collect(CATALOG_WAIT);
+                hasBacklog = retentionRegistry.isWaiting() && retentionRegistry.collect(CATALOG_TIMEOUT);
             } while (hasBacklog && !turn.isOver());
             sinceRound.restart();
         }
@@ -40,6 +40,6 @@ public final class GarbageCollectionTrigger {
     private Duration pause() {
         RetentionPolicy policy = retentionRegistry.state().policy();
         return Comparators.min(
-                MAX_PAUSE, Comparators.min(policy.versions(), policy.jobs()).dividedBy(ROUNDS_IN_RETENTION));
+                MAX_PAUSE, Comparators.min(policy.versions(), policy.jobs()).dividedBy(ROUNDS_PER_RETENTION));
     }
 }

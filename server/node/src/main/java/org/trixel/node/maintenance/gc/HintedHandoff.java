@@ -27,7 +27,7 @@ import org.trixel.protocol.v1.Receipt;
 /** Ends this node's hinted copies: asks the holders whether they have the pieces by now, and tells the catalog. For one thread. */
 final class HintedHandoff {
     private static final Logger LOG = LoggerFactory.getLogger(HintedHandoff.class);
-    private static final int TILES_AN_ENTRY = 2048;
+    private static final int TILES_PER_ENTRY = 2048;
 
     /** As many as one tile can be split into. A hinted copy may have far more tiles, and each may have been split since. */
     static final int MAX_LEAVES_AT_ONCE = 1 << 14;
@@ -46,10 +46,10 @@ final class HintedHandoff {
 
     void run() {
         for (List<IngestRegistry.HintedCopy> hintedCopies =
-                        ingestRegistry.hintedCopiesOn(network.self(), Optional.empty(), TILES_AN_ENTRY);
+                        ingestRegistry.hintedCopiesOn(network.self(), Optional.empty(), TILES_PER_ENTRY);
                 !hintedCopies.isEmpty();
                 hintedCopies = ingestRegistry.hintedCopiesOn(
-                        network.self(), Optional.of(hintedCopies.getLast()), TILES_AN_ENTRY)) {
+                        network.self(), Optional.of(hintedCopies.getLast()), TILES_PER_ENTRY)) {
             handoffInParts(hintedCopies);
         }
     }
@@ -84,7 +84,7 @@ final class HintedHandoff {
         List<IngestRegistry.HintedCopy> present = withAllReceipts(reachable, ask(reachable, false));
         Map<IngestRegistry.HintedCopy, List<Receipt>> receipts = ask(present, true);
         if (!withAllReceipts(present, receipts).isEmpty()) {
-            ingestRegistry.handoff(network.self(), tileMap, receipts, SweepService.CATALOG_WAIT);
+            ingestRegistry.handoff(network.self(), tileMap, receipts, SweepService.CATALOG_TIMEOUT);
         }
     }
 
@@ -95,7 +95,7 @@ final class HintedHandoff {
         Map<Member, Map<IngestRegistry.HintedCopy, List<Tile>>> shares = new LinkedHashMap<>();
         for (IngestRegistry.HintedCopy hintedCopy : hintedCopies) {
             for (Tile tile : hintedCopy.tiles().stream()
-                    .flatMap(lent -> tileMap.leaves(lent).stream())
+                    .flatMap(hinted -> tileMap.leaves(hinted).stream())
                     .toList()) {
                 tileMap.holders(tile)
                         .forEach(holder -> shares.computeIfAbsent(holder, _ -> new LinkedHashMap<>())
@@ -123,7 +123,7 @@ final class HintedHandoff {
                     .iterator();
             share.keySet().forEach(hintedCopy -> receipts.get(hintedCopy).add(given.next()));
         } catch (TrixelException e) {
-            LOG.debug("Node {} did not vouch for its pieces: {}", holder, e.getMessage());
+            LOG.debug("Node {} gave no receipts for its pieces: {}", holder, e.getMessage());
         }
     }
 

@@ -13,7 +13,7 @@ public final class InitialRetention implements AutoCloseable {
     private final PeriodicTask periodicTask;
 
     public InitialRetention(Catalog catalog, RetentionPolicy configured) {
-        periodicTask = new PeriodicTask("first-retention", PAUSE, () -> {
+        periodicTask = new PeriodicTask("initial-retention", PAUSE, () -> {
             if (!configured.equals(RetentionPolicy.DEFAULT)
                     && catalog.leads()
                     && catalog.retention().state().changes() == 0) {

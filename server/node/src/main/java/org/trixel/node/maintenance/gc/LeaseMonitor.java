@@ -22,12 +22,12 @@ import org.trixel.protocol.rpc.IdleTimeout;
  */
 final class LeaseMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(LeaseMonitor.class);
-    private static final int LOOKS = 4;
+    private static final int POLLS_BEFORE_ABORT = 4;
 
     private final IngestRegistry ingestRegistry;
     private final Consumer<Duration> catchUp;
-    private final Duration betweenLooks;
-    private final IdleTimeout untilNextLook;
+    private final Duration pollPeriod;
+    private final IdleTimeout untilNextPoll;
     private final Map<UUID, Watch> watches = new LinkedHashMap<>();
     private boolean catalogWasDown;
 
@@ -38,12 +38,12 @@ final class LeaseMonitor {
     LeaseMonitor(IngestRegistry ingestRegistry, Consumer<Duration> catchUp, Duration sweepAfter) {
         this.ingestRegistry = ingestRegistry;
         this.catchUp = catchUp;
-        this.betweenLooks = sweepAfter.dividedBy(LOOKS);
-        this.untilNextLook = new IdleTimeout(betweenLooks);
+        this.pollPeriod = sweepAfter.dividedBy(POLLS_BEFORE_ABORT);
+        this.untilNextPoll = new IdleTimeout(pollPeriod);
     }
 
-    void note(UUID ingest, IngestState fate) {
-        if (!(fate instanceof IngestState.Open open)) {
+    void note(UUID ingest, IngestState state) {
+        if (!(state instanceof IngestState.Open open)) {
             watches.remove(ingest);
         } else if (watches.size() < PieceSweeper.MAX_NOTED || watches.containsKey(ingest)) {
             // The others get their turn as these end, since every sweep notes all that are open.
@@ -53,11 +53,11 @@ final class LeaseMonitor {
     }
 
     void pollIfDue() {
-        if (untilNextLook.isOver()) {
+        if (untilNextPoll.isOver()) {
             try {
                 poll();
             } finally {
-                untilNextLook.progressed();
+                untilNextPoll.progressed();
             }
         }
     }
@@ -66,15 +66,15 @@ final class LeaseMonitor {
         try {
             // While clients renew their leases, no look costs a write.
             if (catalogWasDown || watches.values().stream().anyMatch(watch -> watch.polls() >= 0)) {
-                catchUp.accept(SweepService.CATALOG_WAIT);
+                catchUp.accept(SweepService.CATALOG_TIMEOUT);
                 catalogWasDown = false;
                 List.copyOf(watches.keySet()).forEach(ingest -> note(ingest, ingestRegistry.stateOf(ingest)));
             }
             watches.replaceAll((_, watch) -> new Watch(watch.seen(), watch.polls() + 1));
             watches.forEach((ingest, watch) -> {
-                if (watch.polls() >= LOOKS) {
+                if (watch.polls() >= POLLS_BEFORE_ABORT) {
                     LOG.info("Proposing to abort the ingest {}, whose client has gone silent", ingest);
-                    ingestRegistry.abortIfNotRenewed(ingest, watch.seen(), SweepService.CATALOG_WAIT);
+                    ingestRegistry.abortIfNotRenewed(ingest, watch.seen(), SweepService.CATALOG_TIMEOUT);
                 }
             });
         } catch (TrixelException e) {

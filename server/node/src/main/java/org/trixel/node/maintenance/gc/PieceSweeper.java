@@ -155,7 +155,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     void recheckHintedCopies() {
         hintedCopies.removeIf(hintedCopy -> {
             boolean hasChanged =
-                    lentTiles(hintedCopy.ingest(), hintedCopy.batch()).hashCode() != hintedCopy.tilesHash();
+                    hintedTiles(hintedCopy.ingest(), hintedCopy.batch()).hashCode() != hintedCopy.tilesHash();
             if (hasChanged) {
                 markDue(hintedCopy.batch().ingest());
             }
@@ -202,26 +202,26 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private Stream<PieceKey> releasedOf(UUID ingest) {
         // First, so that a piece which arrives from now on makes it due again.
         due.remove(ingest);
-        IngestState fate = ingestRegistry.stateOf(ingest);
-        leaseMonitor.note(ingest, fate);
+        IngestState state = ingestRegistry.stateOf(ingest);
+        leaseMonitor.note(ingest, state);
         // The store may be ahead of the view, whose tile map may then be older than the commit.
-        if (fate instanceof IngestState.Open
-                || (fate instanceof IngestState.Committed(long serial) && serial > catalog.index())) {
+        if (state instanceof IngestState.Open
+                || (state instanceof IngestState.Committed(long serial) && serial > catalog.index())) {
             markDue(ingest);
             return Stream.empty();
         }
         return store.keysOf(ingest)
-                .filter(fate instanceof IngestState.Committed committed ? spareOf(committed) : _ -> true);
+                .filter(state instanceof IngestState.Committed committed ? surplusOf(committed) : _ -> true);
     }
 
-    private Predicate<PieceKey> spareOf(IngestState.Committed ingest) {
+    private Predicate<PieceKey> surplusOf(IngestState.Committed ingest) {
         Map<BatchId, Optional<DatasetId>> datasets = new HashMap<>();
-        Map<BatchId, Set<Tile>> lent = new HashMap<>();
+        Map<BatchId, Set<Tile>> hinted = new HashMap<>();
         return key -> {
             // Keys come batch by batch, and an ingest may have lent millions of tiles.
             if (!datasets.containsKey(key.batch())) {
                 datasets.clear();
-                lent.clear();
+                hinted.clear();
             }
             Optional<DatasetId> dataset =
                     datasets.computeIfAbsent(key.batch(), batch -> ingestRegistry.datasetOf(ingest, batch.number()));
@@ -234,13 +234,13 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
                 return !isKept || (hasCaughtUp && current != null && !current.need(key.supplement()));
             }
             return !isKept
-                    && !lent.computeIfAbsent(key.batch(), batch -> watchHintedCopy(ingest, batch))
+                    && !hinted.computeIfAbsent(key.batch(), batch -> watchHintedCopy(ingest, batch))
                             .contains(key.tile());
         };
     }
 
     private Set<Tile> watchHintedCopy(IngestState.Committed ingest, BatchId batch) {
-        List<Tile> tiles = lentTiles(ingest, batch);
+        List<Tile> tiles = hintedTiles(ingest, batch);
         if (!tiles.isEmpty() && hintedCopies.size() < MAX_NOTED) {
             hintedCopies.add(new WatchedHintedCopy(ingest, batch, tiles.hashCode()));
         } else if (!tiles.isEmpty()) {
@@ -249,7 +249,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         return Set.copyOf(tiles);
     }
 
-    private List<Tile> lentTiles(IngestState.Committed ingest, BatchId batch) {
+    private List<Tile> hintedTiles(IngestState.Committed ingest, BatchId batch) {
         return ingestRegistry.hintedTiles(self, ingest, batch.number());
     }
 

@@ -11,7 +11,7 @@ import org.trixel.protocol.rpc.Stopwatch;
  * four. Segments that are largely dead never wait. For one thread.
  */
 final class ReclaimDutyCycle {
-    private static final int REST_TO_WORK = 30;
+    private static final int REST_TO_WORK_RATIO = 30;
     private static final Duration MAX_REST = Duration.ofSeconds(30);
 
     private final PieceStore store;
@@ -25,7 +25,7 @@ final class ReclaimDutyCycle {
         if (rest.isOver()) {
             Stopwatch work = new Stopwatch();
             store.reclaimSpace();
-            rest = new IdleTimeout(Comparators.min(MAX_REST, work.elapsed().multipliedBy(REST_TO_WORK)));
+            rest = new IdleTimeout(Comparators.min(MAX_REST, work.elapsed().multipliedBy(REST_TO_WORK_RATIO)));
         } else {
             store.reclaimSpaceIfWasteful();
         }

@@ -18,18 +18,18 @@ import org.trixel.node.scheduler.PeriodicTask;
 public final class SweepService implements AutoCloseable {
     public static final Duration DEFAULT_SWEEP_AFTER = Duration.ofMinutes(10);
 
-    static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+    static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
-    private static final Duration MIN_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration MIN_SWEEP_AFTER = Duration.ofSeconds(5);
 
     /** More often than nodes look at leases, so that each look finds a live client's lease changed. */
-    private static final int RENEWALS = 5;
+    private static final int RENEWALS_PER_TIMEOUT = 5;
 
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
-    private static final int HANDOFFS = 20;
+    private static final int HANDOFFS_PER_TIMEOUT = 20;
 
-    private final Duration patience;
-    private final List<PeriodicTask> chores;
+    private final Duration sweepAfter;
+    private final List<PeriodicTask> tasks;
 
     /** @param patience how long an ingest's client may be silent before its pieces go */
     public SweepService(
@@ -37,47 +37,47 @@ public final class SweepService implements AutoCloseable {
             Catalog catalog,
             PieceStore store,
             PieceRemovalGuard removals,
-            Duration patience,
-            MaintenanceDelay hold) {
-        this.patience = patience;
-        LeaseMonitor leaseMonitor = new LeaseMonitor(catalog.ingests(), catalog::sync, patience);
+            Duration sweepAfter,
+            MaintenanceDelay delay) {
+        this.sweepAfter = sweepAfter;
+        LeaseMonitor leaseMonitor = new LeaseMonitor(catalog.ingests(), catalog::sync, sweepAfter);
         PieceSweeper sweeper = new PieceSweeper(
                 network.self(), catalog.view(), catalog::isReady, catalog.ingests(), store, removals, leaseMonitor);
         store.listen(sweeper);
         catalog.ingests().listen(sweeper);
         HintedHandoff hintedHandoff = new HintedHandoff(network, catalog.view(), catalog.ingests());
-        HandoffSchedule pace = new HandoffSchedule(
-                () -> isDrained(network.self(), catalog.view().tileMap()), patience.dividedBy(HANDOFFS));
-        catalog.onChange(pace::noteCatalogChange);
-        chores = List.of(
-                new PeriodicTask("sweep", SWEEP_PAUSE, hold::awaitLifted, sweeper::sweep, leaseMonitor::pollIfDue),
-                new PeriodicTask("tidy", SWEEP_PAUSE, hold::awaitLifted, new ReclaimDutyCycle(store)::reclaim),
+        HandoffSchedule schedule = new HandoffSchedule(
+                () -> isDrained(network.self(), catalog.view().tileMap()), sweepAfter.dividedBy(HANDOFFS_PER_TIMEOUT));
+        catalog.onChange(schedule::noteCatalogChange);
+        tasks = List.of(
+                new PeriodicTask("sweep", SWEEP_PAUSE, delay::awaitLifted, sweeper::sweep, leaseMonitor::pollIfDue),
+                new PeriodicTask("reclaim-space", SWEEP_PAUSE, delay::awaitLifted, new ReclaimDutyCycle(store)::reclaim),
                 new PeriodicTask(
                         "handoff",
-                        pace::pause,
-                        List.of(hold::awaitLifted, hintedHandoff::run, sweeper::recheckHintedCopies)));
+                        schedule::pause,
+                        List.of(delay::awaitLifted, hintedHandoff::run, sweeper::recheckHintedCopies)));
     }
 
     private static boolean isDrained(Member node, TileMap map) {
         return !map.federation().isActive(node) && !map.slotsKept().containsKey(node);
     }
 
-    public static void checkSweepAfter(Duration patience) {
-        if (patience.compareTo(MIN_PATIENCE) < 0) {
+    public static void checkSweepAfter(Duration sweepAfter) {
+        if (sweepAfter.compareTo(MIN_SWEEP_AFTER) < 0) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "Ingests cannot be swept after less than %s: their clients need time to renew them.",
-                    Durations.format(MIN_PATIENCE.toMillis()));
+                    Durations.format(MIN_SWEEP_AFTER.toMillis()));
         }
     }
 
     /** How often clients are to renew their ingests. */
     public Duration renewalPeriod() {
-        return patience.dividedBy(RENEWALS);
+        return sweepAfter.dividedBy(RENEWALS_PER_TIMEOUT);
     }
 
     @Override
     public void close() {
-        chores.forEach(PeriodicTask::close);
+        tasks.forEach(PeriodicTask::close);
     }
 }

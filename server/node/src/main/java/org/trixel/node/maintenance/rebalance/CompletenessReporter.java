@@ -12,7 +12,7 @@ import org.trixel.protocol.v1.Receipt;
 
 /** Gives this node's proof of what it has. */
 public record CompletenessReporter(Member self, Catalog catalog, RepairService repairService, LocalPieces pieces) {
-    private static final Duration SURVEY_WAIT = Duration.ofSeconds(2);
+    private static final Duration ANTI_ENTROPY_TIMEOUT = Duration.ofSeconds(2);
 
     public CompletenessReply prove(CompletenessRequest request) {
         CompletenessReply.Builder reply = CompletenessReply.newBuilder().setHasRoom(pieces.hasRoom());
@@ -20,7 +20,7 @@ public record CompletenessReporter(Member self, Catalog catalog, RepairService r
             Receipt signature =
                     catalog.view().blankReceipt(self, catalog.disk()).build();
             repairService
-                    .incompleteSlotsAt(request.getLogIndex(), SURVEY_WAIT)
+                    .incompleteSlotsAt(request.getLogIndex(), ANTI_ENTROPY_TIMEOUT)
                     .ifPresent(slots -> reply.getProofBuilder()
                             .setSignature(signature)
                             .setIncompleteSlots(ByteString.copyFrom(slots.toByteArray())));

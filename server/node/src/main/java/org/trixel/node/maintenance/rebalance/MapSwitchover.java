@@ -29,14 +29,14 @@ public final class MapSwitchover implements MaintenancePlanner {
     private static final Duration MAX_ABSENCE = Duration.ofMinutes(2);
 
     private final Catalog catalog;
-    private final CompletenessCollector completenessCollector;
+    private final CompletenessCollector collector;
 
     /** The nodes that are down or full, and since when. */
     private final Map<Member, Stopwatch> absences = new HashMap<>();
 
-    public MapSwitchover(Catalog catalog, CompletenessCollector completenessCollector) {
+    public MapSwitchover(Catalog catalog, CompletenessCollector collector) {
         this.catalog = catalog;
-        this.completenessCollector = completenessCollector;
+        this.collector = collector;
     }
 
     @Override
@@ -49,14 +49,14 @@ public final class MapSwitchover implements MaintenancePlanner {
         if (concerned.isEmpty()) {
             return;
         }
-        CompletenessCollector.Findings findings = completenessCollector.collect(concerned);
+        CompletenessCollector.Findings findings = collector.collect(concerned);
         concerned.forEach(node -> absences.compute(
                 node,
                 (_, since) -> findings.available().contains(node)
                         ? null
                         : Objects.requireNonNullElseGet(since, Stopwatch::new)));
         if (!switchFilled(map, findings)) {
-            cancelHopeless(map, concerned);
+            cancelInfeasible(map, concerned);
         }
     }
 
@@ -78,7 +78,7 @@ public final class MapSwitchover implements MaintenancePlanner {
     }
 
     /** Those that would fall short even if every node that is not long gone had all that it should. */
-    private void cancelHopeless(TileMap map, Set<Member> concerned) {
+    private void cancelInfeasible(TileMap map, Set<Member> concerned) {
         List<CompletenessProof> hoped = concerned.stream()
                 .filter(node -> !absences.containsKey(node)
                         || absences.get(node).elapsed().compareTo(MAX_ABSENCE) < 0)

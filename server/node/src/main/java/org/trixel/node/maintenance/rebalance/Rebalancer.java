@@ -32,16 +32,16 @@ public final class Rebalancer implements MaintenancePlanner {
     private static final Duration PAUSE_IF_BLOCKED = Duration.ofSeconds(5);
 
     private final Catalog catalog;
-    private final CompletenessCollector completenessCollector;
+    private final CompletenessCollector collector;
 
     /** The last map that left nothing to begin, whoever was up. */
-    private @Nullable TileMap restingMap;
+    private @Nullable TileMap balancedMap;
 
     private IdleTimeout pause = new IdleTimeout(Duration.ZERO);
 
-    public Rebalancer(Catalog catalog, CompletenessCollector completenessCollector) {
+    public Rebalancer(Catalog catalog, CompletenessCollector collector) {
         this.catalog = catalog;
-        this.completenessCollector = completenessCollector;
+        this.collector = collector;
     }
 
     @Override
@@ -49,33 +49,33 @@ public final class Rebalancer implements MaintenancePlanner {
         TileMap map = catalog.view().tileMap();
         SeatPlan seats = catalog.view().seatPlan();
         SeatPlan next = seats.next(map.federation());
-        List<Integer> misguided = movesToDrainingNodes(map);
-        if (!misguided.isEmpty()) {
-            catalog.tileMapWriter().cancel(misguided, List.of(), MaintenanceController.CATALOG_TIMEOUT);
+        List<Integer> toDrainingNodes = movesToDrainingNodes(map);
+        if (!toDrainingNodes.isEmpty()) {
+            catalog.tileMapWriter().cancel(toDrainingNodes, List.of(), MaintenanceController.CATALOG_TIMEOUT);
         } else if (!next.equals(seats) && next.isMetBy(catalog.view().voters(), map)) {
             LOG.info(
                     "The seats are now {}, and data survives {}",
                     next.seatsBySite(),
                     next.copyRule().description());
             catalog.members().adoptSeatPlan(MaintenanceController.CATALOG_TIMEOUT);
-        } else if (!map.equals(restingMap) && pause.isOver()) {
+        } else if (!map.equals(balancedMap) && pause.isOver()) {
             beginRound(map, seats);
         }
     }
 
     private void beginRound(TileMap map, SeatPlan seats) {
-        int mostArriving = mostArriving();
+        int maxArriving = maxArriving();
         Map<Integer, List<Member>> moves =
-                RebalancePlanner.nextRound(map, new RebalancePlanner.Constraints(seats, _ -> true, mostArriving));
+                RebalancePlanner.nextRound(map, new RebalancePlanner.Constraints(seats, _ -> true, maxArriving));
         if (moves.isEmpty()) {
-            restingMap = map;
+            balancedMap = map;
             return;
         }
         List<Member> active = map.federation().active();
-        Set<Member> able = completenessCollector.collect(active).available();
-        if (!able.containsAll(active)) {
+        Set<Member> available = collector.collect(active).available();
+        if (!available.containsAll(active)) {
             moves = RebalancePlanner.nextRound(
-                    map, new RebalancePlanner.Constraints(seats, able::contains, mostArriving));
+                    map, new RebalancePlanner.Constraints(seats, available::contains, maxArriving));
         }
         if (moves.isEmpty()) {
             pause = new IdleTimeout(PAUSE_IF_BLOCKED);
@@ -85,7 +85,7 @@ public final class Rebalancer implements MaintenancePlanner {
         }
     }
 
-    private int mostArriving() {
+    private int maxArriving() {
         long bytes = catalog.view().datasets().stream()
                 .mapToLong(dataset -> catalog.view().summary(dataset.name()).bytes())
                 .sum();

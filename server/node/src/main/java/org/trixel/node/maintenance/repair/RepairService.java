@@ -72,7 +72,7 @@ public final class RepairService implements AutoCloseable {
             LocalPieces pieces,
             PieceRemovalGuard removals,
             PieceFetcher pieceFetcher,
-            MaintenanceDelay hold) {
+            MaintenanceDelay delay) {
         this.catalog = catalog;
         this.pieces = pieces;
         this.pieceFetcher = pieceFetcher;
@@ -85,9 +85,9 @@ public final class RepairService implements AutoCloseable {
         pieces.onLoss(antiEntropyScan::noteLoss);
         Scrubber scrubber = new Scrubber(expectedPieces, pieces, replay, this::review);
         threads = List.of(
-                loop("anti-entropy-scan", hold, () -> whenDue(antiEntropyScan.due(), antiEntropyScan::run)),
-                loop("re-replication", hold, () -> whenDue(fetchDue, this::fetch)),
-                loop("scrubber", hold, scrubber::restAndScrub));
+                loop("anti-entropy-scan", delay, () -> whenDue(antiEntropyScan.due(), antiEntropyScan::run)),
+                loop("re-replication", delay, () -> whenDue(fetchDue, this::fetch)),
+                loop("scrubber", delay, scrubber::restAndScrub));
     }
 
     /** The pieces that this node lacks at a version; empty if it cannot tell in time. */
@@ -201,11 +201,11 @@ public final class RepairService implements AutoCloseable {
         }
     }
 
-    private static Thread loop(String name, MaintenanceDelay hold, Runnable round) {
+    private static Thread loop(String name, MaintenanceDelay delay, Runnable round) {
         return Thread.ofPlatform().name(name).daemon().start(() -> {
             while (!Thread.currentThread().isInterrupted()) {
                 try {
-                    hold.awaitLifted();
+                    delay.awaitLifted();
                     round.run();
                 } catch (RuntimeException e) {
                     pauseAfter(name, e);

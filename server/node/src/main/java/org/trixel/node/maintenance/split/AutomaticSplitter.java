@@ -20,21 +20,21 @@ import org.trixel.protocol.v1.NodeLoadReport;
 /** Splits hot tiles, a round at a time. A round begins only when the one before has been switched. */
 public final class AutomaticSplitter implements MaintenancePlanner {
     /** Parent and children are both stored until the switch. A round copies this much of all that is held, at most. */
-    private static final double ROOM_A_ROUND = 0.25;
+    private static final double MAX_SHARE_PER_ROUND = 0.25;
 
     private static final Duration BETWEEN_TRIES = Duration.ofMinutes(15);
-    private static final int MAX_REMEMBERED = 10_000;
+    private static final int MAX_CACHED = 10_000;
 
     private final CatalogView catalog;
-    private final SplitProposer splitProposer;
+    private final SplitProposer proposer;
     private final Stopwatch sinceRound = new Stopwatch();
     /** The bytes that tiles had when no division helped. They are weighed again when they have grown by half. */
     private final Cache<Tile, Long> indivisible =
-            CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED).build();
+            CacheBuilder.newBuilder().maximumSize(MAX_CACHED).build();
 
     /** One of these that is hot again has had its split cancelled. Trying at once would copy in vain, round after round. */
     private final Cache<Tile, Boolean> begun = CacheBuilder.newBuilder()
-            .maximumSize(MAX_REMEMBERED)
+            .maximumSize(MAX_CACHED)
             .expireAfterWrite(BETWEEN_TRIES)
             .build();
 
@@ -46,7 +46,7 @@ public final class AutomaticSplitter implements MaintenancePlanner {
 
     public AutomaticSplitter(PeerNetwork network, Catalog catalog) {
         this.catalog = catalog.view();
-        this.splitProposer = new SplitProposer(network, catalog);
+        this.proposer = new SplitProposer(network, catalog);
     }
 
     @Override
@@ -64,7 +64,7 @@ public final class AutomaticSplitter implements MaintenancePlanner {
 
     private void round(TileMap map, SplitSettings settings) {
         long logIndex = catalog.index();
-        LoadSurvey survey = splitProposer.survey(map);
+        LoadSurvey survey = proposer.survey(map);
         List<HotTile> found = HotTiles.find(survey, settings);
         List<HotTile> hot = affordable(found, map, survey);
         Activity now = new Activity(
@@ -76,13 +76,13 @@ public final class AutomaticSplitter implements MaintenancePlanner {
         isAtRest = now.equals(seen) && found.stream().allMatch(this::isIndivisible);
         seen = now;
         List<ChildPlacement.Plan> plans = plans(hot, map);
-        splitProposer.begin(plans, survey, (_, _) -> {});
+        proposer.begin(plans, survey, (_, _) -> {});
         plans.forEach(plan -> begun.put(plan.tileLoad().tile(), true));
     }
 
     private List<HotTile> affordable(List<HotTile> all, TileMap map, LoadSurvey survey) {
         List<HotTile> chosen = new ArrayList<>();
-        double room = ROOM_A_ROUND * bytesOf(survey);
+        double room = MAX_SHARE_PER_ROUND * bytesOf(survey);
         for (HotTile hot : all) {
             Tile tile = hot.tileLoad().tile();
             boolean isFree = begun.getIfPresent(tile) == null
@@ -105,7 +105,7 @@ public final class AutomaticSplitter implements MaintenancePlanner {
     }
 
     private List<ChildPlacement.Plan> plans(List<HotTile> tiles, TileMap map) {
-        Map<Tile, List<SplitForecast>> forecasts = splitProposer.estimate(
+        Map<Tile, List<SplitForecast>> forecasts = proposer.estimate(
                 tiles.stream().map(hot -> hot.tileLoad().tile()).toList(), SplitShape::possibleFor, map);
         List<ChildPlacement.Plan> plans = new ArrayList<>();
         for (HotTile hot : tiles) {

@@ -16,7 +16,7 @@ import org.trixel.model.time.TimeRange;
 /** Some of a tile's cells, owned or halo, that each stand for an equal share of its bytes. */
 final class CellSample {
     /** A child has a piece for each of its parent's, even an empty one. */
-    private static final long BYTES_AN_EMPTY_PIECE = 100;
+    private static final long BYTES_PER_EMPTY_PIECE = 100;
 
     /** The halo is its batch's; the extent and times are its patch's. */
     record Cell(int latitude, int longitude, long time, Halo halo, Box extent, TimeRange times) {}
@@ -44,11 +44,11 @@ final class CellSample {
     }
 
     /** Gives each cell to every child that owns it, or has it in its halo. */
-    SplitForecast forecast(SplitShape splitShape) {
-        List<Tile> children = splitShape.childrenOf(tile);
-        int trixels = children.size() / splitShape.parts();
+    SplitForecast forecast(SplitShape shape) {
+        List<Tile> children = shape.childrenOf(tile);
+        int trixels = children.size() / shape.parts();
         List<int[]> places = placesByLevels.computeIfAbsent(
-                splitShape.levels(),
+                shape.levels(),
                 levels -> cells.stream().map(cell -> placesOf(cell, levels)).toList());
         long[] counts = new long[children.size()];
         for (int first = 0; first < counts.length; first += trixels) {
@@ -62,13 +62,13 @@ final class CellSample {
                 }
             }
         }
-        long headers = Math.min(bytes, pieces * BYTES_AN_EMPTY_PIECE);
-        double bytesACell = (double) (bytes - headers) / Math.max(cells.size(), 1);
+        long headers = Math.min(bytes, pieces * BYTES_PER_EMPTY_PIECE);
+        double bytesPerCell = (double) (bytes - headers) / Math.max(cells.size(), 1);
         return new SplitForecast(
-                splitShape,
+                shape,
                 bytes,
                 Arrays.stream(counts)
-                        .mapToObj(count -> headers + Math.round(count * bytesACell))
+                        .mapToObj(count -> headers + Math.round(count * bytesPerCell))
                         .toList(),
                 slices(children));
     }

@@ -26,10 +26,10 @@ final class ChildPlacement {
 
     private static final double COST_OF_A_DOWN_NODE = 1e6;
     /** Empty children are spread too, since they may yet fill. Each counts as this part of a mean one. */
-    private static final double LIGHTEST = 0.1;
+    private static final double MIN_CHILD_SHARE = 0.1;
 
     private final TileMap map;
-    private final Map<Member, NodeUsage> accounts = new HashMap<>();
+    private final Map<Member, NodeUsage> usages = new HashMap<>();
     private final Map<Set<String>, int[]> slotsBySites = new HashMap<>();
     private final NodeUsage[][] holders = new NodeUsage[TileMap.SLOTS][];
     private final double capacity;
@@ -48,28 +48,28 @@ final class ChildPlacement {
         /** Its part of the tile that is being placed. */
         double siblings;
 
-        NodeUsage(String site, double capacity, boolean isUp, NodeLoadReport heat) {
+        NodeUsage(String site, double capacity, boolean isUp, NodeLoadReport report) {
             this.site = site;
             this.capacity = capacity;
             this.isUp = isUp;
-            bytes = heat.getBytes() + heat.getArrivingBytes();
-            load = heat.getLoad();
+            bytes = report.getBytes() + report.getArrivingBytes();
+            load = report.getLoad();
         }
     }
 
     private ChildPlacement(TileMap map, LoadSurvey survey, ToDoubleFunction<Member> weight) {
         this.map = map;
         for (Member node : map.federation().members()) {
-            NodeLoadReport heat = survey.nodes().getOrDefault(node, NodeLoadReport.getDefaultInstance());
+            NodeLoadReport report = survey.nodes().getOrDefault(node, NodeLoadReport.getDefaultInstance());
             boolean isUp = survey.nodes().containsKey(node);
-            accounts.put(node, new NodeUsage(node.site(), Math.max(weight.applyAsDouble(node), 1e-9), isUp, heat));
+            usages.put(node, new NodeUsage(node.site(), Math.max(weight.applyAsDouble(node), 1e-9), isUp, report));
         }
         Arrays.setAll(
                 holders,
-                slot -> map.holdersOfSlot(slot).stream().map(accounts::get).toArray(NodeUsage[]::new));
-        capacity = total(account -> account.capacity);
-        fairBytes = Math.max(total(account -> account.bytes) / capacity, 1e-9);
-        fairLoad = Math.max(total(account -> account.load) / capacity, 1e-9);
+                slot -> map.holdersOfSlot(slot).stream().map(usages::get).toArray(NodeUsage[]::new));
+        capacity = total(usage -> usage.capacity);
+        fairBytes = Math.max(total(usage -> usage.bytes) / capacity, 1e-9);
+        fairLoad = Math.max(total(usage -> usage.load) / capacity, 1e-9);
     }
 
     /** Returns a pending split for each plan. */
@@ -85,7 +85,7 @@ final class ChildPlacement {
         double[] shares = sharesOf(forecast);
         int[] allowed = slotsBySites.computeIfAbsent(sitesOf(map.slotOf(tile)), this::slotsAt);
         ToDoubleFunction<NodeUsage> cost = costFor(plan.tileLoad());
-        accounts.values().forEach(account -> account.siblings = 0);
+        usages.values().forEach(usage -> usage.siblings = 0);
         Integer[] slots = new Integer[shares.length];
         IntStream.range(0, shares.length)
                 .boxed()
@@ -100,38 +100,38 @@ final class ChildPlacement {
     }
 
     /** A node's fullness, as a multiple of what is fair. Bytes and load count as the tile is heavy in each. */
-    private ToDoubleFunction<NodeUsage> costFor(TileLoad heat) {
-        double byLoad = heat.load() / holders[map.slotOf(heat.tile())].length / fairLoad;
-        double loadPart = byLoad == 0 ? 0 : byLoad / (byLoad + heat.bytes() / fairBytes);
-        double spread = SPREAD * fairSpread(heat.tile());
+    private ToDoubleFunction<NodeUsage> costFor(TileLoad tileLoad) {
+        double byLoad = tileLoad.load() / holders[map.slotOf(tileLoad.tile())].length / fairLoad;
+        double loadPart = byLoad == 0 ? 0 : byLoad / (byLoad + tileLoad.bytes() / fairBytes);
+        double spread = SPREAD * fairSpread(tileLoad.tile());
         return node ->
                 (1 - loadPart) * node.bytes / fairBytes + loadPart * node.load / fairLoad + spread * node.siblings;
     }
 
     private int cheapest(int[] allowed, int first, ToDoubleFunction<NodeUsage> cost, double added) {
         int best = allowed[first];
-        double least = Double.MAX_VALUE;
+        double minCost = Double.MAX_VALUE;
         for (int index = 0; index < allowed.length; index++) {
             int slot = allowed[(first + index) % allowed.length];
             double sum = 0;
             for (NodeUsage node : holders[slot]) {
                 sum += node.isUp ? (cost.applyAsDouble(node) + added / 2) / node.capacity : COST_OF_A_DOWN_NODE;
             }
-            if (sum < least) {
-                least = sum;
+            if (sum < minCost) {
+                minCost = sum;
                 best = slot;
             }
         }
         return best;
     }
 
-    private void charge(int slot, TileLoad heat, double share) {
+    private void charge(int slot, TileLoad tileLoad, double share) {
         for (NodeUsage node : holders[slot]) {
-            long twins = Arrays.stream(holders[slot])
+            long holdersAtSite = Arrays.stream(holders[slot])
                     .filter(other -> other.site.equals(node.site))
                     .count();
-            node.bytes += share * heat.bytes();
-            node.load += share * heat.loadBySite().getOrDefault(node.site, 0.0) / twins;
+            node.bytes += share * tileLoad.bytes();
+            node.load += share * tileLoad.loadBySite().getOrDefault(node.site, 0.0) / holdersAtSite;
             node.siblings += share;
         }
     }
@@ -142,11 +142,11 @@ final class ChildPlacement {
     }
 
     private double total(ToDoubleFunction<NodeUsage> figure) {
-        return accounts.values().stream().mapToDouble(figure).sum();
+        return usages.values().stream().mapToDouble(figure).sum();
     }
 
     private static double[] sharesOf(SplitForecast forecast) {
-        double lightest = LIGHTEST / forecast.children().size();
+        double lightest = MIN_CHILD_SHARE / forecast.children().size();
         return forecast.children().stream()
                 .mapToDouble(bytes -> Math.max(lightest, (double) bytes / Math.max(forecast.bytes(), 1)))
                 .toArray();

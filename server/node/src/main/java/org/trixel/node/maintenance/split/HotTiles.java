@@ -45,20 +45,20 @@ final class HotTiles {
         Map<String, Double> loadLimits = loadLimits(survey, settings);
         double smallest = MIN_FOR_LOAD * settings.floorBytes();
         return survey.tiles().stream()
-                .flatMap(heat -> judge(heat, byteLimit, loadLimits, smallest).stream())
+                .flatMap(tile -> judge(tile, byteLimit, loadLimits, smallest).stream())
                 .sorted(Comparator.comparingDouble(HotTile::excess).reversed())
                 .toList();
     }
 
     private static Optional<HotTile> judge(
-            TileLoad heat, double byteLimit, Map<String, Double> loadLimits, double smallest) {
-        double byLoad = heat.loadBySite().entrySet().stream()
+            TileLoad tile, double byteLimit, Map<String, Double> loadLimits, double smallest) {
+        double byLoad = tile.loadBySite().entrySet().stream()
                 .mapToDouble(site -> site.getValue() / loadLimits.getOrDefault(site.getKey(), Double.MAX_VALUE))
                 .max()
                 .orElse(0);
-        double excess = Math.max(heat.bytes() / byteLimit, heat.bytes() > 2 * smallest ? byLoad : 0);
-        long childBytes = (long) Math.max(heat.bytes() / excess / HEADROOM, smallest);
-        return excess > 1 ? Optional.of(new HotTile(heat, excess, Math.max(childBytes, 1))) : Optional.empty();
+        double excess = Math.max(tile.bytes() / byteLimit, tile.bytes() > 2 * smallest ? byLoad : 0);
+        long childBytes = (long) Math.max(tile.bytes() / excess / HEADROOM, smallest);
+        return excess > 1 ? Optional.of(new HotTile(tile, excess, Math.max(childBytes, 1))) : Optional.empty();
     }
 
     private static double byteLimit(Collection<NodeLoadReport> nodes, SplitSettings settings) {

@@ -26,7 +26,7 @@ public record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
             return loadBySite.values().stream().mapToDouble(Double::doubleValue).sum();
         }
 
-        private TileLoad and(TileLoad other) {
+        private TileLoad combine(TileLoad other) {
             Map<String, Double> loads = new HashMap<>(loadBySite);
             other.loadBySite.forEach((site, load) -> loads.merge(site, load, Double::sum));
             return new TileLoad(tile, Math.max(bytes, other.bytes), loads);
@@ -50,10 +50,10 @@ public record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
     /** The tiles that any node named. */
     public List<TileLoad> tiles() {
         Map<Tile, TileLoad> tiles = new TreeMap<>();
-        nodes.forEach((node, heat) -> heat.getHottestList().forEach(named -> {
+        nodes.forEach((node, report) -> report.getHottestList().forEach(named -> {
             Tile tile = ModelWire.decode(named.getTile());
             tiles.merge(
-                    tile, new TileLoad(tile, named.getBytes(), Map.of(node.site(), named.getLoad())), TileLoad::and);
+                    tile, new TileLoad(tile, named.getBytes(), Map.of(node.site(), named.getLoad())), TileLoad::combine);
         }));
         return List.copyOf(tiles.values());
     }

@@ -29,14 +29,14 @@ import org.trixel.protocol.v1.TileSelectionProto;
 
 /** One operator's request to split some tiles. It begins the splits and watches; the maintenance controller switches them. */
 public final class ManualSplit {
-    private static final Duration CATALOG_WAIT = Duration.ofSeconds(10);
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PAUSE = Duration.ofMillis(300);
 
     private final PeerNetwork network;
     private final Catalog catalog;
-    private final SplitProposer splitProposer;
+    private final SplitProposer proposer;
     private final List<Tile> tiles;
-    private final SplitShape splitShape;
+    private final SplitShape shape;
     private final IdleTimeout idleTimeout;
     /** The bytes of all copies of a tile's children. */
     private final Map<Tile, Long> expected = new HashMap<>();
@@ -49,19 +49,19 @@ public final class ManualSplit {
     public ManualSplit(PeerNetwork network, Catalog catalog, SplitRequest request) {
         this.network = network;
         this.catalog = catalog;
-        splitProposer = new SplitProposer(network, catalog);
+        proposer = new SplitProposer(network, catalog);
         tiles = request.getTilesList().stream()
                 .map(ModelWire::decode)
                 .distinct()
                 .toList();
-        splitShape = SplitShape.of(request.getShape());
+        shape = SplitShape.of(request.getShape());
         idleTimeout = new IdleTimeout(Duration.ofMillis(request.getTimeoutMillis()));
     }
 
     public void run(Consumer<Progress> replies) {
-        catalog.sync(CATALOG_WAIT);
+        catalog.sync(CATALOG_TIMEOUT);
         tiles.forEach(this::check);
-        SplitLimits.checkPeriods(tiles, splitShape, catalog.view());
+        SplitLimits.checkPeriods(tiles, shape, catalog.view());
         State last = new State(0, 0);
         double shown = 0;
         while (last.switched() < tiles.size()) {
@@ -84,7 +84,7 @@ public final class ManualSplit {
 
     private void check(Tile tile) {
         TileMap map = catalog.view().tileMap();
-        splitShape.childrenOf(tile);
+        shape.childrenOf(tile);
         if (!map.isLeaf(tile) && !map.isSplit(tile)) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
@@ -111,7 +111,7 @@ public final class ManualSplit {
 
     /** This node's view may lag behind its own proposal. */
     private boolean hasNoSplit(Tile tile) {
-        catalog.sync(CATALOG_WAIT);
+        catalog.sync(CATALOG_TIMEOUT);
         return catalog.view().tileMap().splitOf(tile).isEmpty();
     }
 
@@ -124,12 +124,12 @@ public final class ManualSplit {
         if (next.isEmpty()) {
             return;
         }
-        Map<Tile, List<SplitForecast>> forecasts = splitProposer.estimate(next, _ -> List.of(splitShape), map);
+        Map<Tile, List<SplitForecast>> forecasts = proposer.estimate(next, _ -> List.of(shape), map);
         List<ChildPlacement.Plan> plans = next.stream()
-                .map(tile -> plan(tile, forecasts.getOrDefault(tile, List.of(SplitForecast.even(splitShape, 0))), map))
+                .map(tile -> plan(tile, forecasts.getOrDefault(tile, List.of(SplitForecast.even(shape, 0))), map))
                 .toList();
         try {
-            splitProposer.begin(plans, splitProposer.survey(map), SplitLimits::checkSmallLeaves);
+            proposer.begin(plans, proposer.survey(map), SplitLimits::checkSmallLeaves);
             begun.addAll(next);
         } catch (TrixelException e) {
             if (e.code() != ErrorCode.STALE_MAP) {

@@ -58,7 +58,7 @@ public final class ScanLoadTracker {
         totalSeconds += seconds;
         tiles.merge(tile, new DecayingLoad(seconds, now), DecayingLoad::plus);
         if (tiles.size() > MAX_TILES) {
-            forgetColderHalf(now);
+            forgetIdlerHalf(now);
         }
     }
 
@@ -79,7 +79,7 @@ public final class ScanLoadTracker {
         return totalSeconds;
     }
 
-    private void forgetColderHalf(Duration now) {
+    private void forgetIdlerHalf(Duration now) {
         byTile().entrySet().stream()
                 .sorted(Comparator.comparingDouble(Map.Entry::getValue))
                 .limit(MAX_TILES / 2)

@@ -13,9 +13,9 @@ import java.util.List;
 record SplitForecast(SplitShape shape, long bytes, List<Long> children, double slices) {
 
     /** For a tile that is empty, or whose holders do not say. */
-    static SplitForecast even(SplitShape splitShape, long bytes) {
-        int count = splitShape.parts() << 2 * splitShape.levels();
-        return new SplitForecast(splitShape, bytes, Collections.nCopies(count, bytes / count), 1);
+    static SplitForecast even(SplitShape shape, long bytes) {
+        int count = shape.parts() << 2 * shape.levels();
+        return new SplitForecast(shape, bytes, Collections.nCopies(count, bytes / count), 1);
     }
 
     long largest() {

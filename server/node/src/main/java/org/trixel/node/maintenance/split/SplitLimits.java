@@ -29,12 +29,12 @@ final class SplitLimits {
      * Datasets with no cells in the tile yet count too. Halos in space are left to {@link #checkGrowth}: wide ones are
      * usual for small, coarse datasets, and must not keep a fine dataset's tiles from being split.
      */
-    static void checkPeriods(List<Tile> tiles, SplitShape splitShape, CatalogView catalog) {
-        if (splitShape.parts() == 1 || tiles.isEmpty()) {
+    static void checkPeriods(List<Tile> tiles, SplitShape shape, CatalogView catalog) {
+        if (shape.parts() == 1 || tiles.isEmpty()) {
             return;
         }
         long shortest =
-                tiles.stream().mapToLong(tile -> tile.period().length()).min().orElseThrow() / splitShape.parts();
+                tiles.stream().mapToLong(tile -> tile.period().length()).min().orElseThrow() / shape.parts();
         for (Dataset dataset : catalog.datasets()) {
             if (!dataset.schema().isTimeless()
                     && HaloCost.copiesInTime(dataset.ingestHalo(), shortest) > HaloCost.MAX_COPIES) {

@@ -15,11 +15,11 @@ final class SplitPolicy {
     private static final double MAX_GROWTH = 0.5;
 
     // Costs are in shares of the tile's bytes, as growth is.
-    private static final double COST_A_CHILD = 0.002;
+    private static final double COST_PER_CHILD = 0.002;
     /** Slivers of patches take more bytes and more time a cell: see journal/hot-tiles.md. */
-    private static final double COST_A_SLICE = 0.2;
+    private static final double COST_PER_SLICE = 0.2;
     /** A child that is still too large will be copied again, and is a job's slowest part until then. */
-    private static final double COST_A_DOUBLING = 0.3;
+    private static final double COST_PER_DOUBLING = 0.3;
     /** Parts in time do not spread a job about one moment, and lengthen a series' list of tiles. */
     private static final double COST_OF_TIME = 0.03;
 
@@ -37,9 +37,9 @@ final class SplitPolicy {
     private static double cost(SplitForecast forecast, long childBytes) {
         double doublings = Math.log(Math.max(1, (double) forecast.largest() / childBytes)) / Math.log(2);
         return forecast.growth()
-                + COST_A_CHILD * forecast.children().size()
-                + COST_A_SLICE * (forecast.slices() - 1)
-                + COST_A_DOUBLING * doublings
+                + COST_PER_CHILD * forecast.children().size()
+                + COST_PER_SLICE * (forecast.slices() - 1)
+                + COST_PER_DOUBLING * doublings
                 + (forecast.shape().parts() > 1 ? COST_OF_TIME : 0);
     }
 }

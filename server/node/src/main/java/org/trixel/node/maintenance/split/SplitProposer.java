@@ -34,9 +34,9 @@ final class SplitProposer {
     static final int MAX_AT_ONCE = 32;
 
     /** Keeps a node's report under a kilobyte. Further hot tiles come up in later rounds. */
-    private static final int TILES_A_REPORT = 8;
+    private static final int TILES_PER_REPORT = 8;
 
-    private static final Duration CATALOG_WAIT = Duration.ofSeconds(10);
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
 
     private final PeerNetwork network;
     private final Catalog catalog;
@@ -47,18 +47,18 @@ final class SplitProposer {
     }
 
     LoadSurvey survey(TileMap map) {
-        LoadRequest request = LoadRequest.newBuilder().setLimit(TILES_A_REPORT).build();
+        LoadRequest request = LoadRequest.newBuilder().setLimit(TILES_PER_REPORT).build();
         return LoadSurvey.take(network, map.federation().members(), request);
     }
 
     /** A tile is left out if none of its holders has any of it, or answers. */
-    Map<Tile, List<SplitForecast>> estimate(List<Tile> tiles, Function<Tile, List<SplitShape>> divisions, TileMap map) {
+    Map<Tile, List<SplitForecast>> estimate(List<Tile> tiles, Function<Tile, List<SplitShape>> shapes, TileMap map) {
         Map<Tile, List<SplitForecast>> forecasts = new ConcurrentHashMap<>();
         TaskGroup.forEach(
                 tiles,
                 tile -> map.holders(tile).stream()
                         .sorted(Comparator.comparing(network::isSuspect))
-                        .flatMap(holder -> weighAt(holder, tile, divisions.apply(tile)).stream())
+                        .flatMap(holder -> estimateAt(holder, tile, shapes.apply(tile)).stream())
                         .findFirst()
                         .ifPresent(found -> forecasts.put(tile, found)));
         return forecasts;
@@ -80,22 +80,22 @@ final class SplitProposer {
             Federation nodes = map.federation();
             List<TileSplit> splits =
                     ChildPlacement.place(open, map, survey, node -> nodes.isActive(node) ? nodes.weight(node) : 0);
-            catalog.tileMapWriter().begin(map, Map.of(), splits, CATALOG_WAIT);
+            catalog.tileMapWriter().begin(map, Map.of(), splits, CATALOG_TIMEOUT);
             splits.forEach(split -> LOG.info(
                     "Splitting {} by {} levels and into {} parts", split.tile(), split.levels(), split.parts()));
         }
     }
 
-    private Optional<List<SplitForecast>> weighAt(Member holder, Tile tile, List<SplitShape> divisions) {
+    private Optional<List<SplitForecast>> estimateAt(Member holder, Tile tile, List<SplitShape> shapes) {
         SplitEstimateRequest request = SplitEstimateRequest.newBuilder()
                 .setTile(ModelWire.encode(tile))
-                .addAllShapes(divisions.stream().map(SplitShape::encode).toList())
+                .addAllShapes(shapes.stream().map(SplitShape::encode).toList())
                 .build();
         try {
             SplitEstimateReply reply = network.call(holder, PeersGrpc.getEstimateSplitMethod(), request);
-            return Optional.of(IntStream.range(0, divisions.size())
+            return Optional.of(IntStream.range(0, shapes.size())
                             .mapToObj(index -> new SplitForecast(
-                                    divisions.get(index),
+                                    shapes.get(index),
                                     reply.getBytes(),
                                     reply.getShapes(index).getBytesList(),
                                     reply.getShapes(index).getSlices()))

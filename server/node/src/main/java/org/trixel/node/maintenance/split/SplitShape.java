@@ -12,16 +12,16 @@ record SplitShape(int levels, int parts) {
 
     /** Those that an automatic split chooses from. None, if the tile is as small as tiles get. */
     static List<SplitShape> possibleFor(Tile tile) {
-        List<SplitShape> divisions = new ArrayList<>();
-        long mostParts = tile.period().length() / TileSplit.MIN_PERIOD_MILLIS;
+        List<SplitShape> shapes = new ArrayList<>();
+        long maxParts = tile.period().length() / TileSplit.MIN_PERIOD_MILLIS;
         for (int levels = 0; tile.trixel().level() + levels <= TileSplit.FINEST_LEVEL; levels++) {
             for (int parts = levels == 0 ? 2 : 1;
-                    parts <= Math.min(mostParts, MAX_CHILDREN >> 2 * levels);
+                    parts <= Math.min(maxParts, MAX_CHILDREN >> 2 * levels);
                     parts *= 2) {
-                divisions.add(new SplitShape(levels, parts));
+                shapes.add(new SplitShape(levels, parts));
             }
         }
-        return divisions;
+        return shapes;
     }
 
     static SplitShape of(SplitShapeProto proto) {

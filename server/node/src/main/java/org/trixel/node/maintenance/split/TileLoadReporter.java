@@ -67,8 +67,8 @@ public final class TileLoadReporter {
                     tally.add(tile, bytes);
                 }
             });
-            NodeLoadReport.Builder heat = tally.finish();
-            return heat.setLoad(heat.getLoad() + (request.hasSelection() ? 0 : load.ofOtherTiles()))
+            NodeLoadReport.Builder report = tally.finish();
+            return report.setLoad(report.getLoad() + (request.hasSelection() ? 0 : load.ofOtherTiles()))
                     .setBytesStored(store.bytesStored())
                     .setScanSeconds(load.totalSeconds())
                     .build();

@@ -27,7 +27,7 @@ import org.trixel.protocol.v1.TileLoadReport;
 /** Answers {@code map}: the leaves of some place and time, with what their holders say of them now. */
 public final class TileMapService {
     private static final int MAX_LEAVES = 10_000;
-    private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Comparator<TileLoad> LARGEST =
             Comparator.comparingLong(TileLoad::bytes).reversed().thenComparing(TileLoad::tile);
@@ -47,10 +47,10 @@ public final class TileMapService {
                     ErrorCode.BAD_ARGUMENT, "A map lists from 1 to %d tiles, not %d.", MAX_LEAVES, limit);
         }
         TileSelection selection = TileSelection.of(request.getSelection());
-        catalog.sync(CATALOG_WAIT);
+        catalog.sync(CATALOG_TIMEOUT);
         TileMap map = catalog.view().tileMap();
         List<Member> members = map.federation().members();
-        LoadSurvey survey = LoadSurvey.take(network, members, heatRequest(request));
+        LoadSurvey survey = LoadSurvey.take(network, members, loadRequest(request));
         List<TileLoad> leaves = leaves(map, survey, selection, request);
         return MapReply.newBuilder()
                 .setIndex(map.index())
@@ -69,17 +69,17 @@ public final class TileMapService {
     }
 
     /** One more than the limit, to tell whether there are more. */
-    private static LoadRequest heatRequest(MapRequest request) {
-        LoadRequest.Builder heat = LoadRequest.newBuilder().setLimit(request.getLimit() + 1);
+    private static LoadRequest loadRequest(MapRequest request) {
+        LoadRequest.Builder load = LoadRequest.newBuilder().setLimit(request.getLimit() + 1);
         if (request.getSelection().hasTimes() || request.getSelection().hasTrixel()) {
-            heat.setSelection(request.getSelection());
+            load.setSelection(request.getSelection());
         }
-        return heat.build();
+        return load.build();
     }
 
     private static List<TileLoad> leaves(TileMap map, LoadSurvey survey, TileSelection selection, MapRequest request) {
         Map<Tile, TileLoad> leaves = new LinkedHashMap<>();
-        survey.tiles().stream().filter(heat -> map.isLeaf(heat.tile())).forEach(heat -> leaves.put(heat.tile(), heat));
+        survey.tiles().stream().filter(load -> map.isLeaf(load.tile())).forEach(load -> leaves.put(load.tile(), load));
         if (request.getSelection().hasTimes()) {
             leavesOf(selection, map)
                     .limit(request.getLimit() + 1L)
@@ -113,17 +113,17 @@ public final class TileMapService {
                 .sorted(LARGEST);
     }
 
-    private static MapReply.Leaf describe(TileLoad heat, TileMap map) {
-        int slot = map.slotOf(heat.tile());
+    private static MapReply.Leaf describe(TileLoad load, TileMap map) {
+        int slot = map.slotOf(load.tile());
         MapReply.Leaf.Builder leaf = MapReply.Leaf.newBuilder()
                 .setReport(TileLoadReport.newBuilder()
-                        .setTile(ModelWire.encode(heat.tile()))
-                        .setBytes(heat.bytes())
-                        .setLoad(heat.load()))
+                        .setTile(ModelWire.encode(load.tile()))
+                        .setBytes(load.bytes())
+                        .setLoad(load.load()))
                 .setSlot(slot)
                 .addAllHolders(names(map.holdersOfSlot(slot)))
                 .addAllMovingTo(names(map.moves().getOrDefault(slot, List.of())));
-        map.splitOf(heat.tile())
+        map.splitOf(load.tile())
                 .ifPresent(split -> leaf.setPendingSplit(
                         SplitShapeProto.newBuilder().setLevels(split.levels()).setParts(split.parts())));
         return leaf.build();

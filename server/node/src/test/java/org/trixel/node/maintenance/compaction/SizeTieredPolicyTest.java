@@ -43,7 +43,7 @@ class SizeTieredPolicyTest {
     }
 
     @Test
-    void noMergeMakesAPieceTooLargeAndCompactionComesToAnEnd() {
+    void compactionMakesNoPieceTooLargeAndComesToAnEnd() {
         List<SizeTieredPolicy.Size> batches =
                 new ArrayList<>(Collections.nCopies(96, new SizeTieredPolicy.Size(1 << 20, 200_000, 1)));
         compact(batches, true);
@@ -53,7 +53,7 @@ class SizeTieredPolicyTest {
     }
 
     @Test
-    void noMergeMakesASupplementTooLargeToGather() {
+    void compactionMakesNoSupplementTooLargeToGather() {
         List<SizeTieredPolicy.Size> batches =
                 new ArrayList<>(Collections.nCopies(36, new SizeTieredPolicy.Size(9 << 20, 80_000, 1)));
         compact(batches, new Halo(2_000_000_000, 0), true);

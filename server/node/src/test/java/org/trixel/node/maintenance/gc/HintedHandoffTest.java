@@ -119,7 +119,7 @@ class HintedHandoffTest implements PeerNetwork {
     }
 
     @Test
-    void aHoldersDamagedCopyDoesNotCount() {
+    void aHoldersCorruptCopyDoesNotCount() {
         byte[] damaged = OneNode.PIECE.clone();
         damaged[damaged.length - 10]++;
         returned.put(Map.of(key, damaged));

@@ -113,7 +113,7 @@ class PieceSweeperTest {
 
     /** The entries that it has yet to replay may be those that made it a holder. */
     @Test
-    void aRestartedNodeJudgesNoCopySpareUntilItHasCaughtUp() {
+    void aRestartedNodeJudgesNoCopySurplusUntilItHasCaughtUp() {
         PieceKey aborted = node.receive();
         node.ingestRegistry.abort(aborted.batch().ingest(), SOON);
         node.commit(key, node.holders);

@@ -116,7 +116,7 @@ class RepairProgressTest {
     }
 
     @Test
-    void theLargestPieceIsServedOrMerged() {
+    void theLargestPieceIsServedOrCompacted() {
         work.run(
                 () -> {
                     MemoryAccount.current().add(MemoryUse.PIECES, DerivedPiece.MAX_BYTES);

@@ -21,7 +21,7 @@ import org.trixel.protocol.v1.SplitEstimateRequest;
 
 class SplitEstimatorTest {
     @Test
-    void aFewTilesAreWeighedAtOnceAndTheirBatchesAreNotListed() {
+    void aFewSplitsAreEstimatedAtOnceAndTheirBatchesAreNotListed() {
         AtomicInteger running = new AtomicInteger();
         AtomicInteger peak = new AtomicInteger();
         CatalogView catalog = Reflection.newProxy(CatalogView.class, (_, method, _) -> switch (method.getName()) {

@@ -77,7 +77,7 @@ class SplitPolicyTest {
     }
 
     @Test
-    void theSmallestTileHasNoDivision() {
+    void theSmallestTileHasNoSplitShape() {
         assertThat(SplitShape.possibleFor(new Tile(new Trixel(8L << 24), new TimeRange(0, 60_000))))
                 .isEmpty();
     }

@@ -39,15 +39,15 @@ final class Surveys {
     Surveys with(Tile tile, long bytes, double load) {
         for (Member holder : map.holders(tile)) {
             double own = holder.equals(map.holders(tile).getFirst()) ? load : 0;
-            NodeLoadReport.Builder heat = nodes.get(holder).toBuilder();
-            heat.addHottestBuilder()
+            NodeLoadReport.Builder report = nodes.get(holder).toBuilder();
+            report.addHottestBuilder()
                     .setTile(ModelWire.encode(tile))
                     .setBytes(bytes)
                     .setLoad(own);
             nodes.put(
                     holder,
-                    heat.setBytes(heat.getBytes() + bytes)
-                            .setLoad(heat.getLoad() + own)
+                    report.setBytes(report.getBytes() + bytes)
+                            .setLoad(report.getLoad() + own)
                             .build());
         }
         return this;
