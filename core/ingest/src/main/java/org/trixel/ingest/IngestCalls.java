@@ -8,16 +8,23 @@ import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
 
 /**
- * What an {@link IngestPipeline} asks of the federation: over the network in a loader, and directly in a node. Each means what
- * the call of its name does in {@code client.proto}, and is safe to repeat. Thread-safe.
+ * The calls that an {@link IngestPipeline} makes to the federation. A bulk loader implements them as RPCs of
+ * {@code client.proto}; a node that cuts a streamed ingest calls its own services directly. Each is safe to repeat.
+ * Implementations are thread-safe.
  */
 public interface IngestCalls {
+    /** Stores a parcel of pieces, and returns once the copy rule is met for each. */
     Receipts replicate(ReplicateRequest request);
 
+    /** Renews the ingest's lease, so that its uncommitted pieces are not swept. */
     void renew(UUID ingest, Duration timeout);
 
+    /** Aborts the ingest, unless it has committed. The RPC is named {@code Abandon}. */
     void abort(UUID ingest, Duration timeout);
 
-    /** The manifest lacks its {@code seen_version}, which only the client that waits for the ingest can give. */
+    /**
+     * Makes the ingest visible. The implementation fills in the manifest's {@code seen_version}, which only the client
+     * that waits for the ingest can give.
+     */
     Committed commit(IngestManifest manifest);
 }

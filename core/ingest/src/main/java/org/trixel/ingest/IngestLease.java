@@ -8,9 +8,16 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 
-/** Tells the federation that an ingest is still wanted, for as long as it runs; and that it is not, if it fails. */
+/**
+ * The lease of an uncommitted ingest. A background thread renews it in the catalog for as long as the
+ * {@link IngestPipeline} runs; without renewals, nodes take the client for dead, abort the ingest and sweep its pieces.
+ * Closing the lease before the commit aborts the ingest at once.
+ */
 final class IngestLease implements AutoCloseable {
-    /** Abandoning only saves the federation some waiting, so it is not worth much of the user's. */
+    /**
+     * Aborting only saves the federation from waiting for the lease to expire, so it is not worth much of the user's
+     * time.
+     */
     private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(2);
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
@@ -21,7 +28,7 @@ final class IngestLease implements AutoCloseable {
     private volatile @Nullable TrixelException abortedBy;
     private boolean hasPieces;
 
-    /** An ingest that is shorter than one period costs the catalog nothing. */
+    /** Starts renewing after one period, so an ingest that is shorter than that costs the catalog nothing. */
     IngestLease(IngestCalls calls, UUID ingest, Duration period) {
         this.calls = calls;
         this.ingest = ingest;
@@ -63,7 +70,10 @@ final class IngestLease implements AutoCloseable {
         }
     }
 
-    /** If a commit's outcome is unknown, the catalog settles it: whichever it has first stands. */
+    /**
+     * Stops renewing, and aborts the ingest unless it is known to have committed. If a commit's outcome is unknown, the
+     * catalog settles it: whichever of the commit and the abort it has first stands.
+     */
     @Override
     public void close() {
         renewer.close();

@@ -43,8 +43,20 @@ import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.protocol.v1.TileSetProto;
 
 /**
- * One attempt at an ingest, under an id of its own: cuts sources into batches, has their pieces replicated meanwhile,
- * and commits. Closing it before it has committed aborts it. For one thread at a time.
+ * One attempt at an ingest, from cells to commit. It runs on the coordinator for a streamed ingest, and in the client
+ * for a bulk loader. The caller drives it in three steps:
+ *
+ * <ol>
+ *   <li>{@link #add} each source. A {@link PieceCutter} cuts the cells into batches, each with one piece for every tile
+ *       that it touches. While the next batch is cut, the last one's pieces are packed into parcels and replicated in
+ *       parallel.
+ *   <li>{@link #finish}, which returns when every piece has its copies.
+ *   <li>{@link #commit}, which sends the catalog a manifest of the units, tiles and receipts, and so makes all the
+ *       cells visible at once.
+ * </ol>
+ *
+ * <p>Each attempt has a fresh ingest id, and holds an {@link IngestLease}. Closing it before it has committed aborts
+ * it. Only one thread may call it at a time.
  */
 public final class IngestPipeline implements AutoCloseable {
     /** A parcel is sent once it holds this much. */
@@ -64,7 +76,7 @@ public final class IngestPipeline implements AutoCloseable {
 
     private final List<SentBatch> batches = new ArrayList<>();
 
-    /** For each of the cutter's units. */
+    /** The experiment of each of the cutter's units. */
     private final List<Experiment> experiments = new ArrayList<>();
 
     private final IngestLease lease;
@@ -74,7 +86,10 @@ public final class IngestPipeline implements AutoCloseable {
     private final AtomicLong manifestBytes = new AtomicLong();
 
     /**
-     * @param batchBytes the {@link PieceCutter}'s budget. An upload holds up to three times as much, and one band as it is read.
+     * The limits and timeouts of an attempt.
+     *
+     * @param batchBytes the {@link PieceCutter}'s budget. The pipeline holds up to three times as much, and one band of
+     *     rows as it is read.
      * @param maxManifestBytes an ingest whose units and receipts come to more is refused, as soon as they do
      * @param renewalPeriod how often the ingest's lease is renewed
      * @param timeout how long a call may wait without progress
@@ -87,8 +102,9 @@ public final class IngestPipeline implements AutoCloseable {
             Duration renewalPeriod,
             Duration timeout) {}
 
+    /** Is told of an attempt's progress. */
     public interface Listener {
-        /** Called on the thread that cuts, before each batch is sent. It may throw, to end the upload. */
+        /** Called on the thread that cuts, before each batch is sent. It may throw, to end the attempt. */
         default void beforeBatch() {}
 
         /** About this many more cells have all their copies. Called on any thread. */
@@ -130,14 +146,17 @@ public final class IngestPipeline implements AutoCloseable {
         senders.awaitAll();
     }
 
-    /** Call {@link #finish} first. After a {@code WRITE_CONFLICT} the attempt is still open, and this may be called again. */
+    /**
+     * Call {@link #finish} first. After a {@code WRITE_CONFLICT} the attempt is still open, and this may be called
+     * again.
+     */
     public Committed commit() {
         Committed outcome = commitOrAbort(manifest(cutter.units()));
         lease.committed();
         return outcome;
     }
 
-    /** Those that were given a place, each counted once at each step. */
+    /** The cells that have been cut so far, each counted once at each step. Dropped cells are left out. */
     public long cells() {
         return cutter.cells();
     }
@@ -148,8 +167,9 @@ public final class IngestPipeline implements AutoCloseable {
     }
 
     /**
-     * A refusal is not final: an earlier try, held up at another node, may yet commit with renewed receipts. Were the
-     * ingest started again before this attempt is aborted, it could take effect twice, and undo a later one.
+     * Commits; on a {@code STALE_INGEST} refusal, aborts and asks again. Such a refusal is not final: an earlier try,
+     * held up at another node, may yet commit with renewed receipts. Were the ingest started again before this attempt
+     * is aborted, it could take effect twice, and undo a later one.
      */
     private Committed commitOrAbort(IngestManifest manifest) {
         try {

@@ -14,8 +14,8 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.protocol.v1.Slab;
 
 /**
- * A slab whose arrays have been checked and decompressed, and are handed out from front to back. Whatever is wrong with
- * it is an {@link IllegalArgumentException}.
+ * One slab of a streamed ingest, whose arrays have been checked and decompressed. {@link SlabSource} takes its cells
+ * from front to back. Anything wrong with the slab is reported as an {@link IllegalArgumentException}. Not thread-safe.
  */
 final class DecodedSlab {
     private record Layer(ByteBuffer numbers, boolean isFloat64, Packing packing) {}
@@ -52,7 +52,7 @@ final class DecodedSlab {
         return slab.getCells() - next;
     }
 
-    /** Room for so many cells of a layer, with the type and packing that it has here. */
+    /** Allocates an array for some cells of a layer, with the type and packing that the layer has in this slab. */
     LayerValues allocate(int layer, int cells) {
         Layer of = layers.get(layer);
         return of.isFloat64()

@@ -9,17 +9,17 @@ import java.nio.ByteOrder;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 
-/** The arrays in a slab: little-endian numbers, which may be compressed. */
+/** Encodes and decodes the arrays in a slab: little-endian numbers, optionally compressed with Zstandard. */
 final class SlabArrays {
-    /** Of all of a slab's arrays, not compressed. */
+    /** The limit on all of a slab's arrays together, before compression. */
     static final int MAX_SLAB_BYTES = 4 << 20;
 
-    /** It only has to squeeze out the zeros of sparse fields, faster than a network carries them. */
+    /** A fast level: it only has to squeeze out the zeros of sparse fields, faster than a network carries them. */
     private static final int ZSTD_LEVEL = -1;
 
     private SlabArrays() {}
 
-    /** What a slab holds of each cell's position and time. */
+    /** The bytes that a slab holds for each cell's position and time. */
     static int positionBytes(Geometry geometry) {
         return switch (geometry) {
             case RectilinearGrid _ -> 0;
@@ -32,12 +32,15 @@ final class SlabArrays {
         return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // Every buffer comes from allocate(), so it is the whole of its array.
     static ByteString encode(ByteBuffer numbers, boolean isCompressed) {
         return UnsafeByteOperations.unsafeWrap(
                 isCompressed ? Zstd.compress(numbers.array(), ZSTD_LEVEL) : numbers.array());
     }
 
-    /** Throws {@link IllegalArgumentException} unless it has exactly so many bytes. Never allocates more. */
+    /**
+     * Throws {@link IllegalArgumentException} unless the array decodes to exactly {@code bytes}. Never allocates more.
+     */
     static ByteBuffer decode(ByteString array, int bytes, boolean isCompressed) {
         try {
             ByteBuffer numbers = isCompressed

@@ -25,8 +25,10 @@ import org.trixel.protocol.v1.Slab;
 import org.trixel.protocol.v1.SlabSourceProto;
 
 /**
- * The cells that a client streams, as a source for the cutter. It holds one band at a time: {@link #fetch} takes the
- * band's cells from the slabs and checks them, so bands must be fetched in the order in which their cells come.
+ * The node's side of a streamed ingest's data: presents the slabs that a client's {@link SlabWriter} sends as a
+ * {@link CellSource} for the piece cutter, and trusts nothing in them. It holds one band of rows at a time.
+ * {@link #fetch} takes the band's cells from the slabs and checks them, so bands must be fetched in the order in which
+ * their cells arrive.
  */
 public final class SlabSource implements CellSource {
     private static final int MAX_NAME_LENGTH = 200;
@@ -47,7 +49,11 @@ public final class SlabSource implements CellSource {
     private CellPositions bandPositions = noPositions();
     private PositionDigest digest = new PositionDigest();
 
-    /** @param slabs blocks until the next one has come */
+    /**
+     * Checks a source's header.
+     *
+     * @param slabs blocks until the next slab has arrived
+     */
     public SlabSource(SlabSourceProto header, Supplier<Slab> slabs) {
         this.name = Ascii.truncate(header.getName().isEmpty() ? "A source" : header.getName(), MAX_NAME_LENGTH, "...");
         this.rows = header.getRows();

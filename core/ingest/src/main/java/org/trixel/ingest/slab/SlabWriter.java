@@ -18,7 +18,11 @@ import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.Slab;
 import org.trixel.protocol.v1.SlabSourceProto;
 
-/** Turns a source into the messages of a streamed ingest, a band of rows at a time. */
+/**
+ * The client's side of a streamed ingest's data: encodes a {@link CellSource} as a header followed by <em>slabs</em>,
+ * messages of about a megabyte that hold the next cells as plain arrays. It reads the source a band of rows at a time,
+ * and compresses slabs for as long as that pays. {@link SlabSource} decodes them on the node. Not thread-safe.
+ */
 public final class SlabWriter {
     /** Small enough to stay in the processor's cache between being copied, compressed and encrypted. */
     private static final int SLAB_BYTES = 1 << 20;

@@ -14,7 +14,11 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.SlabSourceProto;
 
-/** Checks what the cutter takes for granted in a source, since our own readers see to it, and a client may not. */
+/**
+ * Validates the shape, steps and positions of a streamed source, for {@link SlabSource}. The piece cutter takes these
+ * for granted, because Trixel's own file readers ensure them, but any program may be the client. Each check throws
+ * {@link IllegalArgumentException}.
+ */
 final class SourceCheck {
     /** Some 280,000 years either side of 1970: what a float64 counts exactly in milliseconds. */
     private static final TimeRange TIMES = new TimeRange(-(1L << 53), 1L << 53);

@@ -22,7 +22,12 @@ import org.trixel.protocol.v1.MemberList;
 import org.trixel.protocol.v1.MembersRequest;
 import org.trixel.protocol.v1.NodeStatus;
 
-/** Takes the operator's requests about members. They only change the catalog; the {@link Rebalancer} does the rest. */
+/**
+ * Serves {@code trixel member}: changes a node's weight, drains or resumes it, or removes it from the federation. Each
+ * request only writes to the catalog, and replies with the nodes' state, which the client polls to follow a drain. The
+ * {@link Rebalancer} moves the data. A removal carries completeness proofs, by which the catalog checks that no slot
+ * depends on the node.
+ */
 public record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollector collector) {
     public MemberList change(MembersRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
@@ -73,10 +78,10 @@ public record MembersService(PeerNetwork network, Catalog catalog, CompletenessC
     }
 
     private static List<Member> receiversFrom(List<Member> sources, TileMap map) {
-        return map.moves().keySet().stream()
-                .filter(slot -> !Collections.disjoint(map.holdersOfSlot(slot), sources))
-                .flatMap(slot -> map.moves().get(slot).stream()
-                        .filter(node -> !map.holdersOfSlot(slot).contains(node)))
+        return map.moves().entrySet().stream()
+                .filter(move -> !Collections.disjoint(map.holdersOfSlot(move.getKey()), sources))
+                .flatMap(move -> move.getValue().stream()
+                        .filter(node -> !map.holdersOfSlot(move.getKey()).contains(node)))
                 .distinct()
                 .toList();
     }

@@ -9,7 +9,11 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.v1.NodeStatus;
 
-/** What depends on each node, as the catalog has it. */
+/**
+ * The catalog's part of each node's row in {@code status}: its weight, its slots, and whether it is draining, votes, or
+ * keeps hinted copies. A drain has finished when no slot, seat or hinted copy is left. Create one for each request,
+ * since it keeps the tile map that it first saw.
+ */
 public final class NodeAssignments {
     private final Catalog catalog;
     private final Federation federation;
@@ -24,7 +28,7 @@ public final class NodeAssignments {
         voters = catalog.view().voters();
     }
 
-    /** Adds it to what else is known of a node. */
+    /** Adds a node's assignments to the rest of its status. */
     public NodeStatus describe(Member node, NodeStatus.Builder status) {
         return status.setName(node.name())
                 .setSite(node.site())

@@ -13,8 +13,9 @@ import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.Risk;
 
 /**
- * How much of the tile map is at risk, judged from what each holder says it lacks. Copies at handoff nodes are left out,
- * so this errs towards alarm.
+ * Measures under-replication for {@code status}: the fewest complete copies that any slot has, and the shares of slots
+ * that are below the copy rule or have no copy. It goes by the slots in which each holder reports missing pieces.
+ * Hinted copies are not counted, so it errs towards alarm.
  */
 final class ReplicationRisk {
     private ReplicationRisk() {}
@@ -33,8 +34,10 @@ final class ReplicationRisk {
                         .toList())
                 .toList();
         return Risk.newBuilder()
-                .setFewestCopies(completeCopies.stream().mapToInt(List::size).min().orElseThrow())
-                .setBelowCopyRule(share(completeCopies, copies -> !catalog.copyRule().isMet(copies)))
+                .setFewestCopies(
+                        completeCopies.stream().mapToInt(List::size).min().orElseThrow())
+                .setBelowCopyRule(
+                        share(completeCopies, copies -> !catalog.copyRule().isMet(copies)))
                 .setWithoutCopy(share(completeCopies, List::isEmpty))
                 .build();
     }

@@ -14,7 +14,10 @@ import org.trixel.protocol.v1.DropRequest;
 import org.trixel.protocol.v1.RetainRequest;
 import org.trixel.protocol.v1.RetentionStatus;
 
-/** Answers clients that drop a dataset, or look at or change how long things are kept. */
+/**
+ * Serves {@code trixel dataset drop}, and {@code trixel retention}, which shows or changes how long versions and jobs
+ * are kept. Both only write to the catalog: garbage collection frees the space later.
+ */
 public record RetentionService(Catalog catalog) {
     public void route(RpcRoutes routes) {
         routes.unary(ClientsGrpc.getDropDatasetMethod(), CLIENT, this::drop);

@@ -1,5 +1,7 @@
 package org.trixel.node.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -30,7 +32,11 @@ import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.VectorLoopUse;
 
-/** Answers {@code status} by asking every node now, rather than from what it last heard. */
+/**
+ * Serves {@code trixel status}. {@link #status} asks every node for its {@link #health} in parallel, rather than
+ * relying on heartbeats, and combines the answers with the catalog's view. The federation is fully replicated if the
+ * catalog and its voters work, and every node that is not drained is up and lacks no piece.
+ */
 public final class StatusService {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration ANTI_ENTROPY_TIMEOUT = Duration.ofSeconds(2);
@@ -69,7 +75,7 @@ public final class StatusService {
         NodeAssignments assignments = new NodeAssignments(catalog);
         List<NodeStatus> rows = federation.members().stream()
                 .map(node -> assignments.describe(
-                        node, nodes.get(node).toBuilder().clearIncompleteSlots()))
+                        node, requireNonNull(nodes.get(node)).toBuilder().clearIncompleteSlots()))
                 .toList();
         boolean allComplete =
                 rows.stream().allMatch(node -> isDrained(node) || (node.getCaughtUp() && node.getMissingPieces() == 0));
@@ -88,6 +94,7 @@ public final class StatusService {
                 .build();
     }
 
+    /** Serves {@code Health}: this node's own row, with the pieces that it lacks as of the caller's version. */
     public NodeStatus health(HealthRequest request) {
         Optional<MissingPieces.Total> missing = repairService.missingAt(request.getVersion(), ANTI_ENTROPY_TIMEOUT);
         BitSet slots = missing.map(MissingPieces.Total::slots).orElseGet(BitSet::new);

@@ -24,8 +24,12 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
 
 /**
- * Commits an ingest. The catalog honours no receipt from before its node's latest start, since the disk may have been
- * restored from a copy in between. So that a restart does not void a long ingest, such nodes are asked what they still have.
+ * The last step of an ingest on its coordinator: proposes the manifest, with the holders' receipts, to the catalog.
+ * That one log entry makes the ingest visible, and gives it its version.
+ *
+ * <p>The catalog honours no receipt from before its node's latest start, since the disk may have been restored from a
+ * backup in between. So that a restart does not void a long ingest, this class first asks such nodes for new receipts.
+ * Thread-safe.
  */
 public final class IngestCommitter {
     private static final Logger LOG = LoggerFactory.getLogger(IngestCommitter.class);
@@ -40,6 +44,7 @@ public final class IngestCommitter {
         this.catalog = catalog;
     }
 
+    /** Returns the ingest's version. It is safe to repeat. */
     public long commit(IngestManifest manifest, Duration timeout) {
         IngestManifest sent = renewReceipts(manifest);
         while (true) {
@@ -65,8 +70,8 @@ public final class IngestCommitter {
             }
         });
         IngestManifest.Builder renewed = manifest.toBuilder();
-        fresh.forEach(
-                (position, receipt) -> renewed.getBatchesBuilder(position.batch()).setReceipts(position.receipt(), receipt));
+        fresh.forEach((position, receipt) ->
+                renewed.getBatchesBuilder(position.batch()).setReceipts(position.receipt(), receipt));
         return renewed.build();
     }
 
@@ -81,7 +86,8 @@ public final class IngestCommitter {
                         .filter(blank ->
                                 !blank.equals(receipt.toBuilder().clearTiles().build()))
                         .isPresent()) {
-                    positions.computeIfAbsent(
+                    positions
+                            .computeIfAbsent(
                                     catalog.view().federation().member(receipt.getNode()), _ -> new ArrayList<>())
                             .add(new ReceiptPosition(batch, index));
                 }
@@ -90,7 +96,7 @@ public final class IngestCommitter {
         return positions;
     }
 
-    /** As the node would sign one now. Empty for a name that the catalog does not know. */
+    /** A receipt without tiles, as the node would issue it now. Empty for a name that the catalog does not know. */
     private Optional<Receipt> blankReceipt(String name) {
         return catalog.view().federation().members().stream()
                 .filter(member -> member.name().equals(name))
@@ -100,7 +106,7 @@ public final class IngestCommitter {
                         .map(disk -> catalog.view().blankReceipt(member, disk).build()));
     }
 
-    /** Nothing if the node does not answer. The catalog judges whether the other copies are enough. */
+    /** Returns no receipts if the node does not answer. The catalog judges whether the other copies are enough. */
     private List<Receipt> askForReceipts(Member node, IngestManifest manifest, List<ReceiptPosition> positions) {
         UUID ingest = UUID.fromString(manifest.getIngest());
         GiveReceiptsRequest.Builder request = GiveReceiptsRequest.newBuilder();

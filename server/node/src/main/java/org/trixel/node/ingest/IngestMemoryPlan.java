@@ -4,8 +4,9 @@ import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.model.dataset.Dataset;
 
 /**
- * How a streamed ingest divides the memory that it reserves, in six equal shares: two for the cutter's steps and maps, one
- * for the batch that is being sent, two for a band as it is read and as it is encoded, and one for the manifest.
+ * How much heap a streamed ingest reserves before it accepts any cells, and how it divides that. There are six equal
+ * shares: two for the cutter's steps and maps, one for the batch that is being sent, two for a band of rows as it is
+ * read and as it is encoded, and one for the manifest.
  */
 record IngestMemoryPlan(long shareBytes) {
     private static final int SHARES = 6;
@@ -24,8 +25,11 @@ record IngestMemoryPlan(long shareBytes) {
     private static final int POSITION_BYTES = 2 * 32;
 
     /**
-     * @param maxCells 0 if it is not known
+     * Sizes the shares for an ingest.
+     *
+     * @param maxCells the cells that the client declared, or 0 if it did not
      * @param copies how often the halo stores each cell, rounded down
+     * @param maxBytes the limit on all shares together
      */
     static IngestMemoryPlan of(Dataset dataset, long maxCells, int copies, long maxBytes) {
         long layers = dataset.schema().layerCount();
@@ -37,7 +41,7 @@ record IngestMemoryPlan(long shareBytes) {
         // Twice the dataset, in all: an ingest keeps it alive even if it is dropped, and a source has its own schema.
         double forSchemas = 2.0 * DatasetCheck.heapBytes(dataset) / SHARES;
         return new IngestMemoryPlan(
-                (long) Math.min(wanted * copies + forSchemas, Math.min(MAX_SHARE_BYTES, maxBytes / SHARES)));
+                (long) Math.min(wanted * copies + forSchemas, (double) Math.min(MAX_SHARE_BYTES, maxBytes / SHARES)));
     }
 
     long bytes() {
@@ -52,7 +56,7 @@ record IngestMemoryPlan(long shareBytes) {
         return shareBytes;
     }
 
-    /** As it is sent. Its objects take several times as much. */
+    /** The limit on the manifest's serialised size. Its objects take several times as much. */
     long manifestBytes() {
         return shareBytes / 4;
     }

@@ -21,9 +21,12 @@ import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.protocol.v1.TilePiece;
 
 /**
- * Clients cut by the fixed tiling, and need not know the tile map. This cuts the pieces of split tiles down to their
- * leaves, each of which gets one, be it empty. Small tiles have much halo, so a parcel may grow manyfold. It is then cut
- * and sent a part at a time. For one request.
+ * Adapts an ingest's parcel to the tile map, before {@link ParcelReplicator} sends it. Ingests cut their cells by base
+ * tiles, and need not know the map. If a base tile has been split, this class cuts its piece into one for each leaf,
+ * even an empty one; other pieces pass through.
+ *
+ * <p>Small tiles have much halo, so a parcel may grow manyfold. It is then cut and sent a part at a time. An instance
+ * serves one request, on one thread.
  */
 final class LeafParcels {
     /** A part ends with the cut that takes it past this. */

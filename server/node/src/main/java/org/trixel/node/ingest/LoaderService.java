@@ -26,8 +26,11 @@ import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.protocol.v1.SealList;
 
 /**
- * Stands between bulk loaders, which cut their own pieces, and the {@link ParcelReplicator} and {@link IngestCommitter}, which trust
- * their callers. Each parcel is verified once, here, and what was found is sealed for the commit. Thread-safe.
+ * The coordinator's side of a bulk loader's ingest. A loader cuts its own pieces, but {@link ParcelReplicator} and
+ * {@link IngestCommitter} trust their callers, so this class is the trust boundary between them. It verifies each
+ * parcel ({@link ParcelVerifier}), replicates it, and returns a <em>seal</em>: a signed statement of the parcel's
+ * contents and receipts ({@link SealSigner}). At the commit, which may go to another node, it builds the manifest from
+ * the seals ({@link SealedManifest}). Thread-safe.
  */
 public final class LoaderService {
     private final Catalog catalog;
@@ -55,6 +58,7 @@ public final class LoaderService {
         this.verifier = verifier;
     }
 
+    /** Serves {@code Replicate}: verifies and replicates a parcel, and returns its receipts with their seal. */
     public Receipts replicate(ReplicateRequest request) {
         Parcel parcel = request.getParcel();
         BatchId batch = ModelWire.decode(parcel.getBatch());
@@ -75,7 +79,7 @@ public final class LoaderService {
                 .build();
     }
 
-    /** Gives one seal for each batch. */
+    /** Serves {@code MergeSeals}: combines the seals of many parcels into one for each batch. */
     public SealList mergeSeals(SealList unmerged) {
         SealList.Builder merged = SealList.newBuilder();
         cpu.run(
@@ -85,7 +89,10 @@ public final class LoaderService {
         return merged.build();
     }
 
-    /** Gives the {@link IngestCommitter} a loader's manifest. Seals swell tenfold when parsed, and are charged meanwhile. */
+    /**
+     * Completes a loader's manifest from its seals, and passes it to {@code commit}. Seals swell tenfold when parsed,
+     * so memory is reserved for them meanwhile.
+     */
     public void withManifest(CommitRequest request, Consumer<IngestManifest> commit) {
         IngestManifest given = request.getManifest();
         Dataset dataset = datasets.requireById(
@@ -98,7 +105,9 @@ public final class LoaderService {
         }
     }
 
-    /** A batch that claimed a wider halo than it has would be given no halo supplements when the dataset's is widened. */
+    /**
+     * A batch that claimed a wider halo than it has would be given no halo supplements when the dataset's is widened.
+     */
     private Dataset datasetOf(CutProto cut, Duration timeout) {
         Halo halo = ModelWire.decode(cut.getHalo());
         Dataset dataset = datasets.requireById(DatasetId.parse(cut.getDataset()), timeout);

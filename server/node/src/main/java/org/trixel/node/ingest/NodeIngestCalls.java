@@ -12,7 +12,11 @@ import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
 
-/** The calls of one ingest that this node cuts itself. Its pieces and receipts never left the nodes, so none is verified. */
+/**
+ * Connects an {@code IngestPipeline} that runs on this node, for {@link StreamingIngestService}, directly to the
+ * {@link ParcelReplicator}, the {@link IngestCommitter} and the catalog. Its pieces and receipts never leave the nodes,
+ * so unlike a loader's they need no verifying or sealing. An instance serves one attempt.
+ */
 final class NodeIngestCalls implements IngestCalls {
     private static final Duration MIN_WAIT = Duration.ofSeconds(4);
 
@@ -38,8 +42,9 @@ final class NodeIngestCalls implements IngestCalls {
     }
 
     /**
-     * This node may be the one that is cut off, so a young attempt fails soon and lets its client try another. But failing
-     * over sends every cell again, so an attempt waits for as long as it has run, up to the client's timeout.
+     * How long the next call may wait. This node may be the one that is cut off, so a young attempt fails soon and lets
+     * its client try another. But failing over sends every cell again, so an attempt waits for as long as it has run,
+     * up to the client's timeout.
      */
     Duration maxWait() {
         return Comparators.min(timeout, Comparators.max(health.stretch(MIN_WAIT), age.elapsed()));

@@ -10,9 +10,10 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.IngestRequest;
 
 /**
- * Reads the requests of a streamed ingest, and keeps a stalled or trickling client from holding memory that others wait
- * for. It is a token bucket: time spent waiting for the client drains it, and bytes received fill it. An ingest whose
- * bucket is empty is evicted, but only if another ingest wants its memory.
+ * Slow-client protection for a streamed ingest: reads the client's requests, and keeps a stalled or trickling client
+ * from holding memory that others wait for. It is a token bucket: time spent waiting for the client drains it, and
+ * bytes received fill it. An ingest whose bucket is empty is evicted, but only if another ingest wants its memory. Ten
+ * minutes of silence end an ingest in any case. Not thread-safe.
  */
 final class PacedRequests {
     private static final Duration MAX_CREDIT = Duration.ofSeconds(20);

@@ -13,7 +13,11 @@ import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.Receipts;
 
-/** The receipts for one parcel so far. Thread-safe. */
+/**
+ * Accumulates the receipts for one parcel as they arrive, so that {@link ParcelReplicator} and {@link SiteRelay} can
+ * tell which nodes have each tile's piece, and where copies are still needed. It also notes the nodes whose disks are
+ * full. Thread-safe.
+ */
 final class ParcelReceipts {
     private final CatalogView catalog;
     private final Receipts.Builder receipts = Receipts.newBuilder();

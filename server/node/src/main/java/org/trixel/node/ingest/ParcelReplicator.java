@@ -35,21 +35,32 @@ import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.protocol.v1.TilePiece;
 
 /**
- * Takes a parcel of sound pieces, and has it copied until the copy rule holds for every piece. Each site gets the bytes
- * once, through a {@link SiteRelay}. If a site fails, the others are asked for a third copy.
+ * The quorum write of an ingest, on its coordinator: sends a parcel of valid pieces to all sites in parallel, and
+ * returns once the receipts satisfy the copy rule for every piece. Each site gets the bytes once, through one of its
+ * nodes that acts as {@link SiteRelay}.
+ *
+ * <p>The quorum is sloppy: if a site fails, the others are asked for a third copy, which a handoff node keeps. Pieces
+ * that lack copies are sent again, with backoff, until the timeout; then it fails with
+ * {@link ErrorCode#TOO_FEW_COPIES}. Thread-safe.
  */
 public final class ParcelReplicator {
     private static final Logger LOG = LoggerFactory.getLogger(ParcelReplicator.class);
-    /** What the copy rule can ask of one site. */
+    /** The most copies that the copy rule can need at one site. */
     private static final int MAX_COPIES_PER_SITE = 3;
 
-    /** Each node keeps to a few, since a far connection that is seldom used starts slowly every time. */
+    /**
+     * Each node uses only a few relays at a site, since a long-distance connection that is seldom used starts slowly
+     * every time.
+     */
     private static final int RELAYS_PER_SITE = 3;
 
-    /** In one round. Each try may serialise the parcel again, and a site may have 60 nodes. */
+    /**
+     * How many of a site's nodes are tried as relay in one round. Each try may serialise the parcel again, and a site
+     * may have 60 nodes.
+     */
     private static final int MAX_RELAYS_TRIED = 3;
 
-    /** Between rounds, each of which sends again the pieces that lack copies. It doubles. */
+    /** The first pause between rounds, each of which sends again the pieces that lack copies. It doubles. */
     private static final Duration MIN_PAUSE = Duration.ofMillis(500);
 
     private static final Duration MAX_PAUSE = Duration.ofSeconds(4);
@@ -84,19 +95,15 @@ public final class ParcelReplicator {
         Duration pause = Duration.ZERO;
         for (int round = 0; ; round++) {
             List<TilePiece> pieces = lacking;
-            Set<String> failing =
-                    round == 0 ? unreachableSites() : Set.copyOf(catalog.federation().sites());
+            Set<String> failing = round == 0
+                    ? unreachableSites()
+                    : Set.copyOf(catalog.federation().sites());
             int turn = catalog.federation().members().indexOf(network.self())
                     + Math.floorMod(relayTurn.incrementAndGet(), RELAYS_PER_SITE);
             Queue<TrixelException> overloads = new ConcurrentLinkedQueue<>();
             TaskGroup.forEach(
                     catalog.federation().sites(),
-                    site -> relay(
-                                    site,
-                                    turn,
-                                    request(parcel, pieces, site, failing, receipts),
-                                    receipts,
-                                    idleTimeout)
+                    site -> relay(site, turn, request(parcel, pieces, site, failing, receipts), receipts, idleTimeout)
                             .ifPresent(overloads::add));
             lacking = pieces.stream()
                     .filter(piece -> !catalog.copyRule().isMet(receipts.of(tileOf(piece))))
@@ -164,8 +171,7 @@ public final class ParcelReplicator {
     }
 
     /** Returns a relay's refusal, if none took the parcel and one was overloaded. */
-    private Optional<TrixelException> tryRelays(
-            String site, int turn, RelayRequest request, ParcelReceipts receipts) {
+    private Optional<TrixelException> tryRelays(String site, int turn, RelayRequest request, ParcelReceipts receipts) {
         if (request.getCopiesCount() == 0) {
             return Optional.empty();
         }

@@ -17,7 +17,11 @@ import org.trixel.protocol.v1.CutProto;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.TilePiece;
 
-/** Runs a {@link PieceVerifier} over a parcel, within the node's memory and its share of the cores. Thread-safe. */
+/**
+ * Checks a bulk loader's parcel for {@link LoaderService}, before any of it is stored: runs a {@link PieceVerifier}
+ * over each piece, and returns what the pieces contain. This class bounds that work, by the node's memory budget and by
+ * its share of the cores. Thread-safe.
+ */
 public final class ParcelVerifier {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -50,7 +54,10 @@ public final class ParcelVerifier {
         }
     }
 
-    /** For {@link VerifierWarmUp}. It runs as maintenance, and takes no turn that a loader's parcel could be waiting for. */
+    /**
+     * Verifies a sample repeatedly, for {@link VerifierWarmUp}. It runs as maintenance, and takes no turn that a
+     * loader's parcel could be waiting for.
+     */
     public void warmUp(Parcel sample, Dataset dataset) {
         try (ParentBudget.Lease lease = memory.newLease()) {
             lease.growWithin(sample.getSerializedSize() + maxHeapBytes(sample, dataset), Duration.ZERO);

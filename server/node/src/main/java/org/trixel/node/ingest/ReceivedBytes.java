@@ -3,7 +3,10 @@ package org.trixel.node.ingest;
 import com.google.protobuf.ByteString;
 import org.trixel.piece.PieceBytes;
 
-/** Blocks are read straight from the request, so a piece is never copied whole. */
+/**
+ * A zero-copy view of a piece inside a gRPC request. Blocks are read straight from the message, so the piece is never
+ * copied whole.
+ */
 record ReceivedBytes(ByteString bytes) implements PieceBytes {
     @Override
     public int length() {

@@ -20,8 +20,9 @@ import org.trixel.protocol.v1.Seal;
 import org.trixel.protocol.v1.SealStatement;
 
 /**
- * Makes and opens seals: statements, under a MAC, of what a coordinator verified and who stored it. A loader carries
- * them to the node that commits, so nodes keep no state for an ingest and need not ask each other. Thread-safe.
+ * Signs and verifies seals. A seal is a statement, under an HMAC whose key only nodes have, of what a coordinator found
+ * in a bulk loader's parcel and which nodes stored it. Like a signed cookie, it is carried by the loader to the node
+ * that commits, so nodes keep no state for an ingest and need not ask each other. Thread-safe.
  */
 record SealSigner(SealKey key) {
     static TrixelException refusal(String why) {
@@ -41,7 +42,10 @@ record SealSigner(SealKey key) {
                 .build();
     }
 
-    /** Hands over one statement for each batch that the seals are of, in order of number. One is in memory at a time. */
+    /**
+     * Verifies the seals, and passes on one merged statement for each of their batches, in order of batch number. Only
+     * one statement is in memory at a time.
+     */
     void open(List<Seal> seals, BiConsumer<BatchId, SealStatement> use) {
         Map<BatchId, List<Seal>> byBatch =
                 new TreeMap<>(Comparator.comparing(BatchId::ingest).thenComparingInt(BatchId::number));
@@ -52,7 +56,7 @@ record SealSigner(SealKey key) {
         byBatch.forEach((batch, its) -> use.accept(batch, merge(its)));
     }
 
-    /** What its statement takes once it is parsed. */
+    /** The heap that a seal's statement takes once it is parsed. */
     long heapBytesOf(Seal seal) {
         try {
             return ParsedSize.of(

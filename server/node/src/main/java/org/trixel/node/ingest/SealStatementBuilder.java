@@ -15,7 +15,11 @@ import org.trixel.protocol.v1.CutProto;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.SealStatement;
 
-/** Builds the statement of a seal, from pieces that this node has verified or from the statements of other seals. */
+/**
+ * Builds the statement that a {@link SealSigner} signs: the tiles, units, times, sizes and receipts of part of one
+ * batch. It starts from the pieces that this node has just verified, or merges the statements of other seals of that
+ * batch. Not thread-safe.
+ */
 final class SealStatementBuilder {
     private final CutProto cut;
     private final BatchContents contents;
@@ -54,7 +58,7 @@ final class SealStatementBuilder {
         return this;
     }
 
-    /** Refuses one that shares a tile with those before, or contradicts them. */
+    /** Merges in a statement. Refuses one that shares a tile with those before, or contradicts them. */
     void add(SealStatement statement) {
         if (!statement.getCut().equals(cut)) {
             throw SealSigner.refusal("the parcels of one batch were cut for different datasets or halos");

@@ -16,14 +16,18 @@ import org.trixel.protocol.v1.Seal;
 import org.trixel.protocol.v1.SealStatement;
 
 /**
- * Completes a loader's manifest with the batches that its seals describe, so that it cannot disagree with its pieces. The
- * loader itself gives only the ingest's id, dataset, halo and units, and each is held against the seals.
+ * Builds the manifest for a bulk loader's commit from its seals, so that the manifest cannot disagree with the pieces
+ * that were stored. The loader itself gives only the ingest's id, dataset, halo and units. Each of those is checked
+ * against the seals, and the descriptions of the batches come from the seals alone.
  */
 final class SealedManifest {
     private final IngestManifest given;
     private final IngestManifest.Builder manifest;
 
-    /** Of the steps that pieces have, by index. They are not in the manifest, but all batches must agree on them. */
+    /**
+     * The time bounds of the steps that pieces have, by index. They are not in the manifest, but all batches must agree
+     * on them.
+     */
     private final Map<Integer, TimeRange> bounds = new HashMap<>();
 
     private long cells;

@@ -28,7 +28,14 @@ import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.RelayRequest;
 import org.trixel.protocol.v1.TilePiece;
 
-/** Spreads a parcel within this node's site: to each piece's holders, and to handoff nodes for those that fail. */
+/**
+ * The receiving side of an ingest's replication, in two roles. As a site's relay ({@link #relay}), it takes a parcel
+ * from the coordinator's {@link ParcelReplicator} and fans it out within the site, so that the bytes cross the
+ * wide-area link only once. Each piece goes to its holders, or to a handoff node in place of a holder that is down or
+ * full.
+ *
+ * <p>As a holder or handoff node ({@link #store}), it syncs the pieces to disk and returns a receipt. Thread-safe.
+ */
 public final class SiteRelay {
     private static final Logger LOG = LoggerFactory.getLogger(SiteRelay.class);
 
@@ -37,7 +44,11 @@ public final class SiteRelay {
     private final WriteOnceStore pieces;
     private final FairSemaphore outgoingKibibytes;
 
-    /** @param maxOutgoingBytes on their way to holders at once, for all parcels together */
+    /**
+     * Creates the node's one relay.
+     *
+     * @param maxOutgoingBytes the limit on the bytes that are on their way to holders, for all parcels together
+     */
     public SiteRelay(PeerNetwork network, Catalog catalog, LocalPieces pieces, long maxOutgoingBytes) {
         this.outgoingKibibytes = new FairSemaphore(Ints.saturatedCast(maxOutgoingBytes >> 10));
         this.network = network;
@@ -46,7 +57,10 @@ public final class SiteRelay {
                 pieces, ingest -> catalog.ingests().stateOf(ingest) instanceof IngestState.Committed);
     }
 
-    /** Makes as many of the copies as the site can. The sender judges whether that is enough. */
+    /**
+     * Serves {@code Relay}: makes as many of the requested copies as the site can. The coordinator judges whether that
+     * is enough.
+     */
     public Receipts relay(RelayRequest request) {
         ParcelReceipts receipts = new ParcelReceipts(catalog.view());
         Set<Member> failed = ConcurrentHashMap.newKeySet();
@@ -73,7 +87,9 @@ public final class SiteRelay {
         return receipts.receipts();
     }
 
-    /** Each call has its own copy of its bytes until the holder has read them, and a timeless piece goes to every node. */
+    /**
+     * Each call has its own copy of its bytes until the holder has read them, and a timeless piece goes to every node.
+     */
     private Receipt send(Member holder, Parcel share) {
         int kibibytes = Math.clamp(share.getSerializedSize() >> 10, 1, outgoingKibibytes.capacity());
         try (FairSemaphore.Ticket room = outgoingKibibytes.join(share.getBatch().getIngest(), kibibytes)) {
@@ -82,8 +98,7 @@ public final class SiteRelay {
         }
     }
 
-    private Map<Member, Parcel.Builder> shares(
-            RelayRequest request, ParcelReceipts receipts, Set<Member> failed) {
+    private Map<Member, Parcel.Builder> shares(RelayRequest request, ParcelReceipts receipts, Set<Member> failed) {
         Map<Member, Parcel.Builder> shares = new LinkedHashMap<>();
         for (int index = 0; index < request.getCopiesCount(); index++) {
             TilePiece piece = request.getParcel().getPieces(index);
@@ -99,6 +114,7 @@ public final class SiteRelay {
         return shares;
     }
 
+    /** Serves {@code Store}: returns a receipt once the pieces would survive a power loss. */
     public Receipt store(Parcel parcel) {
         if (!catalog.isReady()) {
             // Until the catalog knows this disk, it would not honour a receipt from it.

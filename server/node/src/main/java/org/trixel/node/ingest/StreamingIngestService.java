@@ -24,9 +24,12 @@ import org.trixel.protocol.v1.IngestRequest;
 import org.trixel.protocol.v1.IngestRequest.StepCase;
 
 /**
- * Serves {@code Clients.Ingest}: takes plain cells from a client, and cuts, replicates and commits them on this node. The
- * client sees no piece, receipt or manifest, so it can falsify none. Each call is one attempt, under an id that this node
- * draws, so no call can write under another's.
+ * The coordinator of an ordinary ingest, which serves the {@code Clients.Ingest} stream. It reserves memory, receives
+ * plain cells from the client in slabs, and runs an {@link IngestPipeline} on this node to cut and replicate them. It
+ * then asks the client to confirm, and commits. {@code docs/streaming-ingest.md} describes the exchange.
+ *
+ * <p>The client sees no piece, receipt or manifest, so it can falsify none. Each call is one attempt, under an ingest
+ * id that this node draws, so no call can write under another's id. Thread-safe.
  */
 public final class StreamingIngestService {
     private static final int PARCELS_IN_FLIGHT = 4;
@@ -74,7 +77,10 @@ public final class StreamingIngestService {
                 .build());
     }
 
-    /** The log has either its commit or this abort first, and that stands. */
+    /**
+     * Fences the attempt that a client is failing over from, by aborting it. If its commit reached the log first, the
+     * commit stands, and this returns its outcome.
+     */
     private Optional<Committed> settleEarlierAttempt(IngestRequest.Start start, NodeIngestCalls calls) {
         if (start.getEarlierAttempt().isEmpty()) {
             return Optional.empty();
@@ -99,7 +105,8 @@ public final class StreamingIngestService {
                 catalog.view().federation().tiling());
         IngestMemoryPlan memoryPlan =
                 IngestMemoryPlan.of(dataset, start.getMaxCells(), (int) halo.copies(), memory.maxBytes());
-        try (IngestMemory.Reservation reservation = memory.reserve(start.getUser(), memoryPlan.bytes(), calls.maxWait());
+        try (IngestMemory.Reservation reservation =
+                        memory.reserve(start.getUser(), memoryPlan.bytes(), calls.maxWait());
                 IngestPipeline pipeline = newPipeline(dataset, memoryPlan, calls)) {
             call.reply(IngestReply.newBuilder()
                     .setAccepted(IngestReply.Accepted.getDefaultInstance())
@@ -153,9 +160,9 @@ public final class StreamingIngestService {
     }
 
     /**
-     * Optimistic concurrency control. The version is read before the client is asked, so whatever the commit may replace
-     * was written while the client was still waiting for it. The client echoes the version, since a {@code commit} that was
-     * sent ahead of the question says nothing of that.
+     * Optimistic concurrency control. The version is read before the client is asked, so whatever the commit may
+     * replace was written while the client was still waiting for it. The client echoes the version, since a
+     * {@code commit} that was sent ahead of the question says nothing of that.
      */
     private Committed commit(
             PacedRequests requests,

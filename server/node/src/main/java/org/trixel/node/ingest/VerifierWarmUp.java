@@ -11,9 +11,9 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.v1.Parcel;
 
 /**
- * Warms up a holder's verifier in the background, on one parcel of each dataset that loaders are feeding. Any node may be
- * a loader's next coordinator, and a cold verifier takes thirty times as long (journal/verifying-loaders.md). Nothing
- * depends on the outcome. Thread-safe.
+ * JIT warm-up for the {@link ParcelVerifier}. Any node may be a bulk loader's next coordinator, and a cold verifier
+ * takes thirty times as long (journal/verifying-loaders.md). So a node that stores a loader's parcels verifies one of
+ * each dataset again, in the background. Nothing depends on the outcome. Thread-safe.
  */
 public final class VerifierWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(VerifierWarmUp.class);
@@ -21,7 +21,10 @@ public final class VerifierWarmUp {
     /** A federation that is sent only smaller parcels would gain less than the warm-up costs. */
     static final int MIN_SAMPLE_BYTES = 256 << 10;
 
-    /** In a node's life. By then the code is compiled, and more grids would only evict each other from the cache. */
+    /**
+     * How many datasets are sampled in a node's life. By then the code is compiled, and more grids would only evict
+     * each other from the cache.
+     */
     static final int MAX_DATASETS = 16;
 
     private final Consumer<Parcel> warmUp;
@@ -34,7 +37,7 @@ public final class VerifierWarmUp {
         this.background = background;
     }
 
-    /** For each parcel that this node has stored. Never waits, and keeps one parcel at most. */
+    /** Called for each parcel that this node has stored. Never waits, and keeps one parcel at most. */
     public void offer(Parcel parcel) {
         if (parcel.hasVerifiedCut()
                 && parcel.getSerializedSize() >= MIN_SAMPLE_BYTES

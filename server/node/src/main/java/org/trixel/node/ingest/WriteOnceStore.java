@@ -18,23 +18,30 @@ import org.trixel.node.data.LocalPieces;
 import org.trixel.piece.verify.PieceVerifier;
 
 /**
- * Stores the pieces of ingests, so that a key never comes to name other bytes. Repair, compaction and halo supplements do not pass
- * through here: nodes make or copy those pieces themselves. Thread-safe.
+ * Makes the writes of an ingest idempotent and write-once on a holder. Storing the same piece again is harmless, so
+ * senders may retry; other bytes under the same key are refused, and so is a new piece for an ingest that has
+ * committed. All replicas of a key are therefore identical.
+ *
+ * <p>{@link SiteRelay#store} writes through it. Repair, compaction and halo supplements do not, since nodes make or
+ * copy those pieces themselves. Thread-safe.
  */
 final class WriteOnceStore {
     private final LocalPieces pieces;
     private final Predicate<UUID> hasCommitted;
 
-    /** Those that have not reached the disk yet. Claiming keys, unlike locking them, lets parcels share a sync. */
+    /**
+     * The parcels that have not reached the disk yet. Claiming keys, unlike locking them, lets parcels share a sync.
+     */
     private final Set<Map<PieceKey, byte[]>> beingPut = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /**
-     * A cancelled put gives up its claim while it may still be queued, and the disk keeps the later of two pieces. So
-     * repeats are written, behind it, until a later put shows that it has landed. Otherwise they are not.
+     * Counts cancelled puts. One gives up its claim while its write may still be queued, and the disk keeps the later
+     * of two pieces under a key. So until a later put shows that the queue has drained, a repeated piece is written
+     * again, behind it. At other times a repeat is not written.
      */
     private final AtomicLong cancelledPuts = new AtomicLong();
 
-    /** How many of the cancelled ones are known to have left the queue. */
+    /** How many of the cancelled puts are known to have left the queue. */
     private final AtomicLong landedPuts = new AtomicLong();
 
     WriteOnceStore(LocalPieces pieces, Predicate<UUID> hasCommitted) {

@@ -116,6 +116,7 @@ class RelayTest {
     }
 
     @Test
+    @SuppressWarnings("NullAway") // The relay stores nothing itself, so it needs no pieces.
     void aTimelessPieceGoesToAFewNodesAtATime() {
         CatalogView view = viewWithLargeSite("a");
         List<Member> site = view.federation().membersAt("a");
@@ -138,6 +139,7 @@ class RelayTest {
     }
 
     /** This node is alone at its site, and so is asked for one copy. The far site is told which try each is. */
+    @SuppressWarnings("NullAway") // No tile is split, so no dataset is looked up and no piece is cut.
     private ParcelReplicator replicator(IntConsumer farRelay) {
         CatalogView view = viewWithLargeSite("b");
         network.routes.unary(PeersGrpc.getRelayMethod(), PEER, request -> {

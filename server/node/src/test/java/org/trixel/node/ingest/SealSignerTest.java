@@ -104,6 +104,7 @@ class SealSignerTest {
     }
 
     @Test
+    @SuppressWarnings("NullAway") // A commit neither verifies nor replicates.
     void aCommitsSealsAreChargedUntilItHasEnded(@TempDir Path folder) {
         ParentBudget heap = new ParentBudget(1 << 30, () -> 0);
         ParentBudget.Lease allThatIsShared =
@@ -158,7 +159,7 @@ class SealSignerTest {
             contents.addCells(STEPS.size());
             contents.addBytes(tile.trixel().id(), tile.trixel().id());
             for (int copy = 0; copy < 6; copy++) {
-                long node = copy / 2 * 5 + (tile.trixel().id() + copy) % 5;
+                long node = copy / 2 * 5L + (tile.trixel().id() + copy) % 5;
                 receipts.add(Receipt.newBuilder()
                         .setNode("node-" + node)
                         .setDisk(new UUID(node, node).toString())

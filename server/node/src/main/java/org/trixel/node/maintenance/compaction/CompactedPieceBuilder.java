@@ -26,11 +26,21 @@ import org.trixel.protocol.v1.CompactionSource;
 import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.TileSetProto;
 
-/** Makes this node's pieces of a merged batch from its own pieces of the sources, so that no cell leaves the node. */
+/**
+ * A holder's part in a compaction, which serves {@code BuildCompacted}: builds this node's pieces of the compacted
+ * batch from its own pieces of the source batches, syncs them, and returns a receipt to the {@link CompactionAttempt}.
+ * Every holder does the same work for itself, so no cell crosses the network.
+ */
 public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pieces, PieceTaskRunner work) {
     private static final int BYTES_PER_SYNC = 4 << 20;
 
-    /** @param first the index, in the merged batch, of the first unit that is kept */
+    /**
+     * A source batch.
+     *
+     * @param kept the indices of its units that are kept, ascending
+     * @param first the index, in the compacted batch, of the first of those
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Private, and never compared or hashed.
     private record Source(BatchId id, TileSetProto footprint, int[] kept, int first) {
         int newIndex(int unit) {
             int place = Arrays.binarySearch(kept, unit);
@@ -38,12 +48,15 @@ public record CompactedPieceBuilder(Member self, Catalog catalog, LocalPieces pi
         }
     }
 
-    /** The receipt leaves out the tiles for which a source's piece is absent or damaged. Fails if a result is too large. */
+    /**
+     * Builds the requested tiles' pieces. The receipt leaves out the tiles for which a source's piece is absent or
+     * corrupt. Fails if a result is too large.
+     */
     public Receipt build(BuildCompactedRequest request) {
         if (!catalog.isReady()) {
             throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "Node %s is still catching up.", self);
         }
-        // Named before any piece is stored: if the disk is renewed meanwhile, the catalog ignores the receipt.
+        // The disk is named before any piece is stored: if its id changes meanwhile, the catalog ignores the receipt.
         Receipt.Builder receipt = catalog.view().blankReceipt(self, catalog.disk());
         return receipt.setTiles(TileSetWire.encode(buildAll(request))).build();
     }

@@ -30,8 +30,12 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
 
 /**
- * One attempt to replace some batches by one. It is an ingest whose pieces the holders make themselves: it has a fresh id
- * and a lease, and shows nothing until it commits. If it dies at any step, its pieces are swept like any others.
+ * One attempt by the {@link Compactor} to replace some batches by one. It asks every live holder to build the new
+ * pieces ({@link CompactedPieceBuilder}), and commits their receipts in one catalog entry, which also removes the
+ * sources.
+ *
+ * <p>It works like an ingest whose pieces the holders make themselves: it has a fresh ingest id and a lease, and
+ * nothing is visible until it commits. If it dies at any step, the lease expires and its pieces are swept.
  */
 final class CompactionAttempt {
     private static final Logger LOG = LoggerFactory.getLogger(CompactionAttempt.class);
@@ -44,8 +48,10 @@ final class CompactionAttempt {
     private final UUID id = UUID.randomUUID();
 
     /**
-     * @param batches of one dataset and halo
-     * @param ingestHalo the dataset's when they were chosen, if that bore on the choice
+     * Prepares an attempt.
+     *
+     * @param batches the sources, all of one dataset and halo
+     * @param ingestHalo the dataset's ingest halo when they were chosen, if that bore on the choice
      */
     CompactionAttempt(PeerNetwork network, Catalog catalog, List<StoredBatch> batches, Optional<Halo> ingestHalo) {
         this.ingestHalo = ingestHalo;
@@ -79,7 +85,10 @@ final class CompactionAttempt {
                 .build();
     }
 
-    /** Fails before anything is written if too few holders are up. Those that are down copy the result later. */
+    /**
+     * Returns the tiles that each node is to build. Fails before anything is written if too few holders are up. Those
+     * that are down copy the result later, by repair.
+     */
     private Map<Member, List<Tile>> shares() {
         TileMap map = catalog.view().tileMap();
         Map<Member, List<Tile>> shares = new LinkedHashMap<>();

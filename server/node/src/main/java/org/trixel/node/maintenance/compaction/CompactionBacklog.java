@@ -1,5 +1,7 @@
 package org.trixel.node.maintenance.compaction;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,22 +24,27 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.CompactionSettings;
 
 /**
- * The buckets that have had small batches since they were last compacted. It follows the catalog from its first batch, so
- * nothing is lost with it. For one thread.
+ * The {@link Compactor}'s work list: the time buckets of each dataset that have received small batches since they were
+ * last compacted. A bucket is due once it has been quiet for a while, or has received many. The list is built by
+ * reading the catalog from its first batch on, so a new leader rebuilds it, and losing it loses nothing. Not
+ * thread-safe.
  */
 final class CompactionBacklog {
     private static final int INGESTS_PER_ROUND = 4096;
     private static final int MAX_GROUPS = 10_000;
-    /** Of the records that are looked at together, which no budget charges: some 8,000 usual ones. */
+    /**
+     * The limit on the batch records that are considered together, since no memory budget is charged for them: some
+     * 8,000 usual ones.
+     */
     static final long MAX_CANDIDATE_BYTES = 4 << 20;
 
     /** A dataset's newest bucket is likely to get more, so it waits this many times as long. */
     private static final int NEWEST_BUCKET_QUIET_FACTOR = 12;
 
-    /** Batches that may be merged with each other. One that straddles two buckets goes with the first. */
+    /** Batches that may be compacted together. One that straddles two buckets goes with the first. */
     record Group(DatasetId dataset, TimeRange bucket, Halo halo) {}
 
-    /** @param isPartial whether the group may have more */
+    /** A group's small batches. They are partial if the group may have more than could be loaded at once. */
     record Candidates(List<StoredBatch> batches, boolean isPartial) {}
 
     record Due(Group group, boolean isQuiet) {}
@@ -56,7 +63,7 @@ final class CompactionBacklog {
         this.catalog = catalog;
     }
 
-    /** Reads on in the catalog, and returns the groups that are to be looked at now. */
+    /** Reads the catalog's new batches, and returns the groups that are due now. */
     List<Due> due(CompactionSettings settings) {
         if (groups.size() < MAX_GROUPS) {
             catalog.ingestsAfter(serial, INGESTS_PER_ROUND).forEach(this::note);
@@ -64,8 +71,8 @@ final class CompactionBacklog {
         forgetDropped();
         List<Due> due = new ArrayList<>();
         groups.forEach((group, arrivals) -> {
-            boolean isNewest =
-                    newestBuckets.get(group.dataset()) == group.bucket().start();
+            boolean isNewest = requireNonNull(newestBuckets.get(group.dataset()))
+                    == group.bucket().start();
             long quietMillis = settings.getQuietMillis() * (isNewest ? NEWEST_BUCKET_QUIET_FACTOR : 1);
             boolean isQuiet = arrivals.sinceLast.elapsed().toMillis() >= quietMillis;
             if (isQuiet || arrivals.count >= settings.getMany()) {
@@ -75,7 +82,7 @@ final class CompactionBacklog {
         return due;
     }
 
-    /** Small batches that have a live unit, in order of time. Those without one are left to be collected. */
+    /** Returns the small batches that have a live unit, in order of time. The others are left to garbage collection. */
     Candidates candidatesOf(Group group) {
         List<StoredBatch> batches = new ArrayList<>();
         AtomicLong heapBytes = new AtomicLong();
@@ -100,13 +107,13 @@ final class CompactionBacklog {
         if (due.isQuiet()) {
             groups.remove(due.group());
         } else {
-            groups.get(due.group()).count = 0;
+            requireNonNull(groups.get(due.group())).count = 0;
         }
     }
 
-    /** So that a group which keeps failing does not hold up the others. */
+    /** Moves a group to the back, so that one which keeps failing does not hold up the others. */
     void postpone(Due due) {
-        groups.putLast(due.group(), groups.get(due.group()));
+        groups.putLast(due.group(), requireNonNull(groups.get(due.group())));
     }
 
     private void forgetDropped() {
@@ -129,7 +136,10 @@ final class CompactionBacklog {
         serial = ingest.serial();
     }
 
-    /** A batch that reaches beyond the next bucket has none: it would make every search in between find the others. */
+    /**
+     * A batch that reaches beyond the next bucket has no group: compacted with others, it would make every search of
+     * the times in between find their cells too.
+     */
     private Optional<Group> groupOf(DatasetId dataset, StoredBatch batch) {
         Tiling tiling = catalog.tileMap().tiling();
         // By its cells, since a step's bounds may begin in the bucket before.

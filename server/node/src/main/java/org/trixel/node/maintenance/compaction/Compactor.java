@@ -20,8 +20,13 @@ import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CompactionState;
 
 /**
- * Merges small batches, and rewrites those that are largely garbage, one merge at a time. It acts on the catalog's leader
- * only. Two at once would be harmless: the catalog refuses a merge whose sources have gone.
+ * Background compaction, as in an LSM tree: replaces a bucket's small batches by one large one, and rewrites batches in
+ * which many units have expired. {@link CompactionBacklog} finds the buckets, {@link SizeTieredPolicy} chooses the
+ * batches, and a {@link CompactionAttempt} carries out each compaction, one at a time. It uses up no version, and
+ * changes no answer.
+ *
+ * <p>Every node has one, but it acts only on the catalog's leader. Two at once would be harmless: the catalog refuses a
+ * compaction whose sources have gone.
  */
 public final class Compactor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -34,10 +39,10 @@ public final class Compactor implements AutoCloseable {
     private final Duration renewalPeriod;
     private final PeriodicTask periodicTask;
     private CompactionBacklog backlog;
-    /** After a failure, which may have had every holder write pieces in vain. */
+    /** The pause before the next attempt. It grows with each failure, which may have had every holder write in vain. */
     private Duration backoff = Duration.ZERO;
 
-    /** @param renewalPeriod how often a lease must be renewed */
+    /** Starts the periodic task. Each attempt renews its lease every {@code renewalPeriod}. */
     public Compactor(PeerNetwork network, Catalog catalog, Duration renewalPeriod) {
         this.network = network;
         this.catalog = catalog;
@@ -97,12 +102,13 @@ public final class Compactor implements AutoCloseable {
             return true;
         } catch (TrixelException e) {
             LOG.info("Cannot compact {} batches now: {}", batches.size(), e.getMessage());
-            backoff = Comparators.min(MAX_BACKOFF, backoff.plus(backoff.dividedBy(2)).plus(PAUSE));
+            backoff = Comparators.min(
+                    MAX_BACKOFF, backoff.plus(backoff.dividedBy(2)).plus(PAUSE));
             return false;
         }
     }
 
-    /** A merge in a dataset that has been dropped is refused in any case. */
+    /** A compaction in a dataset that has been dropped is refused in any case. */
     private Halo ingestHaloOf(DatasetId dataset) {
         return catalog.view().datasetById(dataset).map(Dataset::ingestHalo).orElse(Halo.NONE);
     }

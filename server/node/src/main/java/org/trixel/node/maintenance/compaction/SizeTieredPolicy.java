@@ -8,8 +8,9 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.node.data.HaloExchange;
 
 /**
- * Chooses which of a bucket's batches to merge. A batch is only rewritten together with enough others to grow by a good
- * factor, which bounds how often any byte is.
+ * Size-tiered compaction: chooses which of a bucket's small batches to compact together. A batch is rewritten only
+ * along with enough others to grow by a good factor, which bounds write amplification. The factor is high while the
+ * bucket is still filling, and low once it is quiet. A pure function.
  */
 final class SizeTieredPolicy {
     /** Half of what an ingest allows, which leaves room for blocks that compress less well once joined. */
@@ -17,19 +18,21 @@ final class SizeTieredPolicy {
 
     private static final long MAX_BATCH_BYTES = 1 << 30;
 
-    /** One halo supplement may take every cell of its batch, encoded again, and must stay small enough to be gathered. */
+    /**
+     * One halo supplement may take every cell of its batch, encoded again, and must stay small enough to be gathered.
+     */
     private static final long MAX_BYTES_WITH_SUPPLEMENTS = HaloExchange.MAX_SUPPLEMENT_BYTES / 2;
     /** A batch's record lists its units, and is written again whenever one is hidden. */
     private static final int MAX_UNITS = 4096;
     /** Such a batch is what a bulk ingest makes. */
     private static final long LARGE_BATCH_BYTES = 32 << 20;
 
-    /** How many times the bytes of all the others a batch may have, and still be merged with them. */
+    /** How many times the bytes of all the smaller batches a batch may have, and still be compacted with them. */
     private static final double RATIO_WHILE_BUSY = 0.25;
 
     private static final double RATIO_ONCE_QUIET = 8;
 
-    /** What is known of a batch. Its largest piece may be an overestimate. */
+    /** The size of a batch. Its largest piece may be an overestimate. */
     record Size(long bytes, long largestPiece, int units) {
         static final Size NOTHING = new Size(0, 0, 0);
 
@@ -52,16 +55,19 @@ final class SizeTieredPolicy {
 
     private SizeTieredPolicy() {}
 
-    /** For a merge of batches that were cut with one halo, in a dataset whose ingests now store another. */
+    /**
+     * The size limit for compacting batches that were cut with one halo, in a dataset whose ingests now use another.
+     */
     static long maxCompactedBytes(Halo cutWith, Halo ingestHalo) {
         return cutWith.covers(ingestHalo) ? MAX_BATCH_BYTES : MAX_BYTES_WITH_SUPPLEMENTS;
     }
 
-    /** Each merge has two or more of the batches, in the order in which they are given. */
+    /** Returns the compactions to run. Each has two or more of the batches, in the order in which they are given. */
     static <T> List<List<T>> compactions(List<T> batches, Function<T, Size> sizeOf, long maxBytes, boolean isQuiet) {
         List<T> small =
                 batches.stream().filter(batch -> sizeOf.apply(batch).isSmall()).toList();
-        long maxEligibleBytes = maxEligibleBytes(small.stream().map(sizeOf).toList(), isQuiet ? RATIO_ONCE_QUIET : RATIO_WHILE_BUSY);
+        long maxEligibleBytes =
+                maxEligibleBytes(small.stream().map(sizeOf).toList(), isQuiet ? RATIO_ONCE_QUIET : RATIO_WHILE_BUSY);
         List<List<T>> compactions = new ArrayList<>();
         Size sum = Size.NOTHING;
         for (T batch : small) {

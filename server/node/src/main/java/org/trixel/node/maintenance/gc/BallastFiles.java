@@ -14,8 +14,9 @@ import org.trixel.node.scheduler.PeriodicTask;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
- * Two files that only take up room, to give it back when another program fills the disk. One goes at once, so that the
- * catalog can still write. That room may be taken too, so the other is kept for the node's next start.
+ * Ballast files, as in CockroachDB: two files that only take up disk space, so that deleting them frees some when
+ * another program fills the disk. One is deleted at once, so that the catalog can still write its log. That space may
+ * be taken too, so the other is kept for the node's next start. Both are written again when the disk has room.
  */
 public final class BallastFiles implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BallastFiles.class);
@@ -32,7 +33,7 @@ public final class BallastFiles implements AutoCloseable {
     private final Path forStarting;
     private final PeriodicTask periodicTask;
 
-    /** Returns when the disk has room for the node to start. */
+    /** Blocks until the disk has room for the node to start. */
     public BallastFiles(Path folder) {
         this.folder = folder;
         forRunning = folder.resolve("ballast-running");
@@ -50,7 +51,7 @@ public final class BallastFiles implements AutoCloseable {
         periodicTask = new PeriodicTask("ballast", PAUSE, this::trim);
     }
 
-    /** If the disk is full, returns when the ballast's room is free, whichever thread has freed it. */
+    /** If the disk is full, deletes the first file. Returns when its space is free, whichever thread has freed it. */
     public synchronized void makeRoom() {
         if (freeBytes() < LOW_BYTES) {
             drop(forRunning);
@@ -72,7 +73,7 @@ public final class BallastFiles implements AutoCloseable {
         }
     }
 
-    /** With noise, which a file system cannot compress. */
+    /** Writes random bytes, which a file system cannot compress. */
     private static void fill(Path file) {
         byte[] noise = new byte[FILE_BYTES];
         new SplittableRandom(file.hashCode()).nextBytes(noise);

@@ -8,15 +8,19 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * Asks the catalog now and then to collect what has expired, which also moves the log's clock when nothing else does.
- * It decides nothing, so its own clock may be wrong. Once nothing is left to expire, it writes nothing.
+ * Prompts the catalog to collect garbage: from the maintenance controller, it periodically proposes a log entry at
+ * which the catalog's state machine removes expired jobs, versions and batches. The entry also advances the log's clock
+ * when nothing else does.
+ *
+ * <p>It decides nothing itself, so this node's clock may be wrong. While nothing is waiting to expire, it writes
+ * nothing.
  */
 public final class GarbageCollectionTrigger {
     private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
     private static final int ROUNDS_PER_RETENTION = 8;
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
-    /** A backlog gets this much of each turn. Other planners, and other writes, get the rest. */
+    /** How long one call may spend on a backlog. Other planners, and other writes, get the rest of the time. */
     private static final Duration TURN = Duration.ofMillis(250);
 
     private final RetentionRegistry retentionRegistry;
@@ -27,6 +31,7 @@ public final class GarbageCollectionTrigger {
         this.retentionRegistry = retentionRegistry;
     }
 
+    /** Proposes a collection if one is due. Called about once a second, by one thread, on the catalog's leader. */
     public void plan() {
         if (hasBacklog || sinceRound.elapsed().compareTo(pause()) >= 0) {
             IdleTimeout turn = new IdleTimeout(TURN);

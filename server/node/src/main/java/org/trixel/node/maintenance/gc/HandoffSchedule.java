@@ -5,7 +5,11 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
-/** When to hand hinted copies back: seldom, but at once and often when a drain waits for nothing else. Thread-safe. */
+/**
+ * Times the rounds of {@link HintedHandoff}. They are usually far apart. Once this node is draining and has given up
+ * its last slot, the drain waits only for its hinted copies, so a round starts at once and then every two seconds.
+ * Thread-safe.
+ */
 final class HandoffSchedule {
     private static final Duration DRAINED_PAUSE = Duration.ofSeconds(2);
 

@@ -1,5 +1,7 @@
 package org.trixel.node.maintenance.gc;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -12,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.state.IngestRegistry.HintedCopy;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -24,12 +27,22 @@ import org.trixel.protocol.v1.GiveReceiptsRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
 
-/** Ends this node's hinted copies: asks the holders whether they have the pieces by now, and tells the catalog. For one thread. */
+/**
+ * Hinted handoff: releases the hinted copies on this node once the pieces' holders have their own. A node has a hinted
+ * copy when it stored a piece in place of a holder that was down or full, or when the tile was split or moved while the
+ * piece was being committed.
+ *
+ * <p>Unlike in Dynamo, no data is pushed: the holders fetch the pieces by repair. This class only asks every holder for
+ * a receipt ({@link ReceiptService}), and writes the receipts to the catalog, which ends the hint. {@link PieceSweeper}
+ * then removes the copy. {@link SweepService} runs it periodically, on one thread.
+ */
 final class HintedHandoff {
     private static final Logger LOG = LoggerFactory.getLogger(HintedHandoff.class);
     private static final int TILES_PER_ENTRY = 2048;
 
-    /** As many as one tile can be split into. A hinted copy may have far more tiles, and each may have been split since. */
+    /**
+     * As many as one tile can be split into. A hinted copy may have far more tiles, and each may have been split since.
+     */
     static final int MAX_LEAVES_AT_ONCE = 1 << 14;
 
     private final PeerNetwork network;
@@ -45,7 +58,7 @@ final class HintedHandoff {
     }
 
     void run() {
-        for (List<IngestRegistry.HintedCopy> hintedCopies =
+        for (List<HintedCopy> hintedCopies =
                         ingestRegistry.hintedCopiesOn(network.self(), Optional.empty(), TILES_PER_ENTRY);
                 !hintedCopies.isEmpty();
                 hintedCopies = ingestRegistry.hintedCopiesOn(
@@ -54,16 +67,16 @@ final class HintedHandoff {
         }
     }
 
-    private void handoffInParts(List<IngestRegistry.HintedCopy> hintedCopies) {
+    private void handoffInParts(List<HintedCopy> hintedCopies) {
         tileMap = catalog.tileMap();
-        List<IngestRegistry.HintedCopy> part = new ArrayList<>();
+        List<HintedCopy> part = new ArrayList<>();
         int leaves = 0;
-        for (IngestRegistry.HintedCopy hintedCopy : hintedCopies) {
+        for (HintedCopy hintedCopy : hintedCopies) {
             List<Tile> tiles = new ArrayList<>();
             for (Tile tile : hintedCopy.tiles()) {
                 int more = tileMap.leaves(tile).size();
                 if (leaves + more > MAX_LEAVES_AT_ONCE) {
-                    part.add(new IngestRegistry.HintedCopy(hintedCopy.serial(), hintedCopy.batch(), tiles));
+                    part.add(new HintedCopy(hintedCopy.serial(), hintedCopy.batch(), tiles));
                     handoff(part);
                     part = new ArrayList<>();
                     tiles = new ArrayList<>();
@@ -72,30 +85,29 @@ final class HintedHandoff {
                 tiles.add(tile);
                 leaves += more;
             }
-            part.add(new IngestRegistry.HintedCopy(hintedCopy.serial(), hintedCopy.batch(), tiles));
+            part.add(new HintedCopy(hintedCopy.serial(), hintedCopy.batch(), tiles));
         }
         handoff(part);
     }
 
-    private void handoff(List<IngestRegistry.HintedCopy> hintedCopies) {
-        List<IngestRegistry.HintedCopy> reachable =
+    private void handoff(List<HintedCopy> hintedCopies) {
+        List<HintedCopy> reachable =
                 narrow(hintedCopies, (_, leaf) -> tileMap.holders(leaf).stream().noneMatch(network::isSuspect));
-        // Holders read a piece only once all are known to have it: one of them may lack it for days.
-        List<IngestRegistry.HintedCopy> present = withAllReceipts(reachable, ask(reachable, false));
-        Map<IngestRegistry.HintedCopy, List<Receipt>> receipts = ask(present, true);
+        // Holders read and verify a piece only once all of them report having it: one may lack it for days.
+        List<HintedCopy> present = withAllReceipts(reachable, ask(reachable, false));
+        Map<HintedCopy, List<Receipt>> receipts = ask(present, true);
         if (!withAllReceipts(present, receipts).isEmpty()) {
             ingestRegistry.handoff(network.self(), tileMap, receipts, SweepService.CATALOG_TIMEOUT);
         }
     }
 
-    private Map<IngestRegistry.HintedCopy, List<Receipt>> ask(
-            List<IngestRegistry.HintedCopy> hintedCopies, boolean verify) {
-        Map<IngestRegistry.HintedCopy, List<Receipt>> receipts = new LinkedHashMap<>();
+    private Map<HintedCopy, List<Receipt>> ask(List<HintedCopy> hintedCopies, boolean verify) {
+        Map<HintedCopy, List<Receipt>> receipts = new LinkedHashMap<>();
         hintedCopies.forEach(hintedCopy -> receipts.put(hintedCopy, new CopyOnWriteArrayList<>()));
-        Map<Member, Map<IngestRegistry.HintedCopy, List<Tile>>> shares = new LinkedHashMap<>();
-        for (IngestRegistry.HintedCopy hintedCopy : hintedCopies) {
+        Map<Member, Map<HintedCopy, List<Tile>>> shares = new LinkedHashMap<>();
+        for (HintedCopy hintedCopy : hintedCopies) {
             for (Tile tile : hintedCopy.tiles().stream()
-                    .flatMap(hinted -> tileMap.leaves(hinted).stream())
+                    .flatMap(hintedTile -> tileMap.leaves(hintedTile).stream())
                     .toList()) {
                 tileMap.holders(tile)
                         .forEach(holder -> shares.computeIfAbsent(holder, _ -> new LinkedHashMap<>())
@@ -108,10 +120,7 @@ final class HintedHandoff {
     }
 
     private void ask(
-            Member holder,
-            Map<IngestRegistry.HintedCopy, List<Tile>> share,
-            boolean verify,
-            Map<IngestRegistry.HintedCopy, List<Receipt>> receipts) {
+            Member holder, Map<HintedCopy, List<Tile>> share, boolean verify, Map<HintedCopy, List<Receipt>> receipts) {
         GiveReceiptsRequest.Builder request =
                 GiveReceiptsRequest.newBuilder().setVerify(verify).setMapIndex(tileMap.index());
         share.forEach((hintedCopy, tiles) -> request.addBatchesBuilder()
@@ -121,27 +130,27 @@ final class HintedHandoff {
             Iterator<Receipt> given = network.call(holder, PeersGrpc.getGiveReceiptsMethod(), request.build())
                     .getReceiptsList()
                     .iterator();
-            share.keySet().forEach(hintedCopy -> receipts.get(hintedCopy).add(given.next()));
+            share.keySet()
+                    .forEach(hintedCopy ->
+                            requireNonNull(receipts.get(hintedCopy)).add(given.next()));
         } catch (TrixelException e) {
             LOG.debug("Node {} gave no receipts for its pieces: {}", holder, e.getMessage());
         }
     }
 
-    private List<IngestRegistry.HintedCopy> withAllReceipts(
-            List<IngestRegistry.HintedCopy> hintedCopies, Map<IngestRegistry.HintedCopy, List<Receipt>> receipts) {
+    private List<HintedCopy> withAllReceipts(List<HintedCopy> hintedCopies, Map<HintedCopy, List<Receipt>> receipts) {
         return narrow(
                 hintedCopies,
-                (hintedCopy, tile) -> receipts.get(hintedCopy).stream()
+                (hintedCopy, tile) -> requireNonNull(receipts.get(hintedCopy)).stream()
                                 .filter(receipt -> TileSetWire.contains(receipt.getTiles(), tile))
                                 .count()
                         == tileMap.holders(tile).size());
     }
 
-    /** To the tiles whose every leaf passes a test. */
-    private List<IngestRegistry.HintedCopy> narrow(
-            List<IngestRegistry.HintedCopy> hintedCopies, BiPredicate<IngestRegistry.HintedCopy, Tile> test) {
+    /** Narrows each hinted copy to the tiles whose every leaf passes a test, and drops the copies that have none. */
+    private List<HintedCopy> narrow(List<HintedCopy> hintedCopies, BiPredicate<HintedCopy, Tile> test) {
         return hintedCopies.stream()
-                .map(hintedCopy -> new IngestRegistry.HintedCopy(
+                .map(hintedCopy -> new HintedCopy(
                         hintedCopy.serial(),
                         hintedCopy.batch(),
                         hintedCopy.tiles().stream()

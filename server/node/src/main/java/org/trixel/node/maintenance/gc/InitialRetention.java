@@ -6,7 +6,10 @@ import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.maintenance.controller.MaintenanceController;
 import org.trixel.node.scheduler.PeriodicTask;
 
-/** Puts a configured retention into a catalog that has none yet. Once it has one, no node's file counts any more. */
+/**
+ * Seeds the catalog with the retention policy from this node's configuration file, if this node leads and the policy
+ * has never been set. From then on the catalog's policy is the only one, and the nodes' files are ignored.
+ */
 public final class InitialRetention implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofSeconds(1);
 

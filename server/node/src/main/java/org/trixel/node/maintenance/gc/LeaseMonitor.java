@@ -16,9 +16,12 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
- * Decides when to propose that an ingest be aborted: when its lease has not changed for a long while. The while is
- * counted in looks at a working catalog, so neither an outage, a pause of this node nor a jump of its clock uses it up.
- * For one thread.
+ * Lease expiry for ingests whose client has died. A node with pieces of an uncommitted ingest polls its lease every
+ * {@code sweep_after} / 4. After four polls with no renewal it proposes to abort the ingest, which lets
+ * {@link PieceSweeper} remove the pieces. The catalog ignores the proposal if the lease was renewed meanwhile.
+ *
+ * <p>It counts polls rather than time, and a catalog outage resets the count. So neither an outage, a pause of this
+ * node nor a jump of its clock can expire a live client's lease. Not thread-safe.
  */
 final class LeaseMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(LeaseMonitor.class);
@@ -31,10 +34,13 @@ final class LeaseMonitor {
     private final Map<UUID, Watch> watches = new LinkedHashMap<>();
     private boolean catalogWasDown;
 
-    /** @param polls how many have found the lease unchanged; the first comes early, and does not count */
+    /**
+     * An ingest's lease as it was last seen, and how many polls have found it unchanged. The count starts at -1,
+     * because the first poll comes after less than a full period.
+     */
     private record Watch(IngestState.Open seen, int polls) {}
 
-    /** @param catchUp as {@link Catalog#sync} */
+    /** Creates a monitor that brings this node's replica up to date with {@code catchUp}, as {@link Catalog#sync}. */
     LeaseMonitor(IngestRegistry ingestRegistry, Consumer<Duration> catchUp, Duration sweepAfter) {
         this.ingestRegistry = ingestRegistry;
         this.catchUp = catchUp;
@@ -42,6 +48,7 @@ final class LeaseMonitor {
         this.untilNextPoll = new IdleTimeout(pollPeriod);
     }
 
+    /** Watches an ingest if it is open, and otherwise stops watching it. */
     void note(UUID ingest, IngestState state) {
         if (!(state instanceof IngestState.Open open)) {
             watches.remove(ingest);
@@ -64,7 +71,7 @@ final class LeaseMonitor {
 
     void poll() {
         try {
-            // While clients renew their leases, no look costs a write.
+            // While clients renew their leases, no poll costs a write.
             if (catalogWasDown || watches.values().stream().anyMatch(watch -> watch.polls() >= 0)) {
                 catchUp.accept(SweepService.CATALOG_TIMEOUT);
                 catalogWasDown = false;

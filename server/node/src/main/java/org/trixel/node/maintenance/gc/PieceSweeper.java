@@ -33,18 +33,26 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.data.PieceRemovalGuard;
 
 /**
- * Removes the pieces that the catalog has released: all of a aborted ingest or of a batch that has gone, a committed one's
- * copies for which this node is neither holder nor handoff node, and halo supplements of a halo that was widened since or cancelled. It looks at
- * every ingest after the start and when its slots change, and else at those that change or lie around a split.
+ * The sweep: removes from this node's disk the pieces that the catalog has released. Those are:
  *
- * <p>A view that is behind only keeps a piece longer, unless it is behind the disk: after a loss of power it may lack
- * the very change that brought a piece here. So the tile map and the halos count only once the view has caught up since the start.
+ * <ul>
+ *   <li>all pieces of an aborted ingest, and of a batch that was compacted away or collected;
+ *   <li>a committed ingest's copies for which this node is neither a holder nor a handoff node;
+ *   <li>halo supplements of a halo that has since been widened further, or whose widening was cancelled.
+ * </ul>
+ *
+ * <p>It checks every ingest on the disk after start-up and when this node's slots change. Otherwise it checks only the
+ * ingests that change, or that lie around a split. It reports the open ones to {@link LeaseMonitor}.
+ *
+ * <p>A catalog replica that lags only keeps a piece longer, unless it lags behind the disk: after a power loss it may
+ * lack the very change that brought a piece here. So the tile map and the halos are trusted only once the replica has
+ * caught up since start-up. One thread sweeps; the listener methods may be called from any.
  */
 final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(PieceSweeper.class);
     private static final int REMOVED_AT_ONCE = 16_384;
 
-    /** Of ingests to look at, and of hinted copies to watch. Beyond it, all ingests are looked at instead. */
+    /** The limit on ingests marked as due, and on watched hinted copies. Beyond it, all ingests are checked instead. */
     static final int MAX_NOTED = 1 << 16;
 
     private final Member self;
@@ -66,10 +74,10 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
 
     private final AtomicBoolean hasUnwatchedHintedCopies = new AtomicBoolean();
 
-    /** A change that leaves the hash as it was only keeps pieces until all ingests are next looked at. */
+    /** A change that leaves the hash as it was only keeps pieces until all ingests are next checked. */
     private record WatchedHintedCopy(IngestState.Committed ingest, BatchId batch, int tilesHash) {}
 
-    /** A dataset's halos, and what tells them from the same two after a cancellation. */
+    /** A dataset's usable and pending halos, and the count that tells them from the same two after a cancellation. */
     private record Halos(Halo usable, Halo pending, int cancelledWidenings) {
         static Halos of(Dataset dataset) {
             return new Halos(dataset.halo(), dataset.ingestHalo(), dataset.cancelledWidenings());
@@ -80,7 +88,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         }
     }
 
-    /** @param isReady as {@link Catalog#isReady} */
+    /** Creates a sweeper whose {@code isReady} is as {@link Catalog#isReady}. */
     PieceSweeper(
             Member self,
             CatalogView catalog,
@@ -119,7 +127,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         allAreDue.set(true);
     }
 
-    /** For one thread. */
+    /** Removes the released pieces of the ingests that are due. Call it from one thread only. */
     void sweep() {
         noteMap();
         noteHalos();
@@ -218,7 +226,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         Map<BatchId, Optional<DatasetId>> datasets = new HashMap<>();
         Map<BatchId, Set<Tile>> hinted = new HashMap<>();
         return key -> {
-            // Keys come batch by batch, and an ingest may have lent millions of tiles.
+            // Keys come batch by batch, and an ingest may have hinted copies of millions of tiles.
             if (!datasets.containsKey(key.batch())) {
                 datasets.clear();
                 hinted.clear();

@@ -21,9 +21,11 @@ import org.trixel.protocol.v1.GiveReceiptsRequest;
 import org.trixel.protocol.v1.Receipt;
 
 /**
- * Gives a holder's receipts for pieces that it already has.
+ * Serves {@code GiveReceipts}: issues receipts for pieces that this node already has, optionally after verifying their
+ * checksums. {@link HintedHandoff} asks a tile's holders for them before it gives up a hinted copy, and
+ * {@code IngestCommitter} asks a node that has restarted during an ingest.
  *
- * @param disk this node's incarnation, as {@link Catalog#disk}
+ * @param disk gives the id of this node's disk, as {@link Catalog#disk}
  */
 public record ReceiptService(
         Member self,
@@ -36,7 +38,7 @@ public record ReceiptService(
         if (removals.settledMap().index() < request.getMapIndex()) {
             throw new TrixelException(ErrorCode.STALE_MAP, "Node %s does not know that tile map yet.", self);
         }
-        // Named before any piece is looked at: if the disk is renewed meanwhile, the catalog ignores the receipts.
+        // The disk is named before any piece is checked: if its id changes meanwhile, the catalog ignores the receipts.
         Receipt blank = catalog.blankReceipt(self, disk.get()).build();
         Predicate<PieceKey> isHere = request.getVerify()
                 ? key ->

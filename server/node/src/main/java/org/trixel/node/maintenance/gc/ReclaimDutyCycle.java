@@ -7,8 +7,10 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * A duty cycle for thorough tidying, which would otherwise copy thousands of small pieces each time that a split frees
- * four. Segments that are largely dead never wait. For one thread.
+ * Limits the share of time spent on reclaiming disk space. Reclaiming rewrites a segment file without its removed
+ * pieces, and doing so thoroughly each time would copy thousands of small pieces whenever a split frees four. So a
+ * thorough pass is followed by a rest thirty times as long, up to 30 seconds. Segments that are largely dead never
+ * wait. Not thread-safe.
  */
 final class ReclaimDutyCycle {
     private static final int REST_TO_WORK_RATIO = 30;

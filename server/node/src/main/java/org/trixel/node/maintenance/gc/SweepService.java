@@ -14,7 +14,13 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.MaintenanceDelay;
 import org.trixel.node.scheduler.PeriodicTask;
 
-/** Keeps this node's disk free of what nobody needs, unaided. Nothing goes until a catalog entry has released it. */
+/**
+ * Garbage collection for one node's disk. It runs three periodic tasks: {@link PieceSweeper} removes released pieces,
+ * along with {@link LeaseMonitor}, which aborts abandoned ingests; {@link ReclaimDutyCycle} frees the space that they
+ * took; and {@link HintedHandoff} releases hinted copies.
+ *
+ * <p>A piece is removed only after a catalog entry has released it, never on this node's own judgement or clock.
+ */
 public final class SweepService implements AutoCloseable {
     public static final Duration DEFAULT_SWEEP_AFTER = Duration.ofMinutes(10);
 
@@ -22,7 +28,7 @@ public final class SweepService implements AutoCloseable {
 
     private static final Duration MIN_SWEEP_AFTER = Duration.ofSeconds(5);
 
-    /** More often than nodes look at leases, so that each look finds a live client's lease changed. */
+    /** Clients renew more often than nodes poll, so that each poll finds a live client's lease changed. */
     private static final int RENEWALS_PER_TIMEOUT = 5;
 
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
@@ -31,7 +37,11 @@ public final class SweepService implements AutoCloseable {
     private final Duration sweepAfter;
     private final List<PeriodicTask> tasks;
 
-    /** @param patience how long an ingest's client may be silent before its pieces go */
+    /**
+     * Starts the tasks.
+     *
+     * @param sweepAfter how long an ingest's client may be silent before the ingest is aborted
+     */
     public SweepService(
             PeerNetwork network,
             Catalog catalog,
@@ -51,7 +61,8 @@ public final class SweepService implements AutoCloseable {
         catalog.onChange(schedule::noteCatalogChange);
         tasks = List.of(
                 new PeriodicTask("sweep", SWEEP_PAUSE, delay::awaitLifted, sweeper::sweep, leaseMonitor::pollIfDue),
-                new PeriodicTask("reclaim-space", SWEEP_PAUSE, delay::awaitLifted, new ReclaimDutyCycle(store)::reclaim),
+                new PeriodicTask(
+                        "reclaim-space", SWEEP_PAUSE, delay::awaitLifted, new ReclaimDutyCycle(store)::reclaim),
                 new PeriodicTask(
                         "handoff",
                         schedule::pause,
@@ -71,7 +82,7 @@ public final class SweepService implements AutoCloseable {
         }
     }
 
-    /** How often clients are to renew their ingests. */
+    /** How often clients must renew their ingests' leases. */
     public Duration renewalPeriod() {
         return sweepAfter.dividedBy(RENEWALS_PER_TIMEOUT);
     }

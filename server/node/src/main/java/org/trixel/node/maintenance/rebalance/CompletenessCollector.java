@@ -18,12 +18,18 @@ import org.trixel.protocol.v1.CompletenessReply;
 import org.trixel.protocol.v1.CompletenessRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 
-/** Gathers nodes' proofs of what they have, all as of one log entry. */
+/**
+ * Collects completeness proofs from nodes ({@link CompletenessReporter}), all as of one entry of the catalog's log. A
+ * proof is a node's statement of the slots in which it has every piece that it should. The catalog demands proofs
+ * before it switches a move or a split over ({@link MapSwitchover}), or lets a node leave.
+ */
 public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
     /**
-     * @param set for the catalog
-     * @param proofs the same, to look at
-     * @param available the nodes that answered and have room, and so can be expected to fetch what they lack
+     * The nodes' answers.
+     *
+     * @param set the proofs as the catalog takes them
+     * @param proofs the same proofs, to query
+     * @param available the nodes that answered and have disk space, and so can be expected to fetch what they lack
      */
     public record Findings(ProofSet set, CompletenessProofs proofs, Set<Member> available) {
         /** Whether waiting would bring a slot no further copies. */
@@ -32,6 +38,7 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
         }
     }
 
+    /** Asks the nodes in parallel. A node that is suspect or does not answer is left out. */
     public Findings collect(Collection<Member> nodes) {
         CompletenessRequest request = CompletenessRequest.newBuilder()
                 .setLogIndex(catalog.view().index())
@@ -53,7 +60,9 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
                 replies.keySet());
     }
 
-    /** By name, for those that can tell: the pieces that each still lacks for pending changes. */
+    /**
+     * Returns, by name, how many pieces each node still lacks for pending changes. Nodes that cannot tell are left out.
+     */
     public Map<String, Long> piecesAwaited(Collection<Member> nodes) {
         CompletenessRequest request = CompletenessRequest.newBuilder()
                 .setLogIndex(catalog.view().index())

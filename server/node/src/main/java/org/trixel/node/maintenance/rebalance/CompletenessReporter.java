@@ -10,7 +10,12 @@ import org.trixel.protocol.v1.CompletenessReply;
 import org.trixel.protocol.v1.CompletenessRequest;
 import org.trixel.protocol.v1.Receipt;
 
-/** Gives this node's proof of what it has. */
+/**
+ * Serves {@code ProveCompleteness}: gives a {@link CompletenessCollector} this node's completeness proof. The proof
+ * lists the slots in which {@link RepairService} still finds pieces missing, as of the requested log entry, and so
+ * declares complete all other slots. It names this node's disk and start, as a receipt does, so it lapses when the node
+ * restarts.
+ */
 public record CompletenessReporter(Member self, Catalog catalog, RepairService repairService, LocalPieces pieces) {
     private static final Duration ANTI_ENTROPY_TIMEOUT = Duration.ofSeconds(2);
 

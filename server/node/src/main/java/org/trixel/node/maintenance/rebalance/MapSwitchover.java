@@ -1,5 +1,7 @@
 package org.trixel.node.maintenance.rebalance;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -21,7 +23,13 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.CompletenessProof;
 import org.trixel.protocol.v1.Receipt;
 
-/** Switches the tile map's pending changes once their new places are filled, and cancels those that cannot be. */
+/**
+ * The cut-over of online changes to the tile map. A move or a split is first only <em>pending</em>: jobs use the old
+ * holders, while the new ones fill themselves by repair. This planner collects the new holders' completeness proofs,
+ * and once they satisfy the copy rule, proposes the catalog entry that puts the change into use.
+ *
+ * <p>It cancels a change that cannot meet the copy rule because nodes have been down or full for two minutes.
+ */
 public final class MapSwitchover implements MaintenancePlanner {
     private static final Logger LOG = LoggerFactory.getLogger(MapSwitchover.class);
 
@@ -63,7 +71,7 @@ public final class MapSwitchover implements MaintenancePlanner {
     private boolean switchFilled(TileMap map, CompletenessCollector.Findings findings) {
         List<Integer> slots = map.moves().keySet().stream()
                 .filter(slot -> findings.proofs().allowMove(map, slot)
-                        && findings.isSettled(slot, map.moves().get(slot)))
+                        && findings.isSettled(slot, requireNonNull(map.moves().get(slot))))
                 .toList();
         List<TileSplit> splits = map.pendingSplits().stream()
                 .filter(split -> findings.proofs().allowSplit(map, split)
@@ -77,7 +85,7 @@ public final class MapSwitchover implements MaintenancePlanner {
         return true;
     }
 
-    /** Those that would fall short even if every node that is not long gone had all that it should. */
+    /** Cancels the changes that would fall short even if every node that is not long gone had all its pieces. */
     private void cancelInfeasible(TileMap map, Set<Member> concerned) {
         List<CompletenessProof> hoped = concerned.stream()
                 .filter(node -> !absences.containsKey(node)

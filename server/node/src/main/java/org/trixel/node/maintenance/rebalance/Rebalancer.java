@@ -16,11 +16,18 @@ import org.trixel.node.maintenance.controller.MaintenanceController;
 import org.trixel.node.maintenance.controller.MaintenancePlanner;
 import org.trixel.protocol.rpc.IdleTimeout;
 
-/** Keeps slots moving towards the members' weights, a few for each node at a time, and raises the copy rule once they allow it. */
+/**
+ * Rebalancing: when nodes join, drain or change weight, begins the moves of slots that bring each node towards its
+ * share. {@link RebalancePlanner} chooses the moves, a few for each node at a time; repair copies the data; and
+ * {@link MapSwitchover} finishes them.
+ *
+ * <p>It also cancels moves to nodes that are draining, and puts a stronger copy rule in force once the voters and the
+ * holders of a grown federation meet it.
+ */
 public final class Rebalancer implements MaintenancePlanner {
     private static final Logger LOG = LoggerFactory.getLogger(Rebalancer.class);
 
-    /** On their way to one node. A round lasts a second or more, so this bounds the disturbance to jobs. */
+    /** The bytes on their way to one node. A round lasts a second or more, so this bounds the disturbance to jobs. */
     private static final long MAX_ARRIVING_BYTES = 32 << 20;
 
     /** So that, however large slots are, several nodes share the sending. */
@@ -28,13 +35,13 @@ public final class Rebalancer implements MaintenancePlanner {
 
     private static final int MAX_ARRIVING_SLOTS = 256;
 
-    /** After a round in which all that was due needed nodes that are down. They may be so for days. */
+    /** The pause after a round in which every due move needed a node that is down. Nodes may be down for days. */
     private static final Duration PAUSE_IF_BLOCKED = Duration.ofSeconds(5);
 
     private final Catalog catalog;
     private final CompletenessCollector collector;
 
-    /** The last map that left nothing to begin, whoever was up. */
+    /** The last map that needed no move, whichever nodes were up. */
     private @Nullable TileMap balancedMap;
 
     private IdleTimeout pause = new IdleTimeout(Duration.ZERO);
@@ -93,8 +100,9 @@ public final class Rebalancer implements MaintenancePlanner {
     }
 
     private static List<Integer> movesToDrainingNodes(TileMap map) {
-        return map.moves().keySet().stream()
-                .filter(slot -> !map.moves().get(slot).stream().allMatch(map.federation()::isActive))
+        return map.moves().entrySet().stream()
+                .filter(move -> !move.getValue().stream().allMatch(map.federation()::isActive))
+                .map(Map.Entry::getKey)
                 .toList();
     }
 }

@@ -17,9 +17,19 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.NodeLoadReport;
 
-/** Splits hot tiles, a round at a time. A round begins only when the one before has been switched. */
+/**
+ * Load-based splitting: the maintenance controller's planner that splits tiles which are too large or too busy. Each
+ * round takes a {@link LoadSurvey}, finds the {@link HotTiles}, has their holders estimate each possible split
+ * ({@link SplitEstimator}), lets {@link SplitPolicy} choose among those, and begins the splits ({@link SplitProposer}).
+ *
+ * <p>A round begins only when the splits of the one before have been switched over. Rounds stop while the federation is
+ * idle.
+ */
 public final class AutomaticSplitter implements MaintenancePlanner {
-    /** Parent and children are both stored until the switch. A round copies this much of all that is held, at most. */
+    /**
+     * The limit on what a round copies, as a share of all stored bytes. Parent and children are both stored until the
+     * switch-over.
+     */
     private static final double MAX_SHARE_PER_ROUND = 0.25;
 
     private static final Duration BETWEEN_TRIES = Duration.ofMinutes(15);
@@ -28,11 +38,14 @@ public final class AutomaticSplitter implements MaintenancePlanner {
     private final CatalogView catalog;
     private final SplitProposer proposer;
     private final Stopwatch sinceRound = new Stopwatch();
-    /** The bytes that tiles had when no division helped. They are weighed again when they have grown by half. */
+    /** The bytes that tiles had when no split shape helped. They are estimated again when they have grown by half. */
     private final Cache<Tile, Long> indivisible =
             CacheBuilder.newBuilder().maximumSize(MAX_CACHED).build();
 
-    /** One of these that is hot again has had its split cancelled. Trying at once would copy in vain, round after round. */
+    /**
+     * Tiles whose split was begun lately. If one is hot again, its split was cancelled, and trying again at once would
+     * copy in vain, round after round.
+     */
     private final Cache<Tile, Boolean> begun = CacheBuilder.newBuilder()
             .maximumSize(MAX_CACHED)
             .expireAfterWrite(BETWEEN_TRIES)
@@ -41,7 +54,10 @@ public final class AutomaticSplitter implements MaintenancePlanner {
     private Activity seen = new Activity(-1, 0, 0);
     private boolean isAtRest;
 
-    /** Every job and every ingest is an entry of the log, but their scans and repairs may go on after it. */
+    /**
+     * What tells whether the federation is idle. Every job and every ingest is an entry of the log, but their scans and
+     * repairs may go on after it.
+     */
     private record Activity(long logIndex, long bytes, double scanSeconds) {}
 
     public AutomaticSplitter(PeerNetwork network, Catalog catalog) {

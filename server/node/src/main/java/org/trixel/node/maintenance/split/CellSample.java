@@ -13,7 +13,11 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 
-/** Some of a tile's cells, owned or halo, that each stand for an equal share of its bytes. */
+/**
+ * A random sample of a tile's cells, owned or halo, each of which stands for an equal share of the tile's bytes.
+ * {@link SplitEstimator} draws it once, and it then forecasts the children's sizes for any {@link SplitShape}. Not
+ * thread-safe.
+ */
 final class CellSample {
     /** A child has a piece for each of its parent's, even an empty one. */
     private static final long BYTES_PER_EMPTY_PIECE = 100;
@@ -21,7 +25,7 @@ final class CellSample {
     /** The halo is its batch's; the extent and times are its patch's. */
     record Cell(int latitude, int longitude, long time, Halo halo, Box extent, TimeRange times) {}
 
-    /** Every so many cells' patches tell how patches would be cut. */
+    /** One sampled cell in this many is used to estimate how patches would be cut. */
     private static final int PATCH_STRIDE = 16;
 
     /** About the edge of a trixel of level 0: a quarter of a great circle. */
@@ -93,8 +97,8 @@ final class CellSample {
         int level = tile.trixel().level() + levels;
         if (cell.halo().millimetres() > MAX_EDGES_COVERED * (ROOT_EDGE_MILLIMETRES >> level)) {
             Trixel home = Htm.trixelOf(cell.latitude(), cell.longitude(), level);
-            long first = tile.trixel().id() << 2 * levels;
-            return IntStream.range(0, 1 << 2 * levels)
+            long first = tile.trixel().id() << (2 * levels);
+            return IntStream.range(0, 1 << (2 * levels))
                     .filter(place -> TrixelCover.mayBeWithin(
                             home, new Trixel(first + place), cell.halo().millimetres()))
                     .toArray();
@@ -105,7 +109,7 @@ final class CellSample {
                         cell.latitude(), cell.longitude(), cell.halo().millimetres(), level);
         return near.stream()
                 .filter(trixel -> trixel.ancestor(tile.trixel().level()).equals(tile.trixel()))
-                .mapToInt(trixel -> (int) (trixel.id() - (tile.trixel().id() << 2 * levels)))
+                .mapToInt(trixel -> (int) (trixel.id() - (tile.trixel().id() << (2 * levels))))
                 .toArray();
     }
 }

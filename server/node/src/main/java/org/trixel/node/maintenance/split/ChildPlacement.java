@@ -17,8 +17,9 @@ import org.trixel.node.maintenance.split.LoadSurvey.TileLoad;
 import org.trixel.protocol.v1.NodeLoadReport;
 
 /**
- * Gives children their slots, the largest first, each where nodes are emptiest and idlest for their capacity. Only slots
- * at the parent's sites will do, so that children are filled within each site. It reads nothing but its arguments.
+ * Greedy placement of the children of a split: takes them largest first, and gives each the slot whose holders have the
+ * fewest bytes, load and siblings for their weight. Only slots at the parent's sites are considered, so that filling
+ * the children sends nothing between sites. A pure function.
  */
 final class ChildPlacement {
     /** One job tends to read all of a tile's children, so spreading them counts beside evening out the nodes. */
@@ -36,7 +37,7 @@ final class ChildPlacement {
     private final double fairBytes;
     private final double fairLoad;
 
-    /** A tile, and how it is to be divided. */
+    /** A tile to split, and the forecast for the chosen shape. */
     record Plan(TileLoad tileLoad, SplitForecast forecast) {}
 
     private static final class NodeUsage {
@@ -45,7 +46,7 @@ final class ChildPlacement {
         final boolean isUp;
         double bytes;
         double load;
-        /** Its part of the tile that is being placed. */
+        /** The node's share of the children that have been placed so far, of the tile in hand. */
         double siblings;
 
         NodeUsage(String site, double capacity, boolean isUp, NodeLoadReport report) {
@@ -99,7 +100,10 @@ final class ChildPlacement {
         return new TileSplit(tile, forecast.shape().levels(), forecast.shape().parts(), List.of(slots), true);
     }
 
-    /** A node's fullness, as a multiple of what is fair. Bytes and load count as the tile is heavy in each. */
+    /**
+     * Returns the cost of a node: its fullness, as a multiple of its fair share. Bytes and load are weighted by how
+     * heavy the tile is in each.
+     */
     private ToDoubleFunction<NodeUsage> costFor(TileLoad tileLoad) {
         double byLoad = tileLoad.load() / holders[map.slotOf(tileLoad.tile())].length / fairLoad;
         double loadPart = byLoad == 0 ? 0 : byLoad / (byLoad + tileLoad.bytes() / fairBytes);
@@ -152,7 +156,7 @@ final class ChildPlacement {
                 .toArray();
     }
 
-    /** Those that are not being moved, if there are any. */
+    /** Returns the slots at exactly these sites, leaving out those that are being moved if there are others. */
     private int[] slotsAt(Set<String> sites) {
         int[] all = IntStream.range(0, TileMap.SLOTS)
                 .filter(slot -> sitesOf(slot).equals(sites))

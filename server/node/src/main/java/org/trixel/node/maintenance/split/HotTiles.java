@@ -12,7 +12,11 @@ import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.node.maintenance.split.LoadSurvey.TileLoad;
 import org.trixel.protocol.v1.NodeLoadReport;
 
-/** Which tiles are too large or too busy, and how small their children should be. Pure. */
+/**
+ * Hot-spot detection for the {@link AutomaticSplitter}: finds in a {@link LoadSurvey} the tiles that are too large or
+ * too busy, compared with a node's fair share and the median tile, and says how small their children should be. A pure
+ * function; {@code docs/growth.md} gives the thresholds.
+ */
 final class HotTiles {
     /** A tile of more than this part of a node's fair share of bytes is too large, within the next two bounds. */
     private static final double SHARE_OF_BYTES = 1 / 8.0;
@@ -31,12 +35,17 @@ final class HotTiles {
     /** Load splits tiles down to this part of the floor. That ends the chase after one popular point. */
     private static final double MIN_FOR_LOAD = 1 / 16.0;
 
-    /** @param excess how many times over its limit it is */
+    /**
+     * A tile to split.
+     *
+     * @param excess how many times over its limit it is
+     * @param childBytes the size that its children should aim for
+     */
     record HotTile(TileLoad tileLoad, double excess, long childBytes) {}
 
     private HotTiles() {}
 
-    /** The hottest first. */
+    /** Returns the hot tiles, hottest first. */
     static List<HotTile> find(LoadSurvey survey, SplitSettings settings) {
         if (survey.nodes().isEmpty()) {
             return List.of();
@@ -67,7 +76,7 @@ final class HotTiles {
                 nodes.stream().filter(node -> node.getMedianBytes() > 0).toList();
         double median = withUnsplit.isEmpty() ? fairShare : median(withUnsplit, NodeLoadReport::getMedianBytes);
         double limit = Math.clamp(SHARE_OF_BYTES * fairShare, MIN_MEDIANS * median, MAX_MEDIANS * median);
-        return Math.max(settings.floorBytes(), Math.min(limit, MAX_SHARE * fairShare));
+        return Math.max((double) settings.floorBytes(), Math.min(limit, MAX_SHARE * fairShare));
     }
 
     /** Site by site, since a job runs at one. */

@@ -17,10 +17,14 @@ import org.trixel.protocol.v1.LoadRequest;
 import org.trixel.protocol.v1.NodeLoadReport;
 import org.trixel.protocol.v1.PeersGrpc;
 
-/** What the nodes that are up say of their heat. It is stored nowhere: whoever needs it asks again. */
+/**
+ * The load reports of all nodes that are up, gathered at one moment from their {@link TileLoadReporter}s. Each gives
+ * the node's total bytes and scan load, and its largest and busiest tiles. Load is stored nowhere else: whoever needs
+ * it takes a new survey.
+ */
 public record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
 
-    /** One tile, by all its holders' words. */
+    /** One tile's bytes (of one copy) and its scan load at each site, combined from its holders' reports. */
     public record TileLoad(Tile tile, long bytes, Map<String, Double> loadBySite) {
         public double load() {
             return loadBySite.values().stream().mapToDouble(Double::doubleValue).sum();
@@ -39,7 +43,7 @@ public record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
             try {
                 answers.put(member, network.call(member, PeersGrpc.getReportLoadMethod(), request));
             } catch (TrixelException _) {
-                // It is down. Its twins speak for its tiles.
+                // The node is down. The other holders report its tiles.
             }
         });
         Map<Member, NodeLoadReport> inOrder = new LinkedHashMap<>();
@@ -53,7 +57,9 @@ public record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
         nodes.forEach((node, report) -> report.getHottestList().forEach(named -> {
             Tile tile = ModelWire.decode(named.getTile());
             tiles.merge(
-                    tile, new TileLoad(tile, named.getBytes(), Map.of(node.site(), named.getLoad())), TileLoad::combine);
+                    tile,
+                    new TileLoad(tile, named.getBytes(), Map.of(node.site(), named.getLoad())),
+                    TileLoad::combine);
         }));
         return List.copyOf(tiles.values());
     }

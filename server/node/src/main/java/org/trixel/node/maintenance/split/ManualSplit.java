@@ -27,7 +27,11 @@ import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.SplitRequest;
 import org.trixel.protocol.v1.TileSelectionProto;
 
-/** One operator's request to split some tiles. It begins the splits and watches; the maintenance controller switches them. */
+/**
+ * Serves one {@code trixel split} command. It checks the request against {@link SplitLimits}, begins the splits through
+ * a {@link SplitProposer}, and streams progress until jobs use the children. It only watches that part: repair fills
+ * the children and the maintenance controller switches them over, so splits that were begun go on if this call ends.
+ */
 public final class ManualSplit {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PAUSE = Duration.ofMillis(300);
@@ -41,7 +45,10 @@ public final class ManualSplit {
     /** The bytes of all copies of a tile's children. */
     private final Map<Tile, Long> expected = new HashMap<>();
 
-    /** Those that were begun or seen pending. One that then has no split was cancelled, and would be again. */
+    /**
+     * The tiles whose split was begun or seen pending. If one then has no split, that was cancelled, and would be
+     * again.
+     */
     private final Set<Tile> begun = new HashSet<>();
 
     private record State(long switched, long arrivedBytes) {}

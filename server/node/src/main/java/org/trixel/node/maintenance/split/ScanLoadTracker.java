@@ -11,8 +11,9 @@ import org.trixel.model.tile.Tile;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * The processor time that this node's scans have lately spent on each tile. Only the busiest tiles are remembered, and
- * nothing is done while nothing is scanned. Thread-safe.
+ * Tracks the scan load of each tile on this node: the processor time of its scans, in seconds, decaying exponentially
+ * with a half-life of two minutes. Scans record into it, and {@link TileLoadReporter} reads it. Only the busiest tiles
+ * are remembered one by one, and it costs nothing while nothing is scanned. Thread-safe.
  */
 public final class ScanLoadTracker {
     static final Duration HALF_LIFE = Duration.ofMinutes(2);
@@ -20,7 +21,7 @@ public final class ScanLoadTracker {
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    /** Seconds, as they stood at some time. */
+    /** A load in seconds, as it stood at some time. */
     private record DecayingLoad(double seconds, Duration since) {
         static final DecayingLoad NONE = new DecayingLoad(0, Duration.ZERO);
 
@@ -46,7 +47,10 @@ public final class ScanLoadTracker {
         this.clock = clock;
     }
 
-    /** Runs a scan on this thread. Time in which other programs have the processor does not count. */
+    /**
+     * Runs a scan on this thread, and adds its processor time to the tile's load. Time in which other programs have the
+     * processor does not count.
+     */
     public void measure(Tile tile, Runnable scan) {
         long start = THREADS.getCurrentThreadCpuTime();
         scan.run();
@@ -74,7 +78,7 @@ public final class ScanLoadTracker {
         return forgotten.at(clock.get());
     }
 
-    /** Since the node started. It does not fade. */
+    /** The processor time of all scans since the node started. It does not decay. */
     synchronized double totalSeconds() {
         return totalSeconds;
     }

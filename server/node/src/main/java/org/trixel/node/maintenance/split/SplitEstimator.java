@@ -26,12 +26,16 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.SplitEstimateReply;
 import org.trixel.protocol.v1.SplitEstimateRequest;
 
-/** Weighs the children that a tile would have, by a sample of this node's copy. No cell leaves the node. */
+/**
+ * Serves {@code EstimateSplit} on a tile's holder: estimates by sampling how large the tile's children would be under
+ * each proposed {@link SplitShape}. It draws a {@link CellSample} from this node's pieces of the tile, of all datasets,
+ * and returns only sizes, so no cell leaves the node. Thread-safe.
+ */
 public final class SplitEstimator {
-    /** A child of 64 is then weighed to about an eighth. */
+    /** The sample's size. Each of 64 children is then estimated to within about an eighth. */
     private static final int CELLS = 4096;
 
-    /** Each holds a sample of up to a few megabytes, and a client's 64 splits ask for 2,048. */
+    /** Each estimate holds a sample of up to a few megabytes, and a client's 64 splits ask for 2,048 estimates. */
     static final int MAX_AT_ONCE = 4;
 
     private final CatalogView catalog;
@@ -74,7 +78,7 @@ public final class SplitEstimator {
         return reply.build();
     }
 
-    /** They are not listed, since there may be millions. */
+    /** Visits the tile's pieces without listing them, since there may be millions. */
     private void forEachSource(Tile tile, Consumer<Source> action) {
         for (Dataset dataset : catalog.datasets()) {
             long reach = dataset.ingestHalo().millis();

@@ -4,17 +4,18 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * What a division would make of a tile.
+ * The estimated outcome of splitting a tile in one {@link SplitShape}, by which {@link SplitPolicy} compares shapes and
+ * {@link ChildPlacement} places the children.
  *
- * @param bytes of the tile
- * @param children the bytes of each, halos included
+ * @param bytes the size of the tile
+ * @param children the size of each child, halos included
  * @param slices among how many children a patch would be cut, on average
  */
 record SplitForecast(SplitShape shape, long bytes, List<Long> children, double slices) {
 
     /** For a tile that is empty, or whose holders do not say. */
     static SplitForecast even(SplitShape shape, long bytes) {
-        int count = shape.parts() << 2 * shape.levels();
+        int count = shape.parts() << (2 * shape.levels());
         return new SplitForecast(shape, bytes, Collections.nCopies(count, bytes / count), 1);
     }
 

@@ -12,7 +12,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.cut.HaloCost;
 
-/** Refuses the splits by hand that would cost too much. A split holds for all datasets, and cannot be undone. */
+/**
+ * Refuses a {@link ManualSplit} that would cost too much, in halo copies or in tiny leaves. A split applies to all
+ * datasets, and cannot be undone.
+ */
 final class SplitLimits {
     /** Children that take less than this together are harmless, however small the tile was. */
     private static final long MIN_REFUSED_BYTES = 256 << 20;
@@ -26,8 +29,9 @@ final class SplitLimits {
     private SplitLimits() {}
 
     /**
-     * Datasets with no cells in the tile yet count too. Halos in space are left to {@link #checkGrowth}: wide ones are
-     * usual for small, coarse datasets, and must not keep a fine dataset's tiles from being split.
+     * Refuses periods so short that a dataset's halo in time would store each cell too often. Datasets with no cells in
+     * the tile yet count too. Halos in space are left to {@link #checkGrowth}: wide ones are usual for small, coarse
+     * datasets, and must not keep a fine dataset's tiles from being split.
      */
     static void checkPeriods(List<Tile> tiles, SplitShape shape, CatalogView catalog) {
         if (shape.parts() == 1 || tiles.isEmpty()) {

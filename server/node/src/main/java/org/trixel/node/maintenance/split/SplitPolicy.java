@@ -5,8 +5,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Chooses how to divide a hot tile. Pure. It knows nothing of poles or halos: near a pole one child in space keeps most
- * cells, and a wide halo makes children grow, so the forecasts themselves favour time there.
+ * The cost model by which the {@link AutomaticSplitter} chooses how to split a hot tile: in space, in time or both, and
+ * into how many children. It takes the cheapest {@link SplitForecast}, counting added halo bytes, patches cut to
+ * slivers, the number of children, and children that stay too large. A pure function.
+ *
+ * <p>It knows nothing of poles or halos. Near a pole one child in space keeps most cells, and a wide halo makes
+ * children grow, so the forecasts themselves favour time there.
  */
 final class SplitPolicy {
     /** A split must shrink the tile to this. So splitting ends, and cells at one place and time are left alone. */
@@ -25,7 +29,7 @@ final class SplitPolicy {
 
     private SplitPolicy() {}
 
-    /** Empty if no division is worth its copies. */
+    /** Returns the cheapest forecast, or empty if no shape is worth its copies. */
     static Optional<SplitForecast> best(List<SplitForecast> forecasts, long childBytes) {
         return forecasts.stream()
                 .filter(forecast -> forecast.bytes() > 0

@@ -26,11 +26,14 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.SplitEstimateReply;
 import org.trixel.protocol.v1.SplitEstimateRequest;
 
-/** The steps that splits share, whether a planner or an operator asks for them: survey, weigh, place and begin. */
+/**
+ * The steps that {@link AutomaticSplitter} and {@link ManualSplit} share: survey the nodes' load, have a holder
+ * estimate each split, place the children, and propose the splits to the catalog, where they become pending.
+ */
 final class SplitProposer {
     private static final Logger LOG = LoggerFactory.getLogger(SplitProposer.class);
 
-    /** So many splits are begun together, at most. */
+    /** The limit on splits that are begun together. */
     static final int MAX_AT_ONCE = 32;
 
     /** Keeps a node's report under a kilobyte. Further hot tiles come up in later rounds. */
@@ -47,11 +50,15 @@ final class SplitProposer {
     }
 
     LoadSurvey survey(TileMap map) {
-        LoadRequest request = LoadRequest.newBuilder().setLimit(TILES_PER_REPORT).build();
+        LoadRequest request =
+                LoadRequest.newBuilder().setLimit(TILES_PER_REPORT).build();
         return LoadSurvey.take(network, map.federation().members(), request);
     }
 
-    /** A tile is left out if none of its holders has any of it, or answers. */
+    /**
+     * Asks a holder of each tile for a forecast of each shape. A tile is left out if none of its holders answers, or
+     * has any of its cells.
+     */
     Map<Tile, List<SplitForecast>> estimate(List<Tile> tiles, Function<Tile, List<SplitShape>> shapes, TileMap map) {
         Map<Tile, List<SplitForecast>> forecasts = new ConcurrentHashMap<>();
         TaskGroup.forEach(
@@ -65,7 +72,8 @@ final class SplitProposer {
     }
 
     /**
-     * Weighing takes a while, so this goes by the newest map. It fails with {@code STALE_MAP} if that changes too.
+     * Places the children and begins the splits. Estimating takes a while, so this goes by the newest map. It fails
+     * with {@code STALE_MAP} if that changes too.
      *
      * @param check may refuse the plans, given the very map that they would change
      */

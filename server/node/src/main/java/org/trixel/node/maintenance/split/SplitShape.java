@@ -10,13 +10,13 @@ import org.trixel.protocol.v1.SplitShapeProto;
 record SplitShape(int levels, int parts) {
     private static final int MAX_CHILDREN = 64;
 
-    /** Those that an automatic split chooses from. None, if the tile is as small as tiles get. */
+    /** The shapes that an automatic split chooses from. There are none if the tile is as small as tiles get. */
     static List<SplitShape> possibleFor(Tile tile) {
         List<SplitShape> shapes = new ArrayList<>();
         long maxParts = tile.period().length() / TileSplit.MIN_PERIOD_MILLIS;
         for (int levels = 0; tile.trixel().level() + levels <= TileSplit.FINEST_LEVEL; levels++) {
             for (int parts = levels == 0 ? 2 : 1;
-                    parts <= Math.min(maxParts, MAX_CHILDREN >> 2 * levels);
+                    parts <= Math.min(maxParts, MAX_CHILDREN >> (2 * levels));
                     parts *= 2) {
                 shapes.add(new SplitShape(levels, parts));
             }
@@ -32,7 +32,7 @@ record SplitShape(int levels, int parts) {
         return SplitShapeProto.newBuilder().setLevels(levels).setParts(parts).build();
     }
 
-    /** Refuses a division that no split may make. */
+    /** Returns the tile's children, or refuses a shape that no split may have. */
     List<Tile> childrenOf(Tile tile) {
         return TileSplit.childrenOf(tile, levels, parts);
     }

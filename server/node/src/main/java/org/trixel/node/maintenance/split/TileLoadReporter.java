@@ -19,9 +19,12 @@ import org.trixel.protocol.v1.LoadRequest;
 import org.trixel.protocol.v1.NodeLoadReport;
 import org.trixel.protocol.v1.TileLoadReport;
 
-/** Says, when asked, how full and how busy this node's leaves are. It reads memory alone. */
+/**
+ * Serves {@code ReportLoad}, this node's answer in a {@link LoadSurvey}: the total bytes and scan load of the leaves
+ * that it holds, and the largest and busiest of them. It reads only counters in memory, never the disk. Thread-safe.
+ */
 public final class TileLoadReporter {
-    /** Each lists the sizes of all the node's tiles, in up to 1/32 of the heap. */
+    /** Each report lists the sizes of all the node's tiles, in up to 1/32 of the heap. */
     private static final int MAX_AT_ONCE = 2;
 
     private final Semaphore turns = new Semaphore(MAX_AT_ONCE, /* fair= */ true);
@@ -88,7 +91,7 @@ public final class TileLoadReporter {
             busiest = top(limit, Comparator.comparingDouble(Reading::load));
         }
 
-        /** Copies that are on hinted copy, or wait to be swept, say nothing of how the map should change. */
+        /** Hinted copies, and copies that wait to be swept, say nothing of how the map should change. */
         void add(Tile tile, long bytes) {
             if (!map.holds(self, tile)) {
                 totals.setArrivingBytes(totals.getArrivingBytes() + (map.keeps(self, tile) ? bytes : 0));

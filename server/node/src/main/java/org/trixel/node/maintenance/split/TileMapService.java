@@ -24,7 +24,10 @@ import org.trixel.protocol.v1.MapRequest;
 import org.trixel.protocol.v1.SplitShapeProto;
 import org.trixel.protocol.v1.TileLoadReport;
 
-/** Answers {@code map}: the leaves of some place and time, with what their holders say of them now. */
+/**
+ * Serves {@code trixel map}: lists the leaves of the tile map at some place and time, with their holders and pending
+ * changes from the catalog, and their sizes and loads from a fresh {@link LoadSurvey}.
+ */
 public final class TileMapService {
     private static final int MAX_LEAVES = 10_000;
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
@@ -68,7 +71,7 @@ public final class TileMapService {
                 .build();
     }
 
-    /** One more than the limit, to tell whether there are more. */
+    /** Asks for one tile more than the limit, to tell whether there are more. */
     private static LoadRequest loadRequest(MapRequest request) {
         LoadRequest.Builder load = LoadRequest.newBuilder().setLimit(request.getLimit() + 1);
         if (request.getSelection().hasTimes() || request.getSelection().hasTrixel()) {

@@ -10,7 +10,10 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.TileSelectionProto;
 
-/** The tiles that overlap a place and some times. Timeless ones never do: they lie on every node, and are not split. */
+/**
+ * The filter of {@code trixel map} and of load reports: selects the tiles that overlap a trixel, if one is given, and a
+ * range of time. It never selects timeless tiles, which lie on every node and are not split.
+ */
 record TileSelection(Optional<Trixel> place, TimeRange times) {
 
     static TileSelection of(TileSelectionProto proto) {

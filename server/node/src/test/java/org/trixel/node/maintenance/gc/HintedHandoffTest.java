@@ -170,7 +170,7 @@ class HintedHandoffTest implements PeerNetwork {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // Only holders are asked, and only to vouch.
+    @SuppressWarnings("unchecked") // Only holders are asked, and only for receipts.
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         if (down.contains(to)) {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s is down.", to);

@@ -171,7 +171,7 @@ class PieceSweeperTest {
         return LoggedCatalog.widen(node.replica.view().dataset("rain").orElseThrow(), halo);
     }
 
-    /** The last look writes twice: it catches up, and then proposes the abort. */
+    /** The last poll writes twice: it catches up, and then proposes the abort. */
     private void overtakeTheAbort(Runnable racer) {
         look(4);
         int writes = node.writes;

@@ -21,6 +21,7 @@ import org.trixel.protocol.v1.SplitEstimateRequest;
 
 class SplitEstimatorTest {
     @Test
+    @SuppressWarnings("NullAway") // The catalog gives no batch, so no piece is read.
     void aFewSplitsAreEstimatedAtOnceAndTheirBatchesAreNotListed() {
         AtomicInteger running = new AtomicInteger();
         AtomicInteger peak = new AtomicInteger();

@@ -1,5 +1,7 @@
 package org.trixel.node.maintenance.split;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -12,7 +14,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.NodeLoadReport;
 
-/** Makes up what a federation's nodes say of their heat: all alike, but for the tiles that are added. */
+/** Makes up the load reports of a federation's nodes: all alike, but for the tiles that are added. */
 final class Surveys {
     final TileMap map;
     final Map<Member, NodeLoadReport> nodes = new LinkedHashMap<>();
@@ -39,7 +41,7 @@ final class Surveys {
     Surveys with(Tile tile, long bytes, double load) {
         for (Member holder : map.holders(tile)) {
             double own = holder.equals(map.holders(tile).getFirst()) ? load : 0;
-            NodeLoadReport.Builder report = nodes.get(holder).toBuilder();
+            NodeLoadReport.Builder report = requireNonNull(nodes.get(holder)).toBuilder();
             report.addHottestBuilder()
                     .setTile(ModelWire.encode(tile))
                     .setBytes(bytes)
