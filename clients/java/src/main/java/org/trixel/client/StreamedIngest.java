@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.trixel.ingest.slab.SlabWriter;
+import org.trixel.ingest.slab.SlabEncoder;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
@@ -105,8 +105,8 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     }
 
     private void send(DuplexCall<IngestRequest, IngestReply> call, CellSource source, int file) {
-        SlabWriter writer =
-                new SlabWriter(new ProgressReportingSource(source, part -> reached((file + part) / files.size())));
+        SlabEncoder writer =
+                new SlabEncoder(new ProgressReportingSource(source, part -> reached((file + part) / files.size())));
         call.send(IngestRequest.newBuilder().setSource(writer.header()).build());
         writer.forEachSlab(
                 slab -> call.send(IngestRequest.newBuilder().setSlab(slab).build()));

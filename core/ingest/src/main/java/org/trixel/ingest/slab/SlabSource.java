@@ -25,7 +25,7 @@ import org.trixel.protocol.v1.Slab;
 import org.trixel.protocol.v1.SlabSourceProto;
 
 /**
- * The node's side of a streamed ingest's data: presents the slabs that a client's {@link SlabWriter} sends as a
+ * The node's side of a streamed ingest's data: presents the slabs that a client's {@link SlabEncoder} sends as a
  * {@link CellSource} for the piece cutter, and trusts nothing in them. It holds one band of rows at a time.
  * {@link #fetch} takes the band's cells from the slabs and checks them, so bands must be fetched in the order in which
  * their cells arrive.

@@ -48,7 +48,7 @@ class SlabRoundTripTest {
                         new LayerValues.Floats(floats, new Packing(0.01, 0)),
                         new LayerValues.Doubles(doubles, Packing.NONE))));
 
-        SlabWriter writer = new SlabWriter(sent);
+        SlabEncoder writer = new SlabEncoder(sent);
         Queue<Slab> slabs = new ArrayDeque<>();
         writer.forEachSlab(slabs::add);
         assertThat(slabs).extracting(Slab::getIsCompressed).contains(true, false);

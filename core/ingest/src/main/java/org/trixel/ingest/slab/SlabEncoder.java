@@ -23,7 +23,7 @@ import org.trixel.protocol.v1.SlabSourceProto;
  * messages of about a megabyte that hold the next cells as plain arrays. It reads the source a band of rows at a time,
  * and compresses slabs for as long as that pays. {@link SlabSource} decodes them on the node. Not thread-safe.
  */
-public final class SlabWriter {
+public final class SlabEncoder {
     /** Small enough to stay in the processor's cache between being copied, compressed and encrypted. */
     private static final int SLAB_BYTES = 1 << 20;
 
@@ -39,7 +39,7 @@ public final class SlabWriter {
     private final List<Integer> unitsInOrder;
     private int slabsUntilTry;
 
-    public SlabWriter(CellSource source) {
+    public SlabEncoder(CellSource source) {
         this.source = source;
         this.layers = source.schema().layerCount();
         this.cellBytes = Math.max(
