@@ -1,4 +1,4 @@
-package org.trixel.cli;
+package org.trixel.architecture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
