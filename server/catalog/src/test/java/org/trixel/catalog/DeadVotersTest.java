@@ -1,5 +1,6 @@
 package org.trixel.catalog;
 
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.TestFederation.PATIENCE;
@@ -128,9 +129,9 @@ class DeadVotersTest {
                 nodes.stop("a1");
                 await("a spare is being given the seat", () -> first.get() != null);
 
-                nodes.stop(first.get());
+                nodes.stop(requireNonNull(first.get()));
 
-                awaitSeats(nodes, first.get().equals("a6") ? "a7" : "a6");
+                awaitSeats(nodes, "a6".equals(first.get()) ? "a7" : "a6");
                 // Its first failure would have ended the writer, and left the log idle.
                 int soFar = commits.get();
                 await("the writer still commits", () -> commits.get() > soFar);
@@ -149,7 +150,7 @@ class DeadVotersTest {
                 nodes.stop("a1");
                 await("a spare is being given the seat", () -> first.get() != null);
 
-                awaitSeats(nodes, first.get().equals("a6") ? "a7" : "a6");
+                awaitSeats(nodes, "a6".equals(first.get()) ? "a7" : "a6");
             }
 
             nodes.stop("a2");
@@ -186,7 +187,7 @@ class DeadVotersTest {
             TestFederation nodes, String spare, String point, AtomicReference<String> first) {
         return new RatisHook(point, new VoterSeat(spare, nodes.catalog(spare).disk()), _ -> {
             first.compareAndSet(null, spare);
-            checkState(!first.get().equals(spare), "It never answers");
+            checkState(!spare.equals(first.get()), "It never answers");
         });
     }
 

@@ -1,5 +1,6 @@
 package org.trixel.catalog;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -142,9 +143,9 @@ final class FakeLeader implements AutoCloseable {
                     .installSnapshot(reply)
                     .onNext(request.build());
             latest.set(reply.join());
-            return latest.get().getResult() != InstallSnapshotResult.IN_PROGRESS;
+            return requireNonNull(latest.get()).getResult() != InstallSnapshotResult.IN_PROGRESS;
         });
-        return latest.get();
+        return requireNonNull(latest.get());
     }
 
     /** Brings the replica up to {@code last} past Raft, as when a node fetches the committed log from a peer. */

@@ -80,8 +80,9 @@ class RacingAppendsTest {
         try (RatisHook _ = new RatisHook(RatisHook.WRITER_STARTING, seat, _ -> awaitUninterruptibly(disk));
                 FakeLeader leader = new FakeLeader(root, seat)) {
             try {
-                CompletableFuture<?> either =
-                        CompletableFuture.anyOf(leader.append(0, 3, TERM), leader.append(0, 3, TERM));
+                CompletableFuture<?> first = leader.append(0, 3, TERM);
+CompletableFuture<?> repeat = leader.append(0, 3, TERM);
+CompletableFuture<?> either = CompletableFuture.anyOf(first, repeat);
                 assertThatThrownBy(either::join).hasMessageContaining("not synced");
             } finally {
                 disk.countDown();

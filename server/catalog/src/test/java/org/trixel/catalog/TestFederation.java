@@ -1,5 +1,6 @@
 package org.trixel.catalog;
 
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -128,11 +129,11 @@ final class TestFederation implements AutoCloseable {
     }
 
     TestNode node(String name) {
-        return nodes.get(name);
+        return requireNonNull(nodes.get(name), name);
     }
 
     RatisCatalog catalog(String name) {
-        return nodes.get(name).catalog;
+        return node(name).catalog;
     }
 
     /** Starts every node, and creates the dataset of rain. */
@@ -174,7 +175,7 @@ final class TestFederation implements AutoCloseable {
     }
 
     void stop(String name) throws InterruptedException {
-        nodes.remove(name).close();
+        requireNonNull(nodes.remove(name)).close();
     }
 
     Path folder(String name) {
@@ -224,16 +225,16 @@ final class TestFederation implements AutoCloseable {
     }
 
     void signal(String name, String signal) throws IOException, InterruptedException {
-        String kill = "kill -%s %d".formatted(signal, processes.get(name).pid());
+        String kill = "kill -%s %d".formatted(signal, requireNonNull(processes.get(name)).pid());
         assertThat(new ProcessBuilder("sh", "-c", kill).start().waitFor())
                 .as(
                         "%s has ended (%s). Its log: %s",
-                        name, processes.get(name), Files.readString(root.resolve(name + ".log")))
+                        name, requireNonNull(processes.get(name)), Files.readString(root.resolve(name + ".log")))
                 .isZero();
     }
 
     void kill(String name) throws InterruptedException {
-        processes.remove(name).destroyForcibly().waitFor();
+        requireNonNull(processes.remove(name)).destroyForcibly().waitFor();
     }
 
     /** Fails the thread with which a leader serves one voter. Ratis starts another, which takes it for a newcomer. */
@@ -270,7 +271,7 @@ final class TestFederation implements AutoCloseable {
         await(
                 name + " knows a leader",
                 () -> !leader.updateAndGet(_ -> describe(name).getLeader()).isEmpty());
-        return leader.get();
+        return requireNonNull(leader.get());
     }
 
     List<String> allBut(String... left) {

@@ -1,5 +1,6 @@
 package org.trixel.catalog;
 
+import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Metadata;
@@ -73,7 +74,7 @@ final class TestNode implements AutoCloseable {
             throw e;
         }
         server = NettyServerBuilder.forAddress(
-                        new InetSocketAddress(LOOPBACK, self.port()), TlsContexts.forServer(credentials))
+                        new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), self.port()), TlsContexts.forServer(credentials))
                 .maxInboundMessageSize(64 << 20)
                 .addService(catalog.service())
                 .intercept(this::intercept)

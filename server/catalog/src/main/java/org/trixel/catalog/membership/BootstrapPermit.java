@@ -47,7 +47,7 @@ public record BootstrapPermit(Path file) {
     void revoke() {
         try {
             if (Files.exists(file) && Files.deleteIfExists(file)) {
-                DurableFile.syncFolder(file.getParent());
+                DurableFile.syncParent(file);
             }
         } catch (IOException e) {
             LOG.warn(

@@ -95,7 +95,7 @@ final class VoterSupervisor implements AutoCloseable {
             if (freeBytes() < FREE_BYTES_TO_START) {
                 return Verdict.UNDECIDED;
             }
-            String reason = Throwables.getRootCause(e).getMessage();
+            String reason = String.valueOf(Throwables.getRootCause(e).getMessage());
             if (seatIsUnused) {
                 throw new TrixelException(
                                 ErrorCode.IO_FAILURE,

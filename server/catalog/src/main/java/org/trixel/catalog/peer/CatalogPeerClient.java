@@ -109,7 +109,7 @@ public final class CatalogPeerClient {
             throws InterruptedException {
         BlockingQueue<Optional<Map.Entry<Member, Description>>> arrivals = new LinkedBlockingQueue<>();
         for (Member member : members) {
-            this.<Description>call(member, DESCRIBE_TIMEOUT, (stub, reply) -> stub.describe(request, reply))
+            var _ = this.<Description>call(member, DESCRIBE_TIMEOUT, (stub, reply) -> stub.describe(request, reply))
                     .whenComplete((answer, _) ->
                             arrivals.add(Optional.ofNullable(answer).map(_ -> Map.entry(member, answer))));
         }

@@ -73,7 +73,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
             checkBootstrap(request.getBootstrapId());
             CompletableFuture<ProposeReply> proposed = node.propose(request.getProposal());
             var _ = abandoned.thenRun(() -> proposed.cancel(false));
-            proposed.whenComplete((answer, failure) -> {
+            var _ = proposed.whenComplete((answer, failure) -> {
                 if (failure == null) {
                     complete(reply, answer);
                 } else {

@@ -83,7 +83,7 @@ public final class JobWriteBatcher {
     }
 
     private synchronized void withdraw(Waiter waiter) {
-        waiting.removeIf(other -> other == waiter);
+        waiting.removeIf(other -> other.written().equals(waiter.written()));
     }
 
     private synchronized List<Waiter> nextBatch() {

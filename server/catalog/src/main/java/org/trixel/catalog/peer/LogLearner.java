@@ -41,7 +41,7 @@ public final class LogLearner {
     }
 
     /** Who leads, by Raft or by the last word of a source. Only a hint. */
-    public Optional<Member> leader() {
+    Optional<Member> leader() {
         String name = node.leader();
         return Optional.of(name.isEmpty() ? heardLeader : name).flatMap(node.federation()::find);
     }

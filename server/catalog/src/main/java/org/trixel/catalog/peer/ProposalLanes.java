@@ -1,5 +1,6 @@
 package org.trixel.catalog.peer;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -46,6 +47,6 @@ final class ProposalLanes {
 
     /** See {@link ProposalQueue#submit}. */
     CompletableFuture<ProposeReply> submit(Proposal proposal) {
-        return lanes.get(proposal.getCostClass()).submit(proposal);
+        return requireNonNull(lanes.get(proposal.getCostClass())).submit(proposal);
     }
 }

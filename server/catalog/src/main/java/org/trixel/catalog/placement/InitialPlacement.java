@@ -1,5 +1,6 @@
 package org.trixel.catalog.placement;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -41,7 +42,7 @@ final class InitialPlacement {
     private List<String> emptiestSites() {
         List<String> emptiest = membersBySite.keySet().stream()
                 .sorted(Comparator.comparingDouble(site -> (double) turns.getOrDefault(site, 0)
-                        / membersBySite.get(site).size()))
+                        / requireNonNull(membersBySite.get(site)).size()))
                 .limit(InitialVoters.SITES)
                 .toList();
         return membersBySite.keySet().stream().filter(emptiest::contains).toList();
@@ -55,7 +56,7 @@ final class InitialPlacement {
         int copiesPerSite = membersBySite.size() == 1 ? 3 : 2;
         List<Member> holders = new ArrayList<>();
         for (String site : sites) {
-            List<Member> members = membersBySite.get(site);
+            List<Member> members = requireNonNull(membersBySite.get(site));
             int count = members.size();
             int turn = turns.getOrDefault(site, 0);
             holders.add(members.get(turn % count));

@@ -8,7 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -38,7 +38,7 @@ public final class TileMap {
     private final Federation federation;
     private final long index;
     private final List<List<Member>> holdersBySlot;
-    private final SortedMap<Integer, List<Member>> moves;
+    private final NavigableMap<Integer, List<Member>> moves;
     private final SplitIndex splits;
     private final Supplier<Map<Member, Long>> slotsKept =
             Suppliers.memoize(() -> Collections.unmodifiableMap(countSlotsKept()));
@@ -50,12 +50,12 @@ public final class TileMap {
             Federation federation,
             long index,
             List<List<Member>> holdersBySlot,
-            SortedMap<Integer, List<Member>> moves,
+            NavigableMap<Integer, List<Member>> moves,
             SplitIndex splits) {
         this.federation = federation;
         this.index = index;
         this.holdersBySlot = holdersBySlot;
-        this.moves = Collections.unmodifiableSortedMap(moves);
+        this.moves = Collections.unmodifiableNavigableMap(moves);
         this.splits = splits;
     }
 
@@ -135,7 +135,7 @@ public final class TileMap {
     }
 
     /** The pending moves: each moving slot's next holders. */
-    public SortedMap<Integer, List<Member>> moves() {
+    public NavigableMap<Integer, List<Member>> moves() {
         return moves;
     }
 
@@ -240,7 +240,7 @@ public final class TileMap {
     }
 
     public TileMap withMoves(Map<Integer, List<Member>> added, Collection<Integer> removed) {
-        SortedMap<Integer, List<Member>> pending = new TreeMap<>(moves);
+        NavigableMap<Integer, List<Member>> pending = new TreeMap<>(moves);
         removed.forEach(pending::remove);
         pending.putAll(added);
         return new TileMap(federation, index, holdersBySlot, pending, splits);

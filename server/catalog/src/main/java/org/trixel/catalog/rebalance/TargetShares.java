@@ -59,7 +59,7 @@ final class TargetShares {
         Multiset<String> sites = HashMultiset.create(Lists.transform(holders, Member::site));
         return sites.elementSet().size() == sitesOfASlot()
                 && holders.stream().allMatch(nodeShares::containsKey)
-                && sites.entrySet().stream().allMatch(site -> site.getCount() == copiesAt(site.getElement()));
+                && sites.elementSet().stream().allMatch(site -> sites.count(site) == copiesAt(site));
     }
 
     double of(String site) {
@@ -76,13 +76,12 @@ final class TargetShares {
         double copiesLeft = copies;
         double weightLeft =
                 weights.values().stream().mapToDouble(Double::doubleValue).sum();
-        for (T heaviest : weights.keySet().stream()
-                .sorted(Comparator.comparing(key -> -weights.get(key)))
+        for (Map.Entry<T, Double> heaviest : weights.entrySet().stream().sorted(Comparator.comparingDouble(entry -> -entry.getValue()))
                 .toList()) {
-            double share = Math.min(1, copiesLeft * weights.get(heaviest) / weightLeft);
-            shares.put(heaviest, share);
+            double share = Math.min(1, copiesLeft * heaviest.getValue() / weightLeft);
+            shares.put(heaviest.getKey(), share);
             copiesLeft -= share;
-            weightLeft -= weights.get(heaviest);
+            weightLeft -= heaviest.getValue();
         }
         return shares;
     }

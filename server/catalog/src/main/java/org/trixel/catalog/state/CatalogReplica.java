@@ -170,7 +170,7 @@ public final class CatalogReplica implements AutoCloseable {
     public CompletableFuture<Long> expect(Proposal proposal) {
         CompletableFuture<Long> outcome = new CompletableFuture<>();
         expected.put(proposal.getId(), outcome);
-        outcome.whenComplete((_, _) -> expected.remove(proposal.getId()));
+        var _ = outcome.whenComplete((_, _) -> expected.remove(proposal.getId()));
         return outcome;
     }
 

@@ -1,5 +1,6 @@
 package org.trixel.catalog.store;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -51,15 +52,20 @@ public record DurableFile(Path path) {
         } catch (IOException e) {
             throw new StoreFailure(e);
         }
-        syncFolder(path.toAbsolutePath().getParent());
+        syncParent(path);
     }
 
     private static byte[] withChecksum(byte[] message) {
         return Bytes.concat(message, Hashing.crc32c().hashBytes(message).asBytes());
     }
 
+    /** Makes the creation, renaming or removal of a file or folder survive a loss of power. */
+    public static void syncParent(Path path) {
+        syncFolder(requireNonNull(path.toAbsolutePath().getParent()));
+    }
+
     /** Makes the names in a folder survive a loss of power. */
-    public static void syncFolder(Path folder) {
+    static void syncFolder(Path folder) {
         try (FileChannel names = FileChannel.open(folder)) {
             names.force(true);
         } catch (IOException e) {

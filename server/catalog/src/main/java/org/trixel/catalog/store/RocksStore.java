@@ -41,6 +41,10 @@ public final class RocksStore implements KeyValueStore {
         T run() throws RocksDBException, IOException;
     }
 
+    private interface Procedure {
+        void run() throws RocksDBException, IOException;
+    }
+
     private final Path folder;
     private final Options options;
     /** Closing takes the write lock, since a native call on a closed database would crash the process. */
@@ -103,7 +107,7 @@ public final class RocksStore implements KeyValueStore {
 
     @Override
     public Optional<byte[]> get(StoreKey key) {
-        return Optional.ofNullable(whileOpen(() -> database.get(key.bytes())));
+        return whileOpen(() -> Optional.ofNullable(database.get(key.bytes())));
     }
 
     @Override
@@ -135,7 +139,7 @@ public final class RocksStore implements KeyValueStore {
 
     @Override
     public void write(PendingWrites pendingWrites) {
-        whileOpen(() -> {
+        runWhileOpen(() -> {
             try (WriteBatch batch = new WriteBatch();
                     WriteOptions unsynced = new WriteOptions()) {
                 for (PendingWrites.Change change : pendingWrites.list()) {
@@ -148,27 +152,22 @@ public final class RocksStore implements KeyValueStore {
                 WriteCount.add(database, batch);
                 database.write(unsynced, batch);
             }
-            return null;
         });
     }
 
     @Override
     public void sync() {
-        whileOpen(() -> {
-            database.syncWal();
-            return null;
-        });
+        runWhileOpen(() -> database.syncWal());
     }
 
     /** The tables of a checkpoint are links to the database's own, so it takes next to no time or room. */
     @Override
     public void export(FileSink sink) throws IOException {
         try (StoreTransfer transfer = newTransfer()) {
-            whileOpen(() -> {
+            runWhileOpen(() -> {
                 try (Checkpoint checkpoint = Checkpoint.create(database)) {
                     checkpoint.createCheckpoint(transfer.folder().toString());
                 }
-                return null;
             });
             transfer.send(sink);
         }
@@ -289,6 +288,13 @@ public final class RocksStore implements KeyValueStore {
                 return result;
             }
         });
+    }
+
+    private void runWhileOpen(Procedure procedure) {
+        whileOpen(() -> {
+procedure.run();
+return true;
+});
     }
 
     private <T> T whileOpen(Action<T> action) {

@@ -38,7 +38,7 @@ record StoreFolder(Path path) {
             Files.move(replaced(), path, ATOMIC_MOVE);
             throw e;
         }
-        DurableFile.syncFolder(path.toAbsolutePath().getParent());
+        DurableFile.syncParent(path);
         delete(replaced());
     }
 

@@ -1,5 +1,6 @@
 package org.trixel.catalog.fuzz;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.Samples.RAIN;
 import static org.trixel.catalog.Samples.SWATH;
@@ -136,7 +137,7 @@ final class ValidCommands {
 
     Command next(String sample) {
         Command.Builder command = Command.newBuilder();
-        ALL.get(sample).accept(this, command);
+        requireNonNull(ALL.get(sample)).accept(this, command);
         return command.build();
     }
 

@@ -1,5 +1,6 @@
 package org.trixel.catalog.rebalance;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -81,7 +82,7 @@ class RebalancePlannerTest {
     @Test
     void aDrainMovesOnlyTheNodesOwnSlotsEvenIfItIsDead() {
         Growing shrunk = new Growing(6, 5, 5);
-        int held = shrunk.loads().get("a2");
+        int held = requireNonNull(shrunk.loads().get("a2"));
         shrunk.isAble = node -> !node.name().equals("a2");
         shrunk.drain("a2").settle();
 

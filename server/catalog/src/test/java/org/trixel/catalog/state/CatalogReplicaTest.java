@@ -38,6 +38,8 @@ class CatalogReplicaTest {
     Path folder;
 
     /** Of the replica that was opened last. */
+    /** The store of the replica that was opened last. */
+    @SuppressWarnings("NullAway.Init") // Each test opens a replica first.
     private KeyValueStore store;
 
     @Test

@@ -113,9 +113,9 @@ class EntryLimitsTest {
                     Samples.batch(log.view, times, List.of(Samples.tile(times.start())), IntStream.range(0, million))));
         }
 
-        assertThatThrownBy(() -> log.delete(Samples.deleteHours(0, 3 * million)))
+        assertThatThrownBy(() -> log.delete(Samples.deleteHours(0, 3L * million)))
                 .hasMessageContaining("Delete a shorter range");
-        assertThat(log.view.summary("rain").units()).isEqualTo(3 * million);
+        assertThat(log.view.summary("rain").units()).isEqualTo(3L * million);
         log.delete(Samples.deleteHours(0, million / 10));
         assertThat(log.view.ingestsAfter(-1, 100)).as("a page of large ingests").hasSize(1);
     }

@@ -1,5 +1,7 @@
 package org.trixel.catalog.state;
 
+import java.util.NavigableMap;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.Samples.HOUR;
 import static org.trixel.catalog.Samples.assertRefused;
@@ -55,7 +57,7 @@ class VisibilityTest {
                 TreeMap<Long, Long> live = new TreeMap<>(model.getLast());
                 model.add(live);
                 if (random.nextInt(4) == 0) {
-                    long from = random.nextInt(HOURS) - HOURS / 2;
+                    long from = (long) random.nextInt(HOURS) - HOURS / 2;
                     long to = from + random.nextInt(20);
                     assertThat(log.delete(Samples.deleteHours(from, to))).isEqualTo(version);
                     live.subMap(from * HOUR, to * HOUR).clear();
@@ -220,7 +222,7 @@ class VisibilityTest {
     private static void assertVisible(
             List<StoredBatch> batches, Map<Long, IngestManifest> ingests, long snapshot, Map<Long, Long> live) {
         for (StoredBatch batch : batches) {
-            IngestManifest manifest = ingests.get(batch.version());
+            IngestManifest manifest = requireNonNull(ingests.get(batch.version()));
             for (int unit : manifest.getBatches(batch.id().number()).getUnitsList()) {
                 assertThat(batch.isVisible(unit, snapshot))
                         .isEqualTo(live.getOrDefault(manifest.getSteps(unit), -1L) == batch.version());
@@ -234,7 +236,7 @@ class VisibilityTest {
         TimeRange times = new TimeRange(start, start + random.nextInt(10) * HOUR);
         List<BatchId> expected = all.stream()
                 .filter(batch -> batch.times().overlaps(times))
-                .filter(batch -> IntStream.range(0, ingests.get(batch.version()).getStepsCount())
+                .filter(batch -> IntStream.range(0, requireNonNull(ingests.get(batch.version())).getStepsCount())
                         .anyMatch(unit -> batch.isVisible(unit, snapshot)))
                 .map(StoredBatch::id)
                 .toList();
@@ -243,7 +245,7 @@ class VisibilityTest {
                 .isEqualTo(expected);
     }
 
-    private static void assertSummary(CatalogView.Summary summary, TreeMap<Long, Long> live) {
+    private static void assertSummary(CatalogView.Summary summary, NavigableMap<Long, Long> live) {
         assertThat(summary.units()).isEqualTo(live.size());
         assertThat(summary.cells()).isBetween(10L * live.size(), 30L * live.size());
         assertThat(summary.times())

@@ -53,7 +53,7 @@ public final class PreVoteCache implements ServerInterceptor {
                 super.onMessage(message);
             }
 
-            /** This is where Ratis would serve it. */
+            // This is where Ratis would serve the request.
             @Override
             public void onHalfClose() {
                 Optional.ofNullable(overheard.preVote)

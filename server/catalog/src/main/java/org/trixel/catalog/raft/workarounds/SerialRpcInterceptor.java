@@ -59,7 +59,7 @@ public final class SerialRpcInterceptor implements ServerInterceptor {
                 }
             }
 
-            /** This is where a call of one message, such as a request for a vote, is served. */
+            // This is where a call of one message, such as a request for a vote, is served.
             @Override
             public void onHalfClose() {
                 if (!refused) {

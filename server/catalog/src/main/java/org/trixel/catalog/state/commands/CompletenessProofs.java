@@ -54,7 +54,7 @@ public final class CompletenessProofs {
     }
 
     /** Whether those of a slot's holders that are complete meet the copy rule. */
-    public boolean isSafe(int slot, List<Member> holders) {
+    boolean isSafe(int slot, List<Member> holders) {
         return copyRule.isMet(
                 holders.stream().filter(holder -> isComplete(holder, slot)).toList());
     }

@@ -1,5 +1,6 @@
 package org.trixel.catalog.state.commands;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -60,7 +61,7 @@ final class ReceiptCheck {
                 .collect(Collectors.groupingBy(Receipt::getNode, TreeMap::new, Collectors.toList()));
         List<BatchRecord.HandoffNode> handoffNodes = new ArrayList<>();
         byNode.forEach((node, its) -> {
-            List<Tile> hinted = noteCopies(numbers.get(node), its, copiesByTile);
+            List<Tile> hinted = noteCopies(requireNonNull(numbers.get(node)), its, copiesByTile);
             if (!hinted.isEmpty()) {
                 TileSetProto tiles = transition.tiles().encode(hinted);
                 handoffNodes.add(BatchRecord.HandoffNode.newBuilder()
@@ -97,7 +98,7 @@ final class ReceiptCheck {
     }
 
     private void checkRule(Tile leaf, Map<Tile, BitSet> copiesByTile) {
-        BitSet nodes = (BitSet) copiesByTile.get(leaf).clone();
+        BitSet nodes = (BitSet) requireNonNull(copiesByTile.get(leaf)).clone();
         map.lineage(leaf).forEach(former -> nodes.or(copiesByTile.get(former)));
         if (enough.contains(nodes)) {
             return;

@@ -18,11 +18,11 @@ import org.trixel.protocol.v1.IngestManifest;
  * a different request under the same id is refused rather than taken for a repeat. A fingerprint leaves out whatever
  * may differ between honest retries.
  */
-public final class RequestFingerprints {
+final class RequestFingerprints {
     private RequestFingerprints() {}
 
     /** Receipts are renewed between tries. Pieces are write-once, so their sizes are enough to tell batches apart. */
-    public static long of(IngestManifest manifest) {
+    static long of(IngestManifest manifest) {
         Hasher hasher =
                 hasherOf(manifest.toBuilder().clearSeenVersion().clearBatches().build());
         manifest.getBatchesList()
@@ -30,7 +30,7 @@ public final class RequestFingerprints {
         return hasher.hash().asLong();
     }
 
-    public static long of(DeleteRequest request) {
+    static long of(DeleteRequest request) {
         return hasherOf(request.toBuilder()
                         .clearSeenVersion()
                         .clearTimeoutMillis()
@@ -39,11 +39,11 @@ public final class RequestFingerprints {
                 .asLong();
     }
 
-    public static long of(DatasetProto dataset) {
+    static long of(DatasetProto dataset) {
         return hasherOf(dataset).hash().asLong();
     }
 
-    public static void checkRepeat(long first, long repeat) {
+    static void checkRepeat(long first, long repeat) {
         if (first != repeat) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,

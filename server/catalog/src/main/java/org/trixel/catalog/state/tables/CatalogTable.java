@@ -85,6 +85,7 @@ public enum CatalogTable {
     /** The one row of the oldest recent entry's index, and the bytes of them all. */
     RECENT_EXTENT(101);
 
+    @SuppressWarnings("ImmutableEnumChecker") // A key never changes its array.
     public final StoreKey key;
 
     CatalogTable(int number) {

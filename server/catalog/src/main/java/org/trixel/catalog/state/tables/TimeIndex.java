@@ -1,5 +1,6 @@
 package org.trixel.catalog.state.tables;
 
+import static java.util.Objects.requireNonNull;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -164,12 +165,13 @@ public final class TimeIndex {
         StoreKey to = prefix.end();
         for (long step = maxSpan; ; from -= step, step *= 2) {
             store.scan(prefix.and(from), to, (key, row) -> {
-                liveTimes(row).ifPresent(times -> span.set(span.get().span(times)));
+                liveTimes(row).ifPresent(times -> span.accumulateAndGet(times, TimeRange::span));
                 return true;
             });
             to = prefix.and(from);
-            if (from + maxSpan <= span.get().end()) {
-                return span.get();
+            TimeRange found = requireNonNull(span.get());
+if (from + maxSpan <= found.end()) {
+return found;
             }
         }
     }

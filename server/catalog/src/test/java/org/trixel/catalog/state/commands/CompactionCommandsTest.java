@@ -1,5 +1,6 @@
 package org.trixel.catalog.state.commands;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.Samples.HOUR;
 import static org.trixel.catalog.Samples.assertRefused;
@@ -110,7 +111,7 @@ class CompactionCommandsTest {
                 // A range of its own, so that no answer comes from the cache.
                 TimeRange times = new TimeRange(-fresh.incrementAndGet(), hours * HOUR);
                 assertThat(log.view.batches(Samples.RAIN.id(), times, snapshot).stream()
-                                .flatMap(batch -> pieces.get(batch.id()).values().stream())
+                                .flatMap(batch -> requireNonNull(pieces.get(batch.id())).values().stream())
                                 .map(Cells::hour)
                                 .sorted()
                                 .toList())
@@ -302,7 +303,7 @@ class CompactionCommandsTest {
 
     private List<Cells> visibleAt(long snapshot) {
         return log.view.batches(Samples.RAIN.id(), TimeRange.ALWAYS, snapshot).stream()
-                .flatMap(batch -> pieces.get(batch.id()).entrySet().stream()
+                .flatMap(batch -> requireNonNull(pieces.get(batch.id())).entrySet().stream()
                         .filter(unit -> batch.isVisible(unit.getKey(), snapshot))
                         .map(Map.Entry::getValue))
                 .toList();
