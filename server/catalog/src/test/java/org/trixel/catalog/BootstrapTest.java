@@ -20,7 +20,7 @@ class BootstrapTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void wipedInitialMembersFoundAgainOnlyWhenTheyAreToldTo(int initialMembers) throws Exception {
+    void wipedInitialMembersBootstrapAgainOnlyWhenTheyAreToldTo(int initialMembers) throws Exception {
         try (TestFederation nodes = new TestFederation(root, initialMembers)) {
             nodes.found();
             nodes.ingest("a1", 0);
@@ -50,7 +50,7 @@ class BootstrapTest {
     }
 
     @Test
-    void aPermitThatWasCopiedOutAgainEndsWhenTheFederationIsFound() throws Exception {
+    void aPermitThatWasCopiedOutAgainEndsWhenTheFederationIsDiscovered() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3)) {
             nodes.found();
             nodes.stop("a1");

@@ -2,7 +2,7 @@ package org.trixel.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.FakeLeader.TERM;
-import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ class ClosingVoterTest {
                 closing = Thread.ofPlatform().daemon().start(leader::close);
                 Thread.sleep(HEAD_START);
             }
-            assertThat(closing.join(PATIENCE)).as("it has closed").isTrue();
+            assertThat(closing.join(TIMEOUT)).as("it has closed").isTrue();
         }
     }
 }

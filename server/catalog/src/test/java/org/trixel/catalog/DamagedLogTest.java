@@ -3,7 +3,7 @@ package org.trixel.catalog;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.Samples.job;
-import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +47,7 @@ class DamagedLogTest {
         try (TestFederation nodes = new TestFederation(root, 3)) {
             nodes.found();
             String firstDisk = nodes.catalog("a2").disk();
-            nodes.catalog("a2").confirm(job("job").toBuilder().setText(MARK).build(), OptionalLong.empty(), PATIENCE);
+            nodes.catalog("a2").confirm(job("job").toBuilder().setText(MARK).build(), OptionalLong.empty(), TIMEOUT);
             for (int hour = 0; hour < 10; hour++) {
                 nodes.ingest("a2", hour);
             }

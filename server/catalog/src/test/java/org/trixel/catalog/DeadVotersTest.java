@@ -3,7 +3,7 @@ package org.trixel.catalog;
 import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 import static org.trixel.catalog.TestFederation.each;
 
@@ -43,7 +43,7 @@ class DeadVotersTest {
             each(List.of("a1", "a2", "c1", "c2", "c3", "c4", "c5"), nodes::stop);
             awaitSeats(nodes, "a6", "a7");
             // They may have been seated one after the other, and a7 may not have heard of the second change yet.
-            nodes.catalog("a7").sync(PATIENCE);
+            nodes.catalog("a7").sync(TIMEOUT);
             assertThat(nodes.voters("a7"))
                     .hasSize(15)
                     .contains("a3", "a4", "a5", "a6", "a7", "c1", "c2", "c3", "c4", "c5");
@@ -62,7 +62,7 @@ class DeadVotersTest {
     @EnumSource
     void aReplacedVoterFollowsAndLaterVotesAgain(Disk disk) throws Exception {
         try (TestFederation nodes =
-                new TestFederation(root, 6).replacingVotersAfter(SILENCE).keeping(new LogRetention(30, 4096))) {
+                new TestFederation(root, 6).replacingVotersAfter(SILENCE).retention(new LogRetention(30, 4096))) {
             nodes.found();
             nodes.stop("a1");
             nodes.backUp("a1");
@@ -159,26 +159,26 @@ class DeadVotersTest {
     }
 
     @Test
-    void firstVotersThatAreAllWipedDoNotFoundASecondCatalog() throws Exception {
+    void firstVotersThatAreAllWipedDoNotBootstrapASecondCatalog() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 10).replacingVotersAfter(SILENCE)) {
             nodes.found();
             nodes.ingest("a1", 0);
             List<String> first = nodes.names().subList(0, 5);
-            List<String> heirs = nodes.names().subList(5, 10);
+            List<String> replacements = nodes.names().subList(5, 10);
             for (List<String> dying : List.of(first.subList(0, 2), first.subList(2, 4), first.subList(4, 5))) {
                 each(dying, nodes::stop);
                 await(dying + " are replaced", () -> dying.stream().noneMatch(nodes.voters("a10")::contains));
             }
-            awaitSeats(nodes, heirs.toArray(String[]::new));
+            awaitSeats(nodes, replacements.toArray(String[]::new));
 
-            each(heirs, nodes::stop);
+            each(replacements, nodes::stop);
             each(first, nodes::wipe);
             each(first, nodes::start);
             Thread.sleep(SILENCE);
             assertThat(nodes.describe("a1").getBootstrapId()).isEmpty();
 
-            each(heirs, nodes::start);
-            nodes.catalog("a1").sync(PATIENCE);
+            each(replacements, nodes::start);
+            nodes.catalog("a1").sync(TIMEOUT);
             assertThat(nodes.catalog("a1").view().version()).isEqualTo(1);
         }
     }

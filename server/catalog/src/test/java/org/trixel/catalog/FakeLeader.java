@@ -124,7 +124,7 @@ final class FakeLeader implements AutoCloseable {
     private CompletableFuture<AppendEntriesReplyProto> send(AppendEntriesRequestProto.Builder request) {
         Reply<AppendEntriesReplyProto> reply = new Reply<>();
         RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(reply).onNext(request.build());
-        return reply.orTimeout(TestFederation.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        return reply.orTimeout(TestFederation.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 
     /** Says where the leader's log begins, and repeats that while the voter is installing a snapshot. */
@@ -189,7 +189,7 @@ final class FakeLeader implements AutoCloseable {
                                         .setIndex(last))
                                 .build(),
                         reply);
-        return reply.orTimeout(TestFederation.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+        return reply.orTimeout(TestFederation.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 
     /** Checks that the append succeeded, and that its entries were on the disk when it was answered. */

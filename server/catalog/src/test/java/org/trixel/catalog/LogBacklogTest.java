@@ -2,7 +2,7 @@ package org.trixel.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.Samples.assertRefused;
-import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,7 +36,7 @@ class LogBacklogTest {
                                 ErrorCode.CATALOG_UNAVAILABLE,
                                 () -> catalog.delete(Samples.deleteHours(0, 1), Duration.ofSeconds(1))));
             }
-            catalog.sync(PATIENCE);
+            catalog.sync(TIMEOUT);
             assertThat(catalog.view().version()).isLessThanOrEqualTo(1);
         }
     }
@@ -47,14 +47,14 @@ class LogBacklogTest {
             nodes.found();
             RatisCatalog catalog = nodes.catalog("a1");
             long[] hours = LongStream.range(0, STEPS).toArray();
-            catalog.commit(Samples.steps(catalog.view(), hours).build(), PATIENCE);
+            catalog.commit(Samples.steps(catalog.view(), hours).build(), TIMEOUT);
 
             // Replacing one step rewrites the record of its whole batch.
             assertThat(classesTried(catalog, () -> nodes.ingest("a1", 0)))
                     .containsSubsequence(CostClass.SMALL, CostClass.MEDIUM);
             DeleteRequest all =
                     Samples.deleteHours(0, STEPS).toBuilder().setSeenVersion(2).build();
-            assertThat(classesTried(catalog, () -> catalog.delete(all, PATIENCE)))
+            assertThat(classesTried(catalog, () -> catalog.delete(all, TIMEOUT)))
                     .containsSubsequence(CostClass.ADMINISTRATIVE, CostClass.LARGE);
             assertThat(catalog.view().version()).isEqualTo(3);
         }

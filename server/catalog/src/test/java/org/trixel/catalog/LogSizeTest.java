@@ -1,7 +1,7 @@
 package org.trixel.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 
 import java.io.File;
@@ -27,7 +27,7 @@ class LogSizeTest {
 
     @Test
     void largeEntriesArePurgedByTheirBytesAndAVoterThatMissedThemCatchesUp(@TempDir Path root) throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 1, 1, 1).keeping(new LogRetention(ENTRIES_KEPT, 4096))) {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1).retention(new LogRetention(ENTRIES_KEPT, 4096))) {
             nodes.found();
             nodes.stop("c1");
             Random random = new Random(1);
@@ -41,7 +41,7 @@ class LogSizeTest {
                                         .setRegions(regions)
                                         .build(),
                                 OptionalLong.empty(),
-                                PATIENCE);
+                                TIMEOUT);
             }
 
             File log = nodes.folder("a1").resolve("raft").toFile();

@@ -2,7 +2,7 @@ package org.trixel.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 
 import com.google.common.io.MoreFiles;
@@ -82,7 +82,7 @@ class LoneNodeTest {
 
     @Test
     void aLostStateAndAPurgedLogStopTheNode() throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 1).keeping(new LogRetention(10, 1024))) {
+        try (TestFederation nodes = new TestFederation(root, 1).retention(new LogRetention(10, 1024))) {
             fill(nodes);
             Harm.STATE_LOST.strike(nodes.folder("a1").resolve("state"));
             assertThat(nodes.start("a1").awaitFatal()).hasMessageContainingAll("state", "backup");
@@ -100,7 +100,7 @@ class LoneNodeTest {
 
     /** A new log would begin at 0, and the old state would skip its entries as known. */
     @Test
-    void aLostIdentityStopsTheNodeEvenIfItMayFound() throws Exception {
+    void aLostIdentityStopsTheNodeEvenIfItMayBootstrap() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1)) {
             fill(nodes);
             Files.delete(nodes.folder("a1").resolve("identity"));
@@ -119,7 +119,7 @@ class LoneNodeTest {
         nodes.start("a1");
         nodes.awaitReady(List.of("a1"));
         nodes.ingest("a1", INGESTS - 1);
-        nodes.catalog("a1").sync(PATIENCE);
+        nodes.catalog("a1").sync(TIMEOUT);
         nodes.stop("a1");
     }
 

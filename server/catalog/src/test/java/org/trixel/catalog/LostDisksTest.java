@@ -3,7 +3,7 @@ package org.trixel.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.Samples.assertRefused;
 import static org.trixel.catalog.Samples.job;
-import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 import static org.trixel.catalog.TestFederation.each;
 
@@ -68,12 +68,12 @@ class LostDisksTest {
             nodes.found();
             nodes.ingest("a1", 0);
             String site = nodes.leaderKnownTo("a1").substring(0, 1);
-            List<String> byFate = nodes.names().stream()
+            List<String> inOrderOfLoss = nodes.names().stream()
                     .sorted(Comparator.comparing(name -> !name.startsWith(site)))
                     .toList();
-            List<String> lost = byFate.subList(0, 7);
+            List<String> lost = inOrderOfLoss.subList(0, 7);
             each(lost, nodes::stop);
-            assertThat(nodes.ingest(byFate.getLast(), 1)).isEqualTo(2);
+            assertThat(nodes.ingest(inOrderOfLoss.getLast(), 1)).isEqualTo(2);
 
             each(lost, nodes::wipe);
             each(lost, nodes::start);
@@ -81,7 +81,7 @@ class LostDisksTest {
             each(lost, nodes::awaitSeated);
 
             // Now every one of the new seats is needed.
-            each(byFate.subList(8, 15), nodes::stop);
+            each(inOrderOfLoss.subList(8, 15), nodes::stop);
             assertThat(nodes.ingest(lost.getFirst(), 2)).isEqualTo(3);
             assertThat(nodes.catalog(lost.getFirst()).view().batches(Samples.RAIN.id(), TimeRange.ALWAYS, 3))
                     .hasSize(3);
@@ -99,7 +99,7 @@ class LostDisksTest {
             nodes.backUp("a2");
             nodes.start("a2");
             nodes.awaitReady(List.of("a2"));
-            nodes.catalog("a3").sync(PATIENCE);
+            nodes.catalog("a3").sync(TIMEOUT);
             nodes.stop("a3");
             assertThat(nodes.ingest("a1", 0)).isEqualTo(1);
             each(List.of("a1", "a2"), nodes::stop);
@@ -131,7 +131,7 @@ class LostDisksTest {
             String retired = displaced.disk();
             Registration.Builder late =
                     Registration.newBuilder().setNode("a3").setDisk("lost").setStarts(1);
-            witness.write(Command.newBuilder().setRegister(late).build(), PATIENCE);
+            witness.write(Command.newBuilder().setRegister(late).build(), TIMEOUT);
 
             Member a3 = nodes.federation.member("a3");
             await(
@@ -221,12 +221,12 @@ class LostDisksTest {
 
     @Test
     void nodesBehindThePurgedLogCopyTheState() throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 1).keeping(new LogRetention(30, 4096))) {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 1).retention(new LogRetention(30, 4096))) {
             nodes.found();
             each(List.of("c1", "d1"), nodes::stop);
             for (int hour = 0; hour < 100; hour++) {
                 nodes.ingest("a1", hour / 2);
-                nodes.catalog("b1").confirm(job("job" + hour), OptionalLong.empty(), PATIENCE);
+                nodes.catalog("b1").confirm(job("job" + hour), OptionalLong.empty(), TIMEOUT);
             }
             await(
                     "the log is purged",
@@ -246,7 +246,7 @@ class LostDisksTest {
             each(nodes.allBut("a1"), nodes::start);
             assertThat(nodes.ingest("d1", 51)).isEqualTo(102);
             for (String name : nodes.allBut("a1")) {
-                nodes.catalog(name).awaitVersion(102, PATIENCE);
+                nodes.catalog(name).awaitVersion(102, TIMEOUT);
                 CatalogView view = nodes.catalog(name).view();
                 assertThat(view.batches(Samples.RAIN.id(), TimeRange.ALWAYS, 102))
                         .hasSize(52);

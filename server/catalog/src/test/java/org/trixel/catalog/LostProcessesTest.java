@@ -3,7 +3,7 @@ package org.trixel.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.Samples.assertRefused;
 import static org.trixel.catalog.Samples.job;
-import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 import static org.trixel.catalog.TestFederation.each;
 
@@ -71,12 +71,12 @@ class LostProcessesTest {
             each(List.of("a2", "a3"), nodes::spawn);
             for (String leader; !(leader = nodes.leaderKnownTo("a1")).equals("a1"); ) {
                 nodes.signal(leader, "STOP");
-                nodes.catalog("a1").sync(PATIENCE);
+                nodes.catalog("a1").sync(TIMEOUT);
                 nodes.signal(leader, "CONT");
             }
             Catalog catalog = nodes.catalog("a1");
-            catalog.create(UUID.randomUUID(), Samples.RAIN, PATIENCE);
-            catalog.confirm(job("known"), OptionalLong.empty(), PATIENCE);
+            catalog.create(UUID.randomUUID(), Samples.RAIN, TIMEOUT);
+            catalog.confirm(job("known"), OptionalLong.empty(), TIMEOUT);
 
             each(List.of("a2", "a3"), voter -> nodes.signal(voter, "STOP"));
             for (String id : List.of("new", "known")) {
@@ -85,7 +85,7 @@ class LostProcessesTest {
                         () -> catalog.confirm(job(id), OptionalLong.empty(), Duration.ofSeconds(1)));
             }
             nodes.signal("a2", "CONT");
-            assertThat(catalog.confirm(job("new"), OptionalLong.empty(), PATIENCE)
+            assertThat(catalog.confirm(job("new"), OptionalLong.empty(), TIMEOUT)
                             .getId())
                     .isEqualTo(Samples.jobId("new").toString());
         }
@@ -95,7 +95,7 @@ class LostProcessesTest {
         TestFederation nodes = new TestFederation(root, 1, 1, 1, 1);
         each(nodes.allBut(WRITER), nodes::spawn);
         Catalog writer = nodes.start(WRITER).catalog;
-        writer.create(UUID.randomUUID(), Samples.RAIN, PATIENCE);
+        writer.create(UUID.randomUUID(), Samples.RAIN, TIMEOUT);
         await("all disks are registered", () -> writer.isReady() && writer.votersHealthy());
         return nodes;
     }

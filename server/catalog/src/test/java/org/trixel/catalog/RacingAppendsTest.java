@@ -4,7 +4,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterrup
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.catalog.FakeLeader.TERM;
-import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,7 +64,7 @@ class RacingAppendsTest {
                 var _ = awaitUninterruptibly(voted, CHANCE);
             })) {
                 CompletableFuture<AppendEntriesReplyProto> append = leader.append(1, 1, TERM);
-                assertThat(awaitUninterruptibly(entered, PATIENCE)).isTrue();
+                assertThat(awaitUninterruptibly(entered, TIMEOUT)).isTrue();
                 boolean granted = leader.askForVote(0).join().getServerReply().getSuccess();
                 voted.countDown();
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.catalog.Samples.assertRefused;
 import static org.trixel.catalog.Samples.job;
-import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 import static org.trixel.catalog.TestFederation.each;
 
@@ -46,7 +46,7 @@ class RatisCatalogTest {
             long version = 0;
             for (String name : nodes.names()) {
                 Catalog catalog = nodes.catalog(name);
-                assertThat(catalog.confirm(job(name), OptionalLong.empty(), PATIENCE)
+                assertThat(catalog.confirm(job(name), OptionalLong.empty(), TIMEOUT)
                                 .getSnapshot())
                         .isEqualTo(version);
                 assertThat(nodes.ingest(name, version)).isEqualTo(++version);
@@ -70,24 +70,24 @@ class RatisCatalogTest {
             IngestManifest manifest = Samples.steps(
                             catalog.view(), LongStream.range(0, 100_000).toArray())
                     .build();
-            assertThat(catalog.commit(manifest, PATIENCE)).isEqualTo(1);
-            assertThat(nodes.catalog("a1").commit(manifest, PATIENCE)).isEqualTo(1);
+            assertThat(catalog.commit(manifest, TIMEOUT)).isEqualTo(1);
+            assertThat(nodes.catalog("a1").commit(manifest, TIMEOUT)).isEqualTo(1);
             assertThat(catalog.delete(
                             Samples.deleteHours(0, 5).toBuilder()
                                     .setSeenVersion(1)
                                     .build(),
-                            PATIENCE))
+                            TIMEOUT))
                     .isEqualTo(2);
             await("the listener is told", () -> told.getCount() == 0);
 
-            assertRefused(ErrorCode.DATASET_EXISTS, () -> catalog.create(UUID.randomUUID(), Samples.RAIN, PATIENCE));
+            assertRefused(ErrorCode.DATASET_EXISTS, () -> catalog.create(UUID.randomUUID(), Samples.RAIN, TIMEOUT));
             assertRefused(
-                    ErrorCode.UNKNOWN_SNAPSHOT, () -> catalog.confirm(job("future"), OptionalLong.of(3), PATIENCE));
+                    ErrorCode.UNKNOWN_SNAPSHOT, () -> catalog.confirm(job("future"), OptionalLong.of(3), TIMEOUT));
             assertRefused(
                     ErrorCode.LIMIT_EXCEEDED,
-                    () -> catalog.confirm(withNoise(9 << 20), OptionalLong.empty(), PATIENCE));
+                    () -> catalog.confirm(withNoise(9 << 20), OptionalLong.empty(), TIMEOUT));
 
-            JobRecord large = catalog.confirm(withNoise(7 << 20), OptionalLong.of(1), PATIENCE);
+            JobRecord large = catalog.confirm(withNoise(7 << 20), OptionalLong.of(1), TIMEOUT);
             assertThat(large.getSnapshot()).isEqualTo(1);
             assertThat(nodes.catalog("b1")
                             .confirm(
@@ -95,7 +95,7 @@ class RatisCatalogTest {
                                             .setId(large.getId())
                                             .build(),
                                     OptionalLong.empty(),
-                                    PATIENCE)
+                                    TIMEOUT)
                             .equals(large))
                     .isTrue();
         }
@@ -112,7 +112,7 @@ class RatisCatalogTest {
                 for (int count = 0; !ingests.isDone(); count++) {
                     long before = acknowledged.get();
                     JobRecord job =
-                            nodes.catalog("d1").confirm(job(user + "-" + count), OptionalLong.empty(), PATIENCE);
+                            nodes.catalog("d1").confirm(job(user + "-" + count), OptionalLong.empty(), TIMEOUT);
                     assertThat(job.getSnapshot()).isGreaterThanOrEqualTo(before);
                 }
             });
@@ -154,7 +154,7 @@ class RatisCatalogTest {
             assertThatThrownBy(() -> nodes.start("a3", other)).hasMessageContainingAll("level 3", "level 2");
 
             nodes.wipe("a3");
-            assertThat(nodes.start("a3", other).fatal.get(PATIENCE.toSeconds(), TimeUnit.SECONDS))
+            assertThat(nodes.start("a3", other).fatal.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
                     .hasMessageContainingAll("level 3", "level 2");
         }
     }

@@ -3,7 +3,7 @@ package org.trixel.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.catalog.FakeLeader.TERM;
-import static org.trixel.catalog.TestFederation.PATIENCE;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 import static org.trixel.catalog.TestFederation.each;
 
@@ -61,7 +61,7 @@ class StarvedVotersTest {
             nodes.names().forEach(name -> starve(nodes.node(name).health, Duration.ofSeconds(1)));
             String leader = nodes.leaderKnownTo("a1");
             VoterSeat slow = seatOf(nodes, nodes.allBut(leader).getFirst());
-            nodes.catalog(slow.node()).sync(PATIENCE);
+            nodes.catalog(slow.node()).sync(TIMEOUT);
             CompletableFuture<Void> answers = new CompletableFuture<>();
             AtomicInteger appends = new AtomicInteger();
             try (RatisHook _ = new RatisHook(RatisHook.APPENDING, slow, _ -> answers.join());

@@ -49,7 +49,7 @@ import org.trixel.protocol.security.CertificateAuthority;
 /** Catalogs on real sockets and disks, and the faults that can befall them. */
 final class TestFederation implements AutoCloseable {
     /** Only ends a test that would hang. No test passes or fails by its speed. */
-    static final Duration PATIENCE = Duration.ofSeconds(90);
+    static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     /** Below the ports of local clusters, whose stopped nodes will want theirs back. */
     private static final AtomicInteger NEXT_PORT =
@@ -65,7 +65,7 @@ final class TestFederation implements AutoCloseable {
     private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
     private final Map<String, Process> processes = new ConcurrentHashMap<>();
     private LogRetention retention = LogRetention.DEFAULT;
-    private Duration longestSilence = RaftSettings.MAX_SILENCE;
+    private Duration maxSilence = RaftSettings.MAX_SILENCE;
 
     interface Act {
         void on(String node) throws Exception;
@@ -87,7 +87,7 @@ final class TestFederation implements AutoCloseable {
     static void await(String what, BooleanSupplier condition) throws InterruptedException {
         long start = System.nanoTime();
         while (!condition.getAsBoolean()) {
-            assertThat(System.nanoTime() - start < PATIENCE.toNanos())
+            assertThat(System.nanoTime() - start < TIMEOUT.toNanos())
                     .as("Still waiting until %s", what)
                     .isTrue();
             Thread.sleep(20);
@@ -109,13 +109,13 @@ final class TestFederation implements AutoCloseable {
         }
     }
 
-    TestFederation keeping(LogRetention retention) {
+    TestFederation retention(LogRetention retention) {
         this.retention = retention;
         return this;
     }
 
     TestFederation replacingVotersAfter(Duration silence) {
-        this.longestSilence = silence;
+        this.maxSilence = silence;
         return this;
     }
 
@@ -140,12 +140,12 @@ final class TestFederation implements AutoCloseable {
     void found() throws Exception {
         each(names(), this::start);
         awaitReady(names());
-        catalog(names().getLast()).create(UUID.randomUUID(), Samples.RAIN, PATIENCE);
+        catalog(names().getLast()).create(UUID.randomUUID(), Samples.RAIN, TIMEOUT);
     }
 
     long ingest(String through, long hour) {
         return catalog(through)
-                .commit(Samples.steps(catalog(through).view(), hour).build(), PATIENCE);
+                .commit(Samples.steps(catalog(through).view(), hour).build(), TIMEOUT);
     }
 
     TestNode start(String name) throws IOException {
@@ -153,7 +153,7 @@ final class TestFederation implements AutoCloseable {
     }
 
     TestNode start(String name, Federation believed) throws IOException {
-        TestNode node = new TestNode(believed, believed.member(name), root, retention, longestSilence);
+        TestNode node = new TestNode(believed, believed.member(name), root, retention, maxSilence);
         nodes.put(name, node);
         return node;
     }

@@ -46,21 +46,21 @@ final class TestNode implements AutoCloseable {
 
     final CompletableFuture<TrixelException> fatal = new CompletableFuture<>();
 
-    /** How many surveys of other nodes have asked this one. */
-    final AtomicLong timesSurveyed = new AtomicLong();
+    /** How often other nodes have asked this one to describe itself. */
+    final AtomicLong timesAsked = new AtomicLong();
 
     private final Map<Member, Dialer.CloseableChannel> channels = new HashMap<>();
     private final Server server;
     private volatile Optional<Consumer<ServerCall<?, ?>>> diversion = Optional.empty();
 
-    TestNode(Federation federation, Member self, Path root, LogRetention retention, Duration longestSilence)
+    TestNode(Federation federation, Member self, Path root, LogRetention retention, Duration maxSilence)
             throws IOException {
         NodeCredentials credentials = credentials(root);
         for (Member member : federation.members()) {
             channels.put(member, connect(member, credentials));
         }
         RaftSettings settings = new RaftSettings(
-                SeedMembers.of(federation), self, credentials, LOOPBACK, retention, longestSilence, health);
+                SeedMembers.of(federation), self, credentials, LOOPBACK, retention, maxSilence, health);
         try {
             catalog = new RatisCatalog(
                     settings,
@@ -90,7 +90,7 @@ final class TestNode implements AutoCloseable {
     private <Q, R> ServerCall.Listener<Q> intercept(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         if (call.getMethodDescriptor() == CatalogPeerGrpc.getDescribeMethod()) {
-            timesSurveyed.incrementAndGet();
+            timesAsked.incrementAndGet();
         }
         if (diversion.isEmpty() || call.getMethodDescriptor() != CatalogPeerGrpc.getProposeMethod()) {
             return next.startCall(call, headers);

@@ -20,13 +20,13 @@ class WaitingNodesTest {
             TestNode initialMember = nodes.start("a1");
             each(waiting, nodes::start);
 
-            // Each round asks the initial member, and two of the seven others. A survey of all would ask six of these.
-            long roundsBefore = initialMember.timesSurveyed.get();
-            long questionsBefore = timesSurveyed(nodes, waiting);
+            // Each round asks the initial member, and two of the seven others. Asking all would ask six of these.
+            long roundsBefore = initialMember.timesAsked.get();
+            long questionsBefore = timesAsked(nodes, waiting);
             TestFederation.await(
-                    "many rounds have passed", () -> initialMember.timesSurveyed.get() > roundsBefore + 70);
-            long questions = timesSurveyed(nodes, waiting) - questionsBefore;
-            long rounds = initialMember.timesSurveyed.get() - roundsBefore;
+                    "many rounds have passed", () -> initialMember.timesAsked.get() > roundsBefore + 70);
+            long questions = timesAsked(nodes, waiting) - questionsBefore;
+            long rounds = initialMember.timesAsked.get() - roundsBefore;
             assertThat(questions).isLessThan(5 * rounds);
 
             nodes.start("c3");
@@ -34,9 +34,9 @@ class WaitingNodesTest {
         }
     }
 
-    private static long timesSurveyed(TestFederation nodes, List<String> names) {
+    private static long timesAsked(TestFederation nodes, List<String> names) {
         return names.stream()
-                .mapToLong(name -> nodes.node(name).timesSurveyed.get())
+                .mapToLong(name -> nodes.node(name).timesAsked.get())
                 .sum();
     }
 }

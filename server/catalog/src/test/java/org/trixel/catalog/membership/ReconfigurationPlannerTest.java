@@ -17,7 +17,7 @@ class ReconfigurationPlannerTest {
     private static final MemberSettings DRAINING = new MemberSettings(1, true);
 
     @Test
-    void aDrainingVoterKeepsItsSeatUntilAnHeirIsReady() {
+    void aDrainingVoterKeepsItsSeatUntilAReplacementIsReady() {
         ReconfigurationPlanner reconfigurationPlanner =
                 new ReconfigurationPlanner(draining("a2"), new SeatPlan(Map.of("a", 3)), seats("a1 a2 a3"), Map.of());
         assertThat(reconfigurationPlanner.vacancies()).isEqualTo(Map.of("a", 1));

@@ -16,7 +16,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 class JobWriteBatcherTest {
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     /** The earlier write may have its place in the log before an ingest that was acknowledged since. */
     @Test
@@ -36,10 +36,10 @@ class JobWriteBatcherTest {
                     },
                     () -> 0,
                     threads);
-            Future<?> first = threads.submit(() -> writes.write(Optional.empty(), PATIENCE));
+            Future<?> first = threads.submit(() -> writes.write(Optional.empty(), TIMEOUT));
             firstSent.get();
             try {
-                assertThatThrownBy(() -> writes.write(Optional.empty(), PATIENCE))
+                assertThatThrownBy(() -> writes.write(Optional.empty(), TIMEOUT))
                         .hasRootCauseMessage("Cut off since the first write.");
             } finally {
                 firstApplied.complete(null);

@@ -55,12 +55,12 @@ class CopyRuleTest {
             3 3 3 | a1 b1 c1       | false | the loss of one whole site and any one more node
             7 7 7 | a1 a2 b1 b2 c1 | true  | the loss of one whole site and any two more nodes
             """)
-    void aFederationAsksForWhatItsSizeCanSurvive(String sizes, String leastCopies, boolean fullSize, String survives) {
+    void aFederationAsksForWhatItsSizeCanSurvive(String sizes, String minCopies, boolean fullSize, String survives) {
         Federation federation = Samples.federation(
                 Stream.of(sizes.split(" ")).mapToInt(Integer::parseInt).toArray());
         CopyRule rule = CopyRule.of(federation);
         List<Member> copies = new ArrayList<>(
-                Stream.of(leastCopies.split(" ")).map(federation::member).toList());
+                Stream.of(minCopies.split(" ")).map(federation::member).toList());
         assertThat(rule.isMet(copies)).isTrue();
         assertThat(rule.isFullSize()).isEqualTo(fullSize);
         assertThat(rule.description()).isEqualTo(survives);

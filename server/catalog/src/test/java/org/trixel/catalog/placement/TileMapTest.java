@@ -64,19 +64,19 @@ class TileMapTest {
     }
 
     @Test
-    void nodesHoldEqualSharesAndHaveTheirWholeSiteAsTwins() {
+    void nodesHoldEqualSharesAndShareSlotsWithTheirWholeSite() {
         Federation federation = Samples.federation(60, 60, 60);
         TileMap map = TileMap.of(federation);
         Multiset<Member> slots = HashMultiset.create();
-        Set<Member> twinsOfFirst = new HashSet<>();
+        Set<Member> sharedWithFirst = new HashSet<>();
         for (Tile tile : EVERY_SLOT) {
             slots.addAll(map.holders(tile));
             if (map.holders(tile).contains(federation.member("a1"))) {
-                twinsOfFirst.addAll(map.holders(tile).subList(0, 2));
+                sharedWithFirst.addAll(map.holders(tile).subList(0, 2));
             }
         }
         assertThat(federation.members()).map(slots::count).allMatch(count -> count >= 136 && count <= 138);
-        assertThat(twinsOfFirst).hasSize(60);
+        assertThat(sharedWithFirst).hasSize(60);
     }
 
     @Test

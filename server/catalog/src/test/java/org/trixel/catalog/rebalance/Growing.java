@@ -27,7 +27,7 @@ final class Growing {
     TileMap map;
     SeatPlan seats;
     Predicate<Member> isAble = _ -> true;
-    int mostArriving = 128;
+    int maxArriving = 128;
 
     /** Of the last {@link #settle}. */
     int copies;
@@ -74,7 +74,7 @@ final class Growing {
             Map<Member, Integer> arriving = new HashMap<>();
             moves.forEach((slot, next) -> count(map.holdersOfSlot(slot), next, arriving));
             assertThat(arriving.keySet()).allMatch(isAble);
-            assertThat(arriving.values()).allMatch(count -> count <= mostArriving);
+            assertThat(arriving.values()).allMatch(count -> count <= maxArriving);
             map = map.withHolders(moves);
         }
         SeatPlan next = seats.next(federation());
@@ -85,7 +85,7 @@ final class Growing {
     }
 
     Map<Integer, List<Member>> nextRound() {
-        return RebalancePlanner.nextRound(map, new RebalancePlanner.Constraints(seats, isAble, mostArriving));
+        return RebalancePlanner.nextRound(map, new RebalancePlanner.Constraints(seats, isAble, maxArriving));
     }
 
     Stream<List<Member>> table() {
@@ -100,8 +100,8 @@ final class Growing {
         return loads;
     }
 
-    /** How many slots a node shares with each of its twins. */
-    Collection<Long> twinsOf(String name) {
+    /** How many slots a node shares with each other node of its site. */
+    Collection<Long> sharedSlotsOf(String name) {
         Member node = federation().member(name);
         return table().filter(holders -> holders.contains(node))
                 .flatMap(List::stream)

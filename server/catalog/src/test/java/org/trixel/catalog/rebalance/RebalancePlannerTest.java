@@ -58,7 +58,7 @@ class RebalancePlannerTest {
                 .isBetween(COPIES / 11 * 98 / 100, COPIES / 11);
         assertThat(grown.copiesAcrossSites).isZero();
         assertEven(grown, 2);
-        assertThat(grown.twinsOf("a11")).hasSize(10).allMatch(shared -> shared > 65 && shared < 85);
+        assertThat(grown.sharedSlotsOf("a11")).hasSize(10).allMatch(shared -> shared > 65 && shared < 85);
         assertThat(grown.table()
                         .filter(holders -> holders.getFirst().name().equals("a11"))
                         .count())
@@ -90,7 +90,7 @@ class RebalancePlannerTest {
         assertThat(shrunk.copies).isBetween(held, held + 5);
         assertThat(shrunk.copiesAcrossSites).isZero();
         assertEven(shrunk, 2);
-        assertThat(shrunk.twinsOf("a1")).hasSize(4).allMatch(shared -> shared > 370 && shared < 450);
+        assertThat(shrunk.sharedSlotsOf("a1")).hasSize(4).allMatch(shared -> shared > 370 && shared < 450);
     }
 
     @Test
@@ -145,17 +145,17 @@ class RebalancePlannerTest {
         Growing grown = new Growing(5, 5, 5).join("a", 1, 1);
         Map<Integer, List<Member>> first = grown.nextRound();
         grown.map = grown.map.withMoves(first, List.of());
-        assertThat(first).hasSize(grown.mostArriving);
+        assertThat(first).hasSize(grown.maxArriving);
         assertThat(grown.nextRound()).isEmpty();
 
-        grown.mostArriving += 10;
+        grown.maxArriving += 10;
         assertThat(grown.nextRound().keySet()).hasSize(10).doesNotContainAnyElementsOf(first.keySet());
     }
 
     @Test
     void aSingleNodeGrowsToFullSize() {
         Growing grown = new Growing(1);
-        grown.mostArriving = 1024;
+        grown.maxArriving = 1024;
         for (String site : List.of("a", "a", "b", "c", "b", "c", "b", "c", "a", "a", "b", "b", "c", "c")) {
             CopyRule before = grown.seats.copyRule();
             assertThat(grown.join(site, 1, 1).settle().seats.copyRule().implies(before))
@@ -170,19 +170,19 @@ class RebalancePlannerTest {
     void aThousandNodesSettleWithinATenthOfTheirShares() {
         Growing grown =
                 new Growing(303, 303, 303).join("a", 30, 1).join("b", 30, 1).join("c", 30, 1);
-        grown.mostArriving = 4;
+        grown.maxArriving = 4;
         grown.settle();
 
         assertThat(grown.copies).isLessThanOrEqualTo(COPIES * 30 / 333);
         assertEven(grown, 10);
-        assertThat(grown.twinsOf("a333")).hasSizeGreaterThan(20);
+        assertThat(grown.sharedSlotsOf("a333")).hasSizeGreaterThan(20);
     }
 
     @Test
     void anyHistoryOfChangesSettlesWithoutDrainingNodes() {
         Random random = RandomSearch.random();
         Growing changing = new Growing(5, 5, 5);
-        changing.mostArriving = 512;
+        changing.maxArriving = 512;
         for (int change = 0; change < RandomSearch.tries(25); change++) {
             TileMap before = changing.map;
             List<Member> nodes = changing.federation().members();

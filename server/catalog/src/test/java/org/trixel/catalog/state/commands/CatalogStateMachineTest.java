@@ -118,12 +118,12 @@ class CatalogStateMachineTest {
         IngestManifest.Builder manifest = Samples.steps(log.view, 0);
         Tile tile = Samples.tile(0);
         manifest.getBatchesBuilder(0).getReceiptsBuilderList().forEach(receipt -> receipt.setStarts(1));
-        List<Member> twins = log.view.tileMap().candidates(tile, "a").subList(0, 2);
-        twins.forEach(twin -> log.register(twin.name(), "disk-" + twin, 2, 1));
+        List<Member> holders = log.view.tileMap().candidates(tile, "a").subList(0, 2);
+        holders.forEach(siteHolder -> log.register(siteHolder.name(), "disk-" + siteHolder, 2, 1));
         assertRefused(ErrorCode.STALE_INGEST, () -> log.commit(manifest));
 
         manifest.getBatchesBuilder(0)
-                .addReceipts(Samples.receipt(log.view, twins.getFirst(), List.of(tile)).toBuilder()
+                .addReceipts(Samples.receipt(log.view, holders.getFirst(), List.of(tile)).toBuilder()
                         .setStarts(2));
         assertThat(log.commit(manifest)).isEqualTo(1);
     }

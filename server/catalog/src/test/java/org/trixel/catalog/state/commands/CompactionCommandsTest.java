@@ -47,7 +47,7 @@ import org.trixel.protocol.v1.CompactionSource;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipt;
 
-/** Merges among ingests, deletes and searches. */
+/** Compactions among ingests, deletes and searches. */
 class CompactionCommandsTest {
     private static final Duration SOON = Duration.ZERO;
     private static final int HOURS = 40;
@@ -72,7 +72,7 @@ class CompactionCommandsTest {
         log.close();
     }
 
-    /** A merge is planned, then other changes come, and only then does it commit. */
+    /** A compaction is planned, then other changes come, and only then does it commit. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void everySnapshotHoldsWhatAPlainModelSays(long seed) {
@@ -98,9 +98,9 @@ class CompactionCommandsTest {
         assertThat(compactions.state().getBatchesReplaced()).isGreaterThan(50);
     }
 
-    /** Sources and merged batch are in different span classes, so a search reads their rows at different moments. */
+    /** Sources and compacted batch are in different span classes, so a search reads their rows at different moments. */
     @Test
-    void aSearchThatRacesAMergeSeesTheSourcesOrTheResultButNeverBothOrNeither() {
+    void aSearchThatRacesACompactionSeesTheSourcesOrTheResultButNeverBothOrNeither() {
         int hours = 600;
         LongStream.range(0, hours).forEach(hour -> ingest(1, hour));
         long snapshot = log.view.version();
@@ -144,7 +144,7 @@ class CompactionCommandsTest {
     }
 
     @Test
-    void aMergeDoesNotHideAWriteFromALateIngest() {
+    void aCompactionDoesNotHideAWriteFromALateIngest() {
         Command.Builder late = Command.newBuilder().setCommit(Samples.steps(log.view, 0));
         ingest(1, 0);
         ingest(1, 1);
@@ -154,7 +154,7 @@ class CompactionCommandsTest {
     }
 
     @Test
-    void ofTwoMergesOfTheSameBatchesOneCommitsHoweverOftenItIsSent() {
+    void ofTwoCompactionsOfTheSameBatchesOneCommitsHoweverOftenItIsSent() {
         ingest(1, 0);
         ingest(1, 1);
         Planned first = plan(allBatches(), 0);
@@ -167,7 +167,7 @@ class CompactionCommandsTest {
     }
 
     @Test
-    void aMergeThatWasPlannedBeforeAWideningMustBePlannedAgain() {
+    void aCompactionThatWasPlannedBeforeAWideningMustBePlannedAgain() {
         ingest(1, 0);
         ingest(1, 1);
         Planned unaware = plan(allBatches(), 0);
@@ -179,7 +179,7 @@ class CompactionCommandsTest {
     }
 
     @Test
-    void aMergeThatWasAbortedOrHasTooFewCopiesReleasesNothing() {
+    void aCompactionThatWasAbortedOrHasTooFewCopiesReleasesNothing() {
         ingest(1, 0);
         ingest(1, 1);
         Planned aborted = plan(allBatches(), 0);
@@ -291,8 +291,8 @@ class CompactionCommandsTest {
                         .getReceiptsList());
     }
 
-    private void commit(Planned merge) {
-        compactions.commit(merge.id(), Optional.of(merge.ingestHalo()), merge.sources(), merge.receipts(), SOON);
+    private void commit(Planned compaction) {
+        compactions.commit(compaction.id(), Optional.of(compaction.ingestHalo()), compaction.sources(), compaction.receipts(), SOON);
     }
 
     private List<StoredBatch> allBatches() {

@@ -148,22 +148,22 @@ class TileMapCommandsTest {
     }
 
     @Test
-    void anIngestThatASplitOvertakesCommitsAndIsHandedBackLeafByLeaf() {
+    void anIngestThatASplitOvertakesCommitsAndIsHandedOffLeafByLeaf() {
         IngestManifest.Builder overtaken = Samples.steps(log.view, 0);
         List<Tile> leaves = beginSplit(TILE, 1, 1).children();
         switchAll(proofs(_ -> true));
         log.commit(overtaken);
         assertThat(newestBatch().handoffNodes(leaves.getLast())).hasSameElementsAs(holders);
 
-        Member lender = holders.getFirst();
+        Member formerHolder = holders.getFirst();
         IngestRegistry.HintedCopy hintedCopy =
-                ingestRegistry.hintedCopiesOn(lender, Optional.empty(), 100).getFirst();
-        ingestRegistry.handoff(lender, map(), Map.of(hintedCopy, receipts(leaves.subList(0, 3))), WAIT);
-        assertThat(ingestRegistry.hintedCopiesOn(lender, Optional.empty(), 100)).containsExactly(hintedCopy);
-        ingestRegistry.handoff(lender, map().at(0), Map.of(hintedCopy, receipts(leaves)), WAIT);
-        assertThat(ingestRegistry.hintedCopiesOn(lender, Optional.empty(), 100)).containsExactly(hintedCopy);
-        ingestRegistry.handoff(lender, map(), Map.of(hintedCopy, receipts(leaves)), WAIT);
-        assertThat(ingestRegistry.hintedCopiesOn(lender, Optional.empty(), 100)).isEmpty();
+                ingestRegistry.hintedCopiesOn(formerHolder, Optional.empty(), 100).getFirst();
+        ingestRegistry.handoff(formerHolder, map(), Map.of(hintedCopy, receipts(leaves.subList(0, 3))), WAIT);
+        assertThat(ingestRegistry.hintedCopiesOn(formerHolder, Optional.empty(), 100)).containsExactly(hintedCopy);
+        ingestRegistry.handoff(formerHolder, map().at(0), Map.of(hintedCopy, receipts(leaves)), WAIT);
+        assertThat(ingestRegistry.hintedCopiesOn(formerHolder, Optional.empty(), 100)).containsExactly(hintedCopy);
+        ingestRegistry.handoff(formerHolder, map(), Map.of(hintedCopy, receipts(leaves)), WAIT);
+        assertThat(ingestRegistry.hintedCopiesOn(formerHolder, Optional.empty(), 100)).isEmpty();
     }
 
     @Test

@@ -25,7 +25,7 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.CompactionSource;
 
-/** An outline says what the batches would, at every snapshot for which it is given. */
+/** A bucket's statistics say what its batches would, at every snapshot for which they are given. */
 class BucketStatisticsTableTest {
     private static final long BUCKET_HOURS = Tiling.DEFAULT.bucketMillis() / HOUR;
     private static final long STEP_HOURS = BUCKET_HOURS / 4;
@@ -35,14 +35,14 @@ class BucketStatisticsTableTest {
     private final Random random = new Random(1);
 
     @Test
-    void outlinesAgreeWithTheBatchesThroughReplacementsDeletesAndMerges(@TempDir Path folder) {
+    void statisticsAgreeWithTheBatchesThroughReplacementsDeletesAndCompactions(@TempDir Path folder) {
         int compared = 0;
         try (TestLog log = new TestLog(folder)) {
             for (int round = 0; round < 300; round++) {
                 long hour = STEP_HOURS * random.nextInt(24);
                 switch (random.nextInt(6)) {
                     case 0 -> log.delete(Samples.deleteHours(hour, hour + BUCKET_HOURS));
-                    case 1 -> merge(log, new TimeRange(hour * HOUR, (hour + STEP_HOURS) * HOUR));
+                    case 1 -> compact(log, new TimeRange(hour * HOUR, (hour + STEP_HOURS) * HOUR));
                     default -> ingest(log, hour, hour + STEP_HOURS * (1 + random.nextInt(2)));
                 }
                 TimeRange times = new TimeRange(random.nextLong(2 * BUCKET_HOURS) * HOUR, 11 * BUCKET_HOURS * HOUR / 2);
@@ -89,7 +89,7 @@ class BucketStatisticsTableTest {
                         .setCells(1000)));
     }
 
-    private static void merge(TestLog log, TimeRange times) {
+    private static void compact(TestLog log, TimeRange times) {
         List<StoredBatch> batches = log.view.batches(Samples.RAIN.id(), times, log.view.version());
         List<CompactionSource> sources = batches.stream()
                 .map(batch -> CompactionSource.newBuilder()
