@@ -40,7 +40,7 @@ class DamagedFilesTest {
     }
 
     private void damageTheCheckpoint(LogRetention retention, int ingests) throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 3).retention(retention)) {
+        try (TestFederation nodes = new TestFederation(root, 3).withRetention(retention)) {
             nodes.found();
             for (int hour = 0; hour < ingests; hour++) {
                 nodes.ingest("a2", hour);

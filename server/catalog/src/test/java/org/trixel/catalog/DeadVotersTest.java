@@ -1,7 +1,7 @@
 package org.trixel.catalog;
 
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
@@ -62,7 +62,7 @@ class DeadVotersTest {
     @EnumSource
     void aReplacedVoterFollowsAndLaterVotesAgain(Disk disk) throws Exception {
         try (TestFederation nodes =
-                new TestFederation(root, 6).replacingVotersAfter(SILENCE).retention(new LogRetention(30, 4096))) {
+                new TestFederation(root, 6).replacingVotersAfter(SILENCE).withRetention(new LogRetention(30, 4096))) {
             nodes.found();
             nodes.stop("a1");
             nodes.backUp("a1");
@@ -154,7 +154,7 @@ class DeadVotersTest {
             }
 
             nodes.stop("a2");
-            awaitSeats(nodes, first.get());
+            awaitSeats(nodes, requireNonNull(first.get()));
         }
     }
 

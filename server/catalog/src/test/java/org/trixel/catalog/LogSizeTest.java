@@ -27,7 +27,8 @@ class LogSizeTest {
 
     @Test
     void largeEntriesArePurgedByTheirBytesAndAVoterThatMissedThemCatchesUp(@TempDir Path root) throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 1, 1, 1).retention(new LogRetention(ENTRIES_KEPT, 4096))) {
+        try (TestFederation nodes =
+                new TestFederation(root, 1, 1, 1).withRetention(new LogRetention(ENTRIES_KEPT, 4096))) {
             nodes.found();
             nodes.stop("c1");
             Random random = new Random(1);

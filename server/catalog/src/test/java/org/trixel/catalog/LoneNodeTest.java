@@ -82,7 +82,7 @@ class LoneNodeTest {
 
     @Test
     void aLostStateAndAPurgedLogStopTheNode() throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 1).retention(new LogRetention(10, 1024))) {
+        try (TestFederation nodes = new TestFederation(root, 1).withRetention(new LogRetention(10, 1024))) {
             fill(nodes);
             Harm.STATE_LOST.strike(nodes.folder("a1").resolve("state"));
             assertThat(nodes.start("a1").awaitFatal()).hasMessageContainingAll("state", "backup");

@@ -221,7 +221,7 @@ class LostDisksTest {
 
     @Test
     void nodesBehindThePurgedLogCopyTheState() throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 1).retention(new LogRetention(30, 4096))) {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 1).withRetention(new LogRetention(30, 4096))) {
             nodes.found();
             each(List.of("c1", "d1"), nodes::stop);
             for (int hour = 0; hour < 100; hour++) {

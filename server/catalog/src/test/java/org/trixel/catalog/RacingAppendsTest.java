@@ -81,8 +81,8 @@ class RacingAppendsTest {
                 FakeLeader leader = new FakeLeader(root, seat)) {
             try {
                 CompletableFuture<?> first = leader.append(0, 3, TERM);
-CompletableFuture<?> repeat = leader.append(0, 3, TERM);
-CompletableFuture<?> either = CompletableFuture.anyOf(first, repeat);
+                CompletableFuture<?> repeat = leader.append(0, 3, TERM);
+                CompletableFuture<?> either = CompletableFuture.anyOf(first, repeat);
                 assertThatThrownBy(either::join).hasMessageContaining("not synced");
             } finally {
                 disk.countDown();

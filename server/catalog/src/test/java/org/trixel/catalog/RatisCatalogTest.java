@@ -84,8 +84,7 @@ class RatisCatalogTest {
             assertRefused(
                     ErrorCode.UNKNOWN_SNAPSHOT, () -> catalog.confirm(job("future"), OptionalLong.of(3), TIMEOUT));
             assertRefused(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    () -> catalog.confirm(withNoise(9 << 20), OptionalLong.empty(), TIMEOUT));
+                    ErrorCode.LIMIT_EXCEEDED, () -> catalog.confirm(withNoise(9 << 20), OptionalLong.empty(), TIMEOUT));
 
             JobRecord large = catalog.confirm(withNoise(7 << 20), OptionalLong.of(1), TIMEOUT);
             assertThat(large.getSnapshot()).isEqualTo(1);
@@ -111,8 +110,7 @@ class RatisCatalogTest {
             each(IntStream.range(0, 40).mapToObj(Integer::toString).toList(), user -> {
                 for (int count = 0; !ingests.isDone(); count++) {
                     long before = acknowledged.get();
-                    JobRecord job =
-                            nodes.catalog("d1").confirm(job(user + "-" + count), OptionalLong.empty(), TIMEOUT);
+                    JobRecord job = nodes.catalog("d1").confirm(job(user + "-" + count), OptionalLong.empty(), TIMEOUT);
                     assertThat(job.getSnapshot()).isGreaterThanOrEqualTo(before);
                 }
             });

@@ -1,7 +1,7 @@
 package org.trixel.catalog;
 
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -109,7 +109,7 @@ final class TestFederation implements AutoCloseable {
         }
     }
 
-    TestFederation retention(LogRetention retention) {
+    TestFederation withRetention(LogRetention retention) {
         this.retention = retention;
         return this;
     }
@@ -225,7 +225,8 @@ final class TestFederation implements AutoCloseable {
     }
 
     void signal(String name, String signal) throws IOException, InterruptedException {
-        String kill = "kill -%s %d".formatted(signal, requireNonNull(processes.get(name)).pid());
+        String kill = "kill -%s %d"
+                .formatted(signal, requireNonNull(processes.get(name)).pid());
         assertThat(new ProcessBuilder("sh", "-c", kill).start().waitFor())
                 .as(
                         "%s has ended (%s). Its log: %s",

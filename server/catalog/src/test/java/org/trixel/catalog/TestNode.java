@@ -1,6 +1,5 @@
 package org.trixel.catalog;
 
-import java.net.InetAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Metadata;
@@ -10,6 +9,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,7 +74,8 @@ final class TestNode implements AutoCloseable {
             throw e;
         }
         server = NettyServerBuilder.forAddress(
-                        new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), self.port()), TlsContexts.forServer(credentials))
+                        new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), self.port()),
+                        TlsContexts.forServer(credentials))
                 .maxInboundMessageSize(64 << 20)
                 .addService(catalog.service())
                 .intercept(this::intercept)

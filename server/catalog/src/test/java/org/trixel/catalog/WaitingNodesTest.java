@@ -23,8 +23,7 @@ class WaitingNodesTest {
             // Each round asks the initial member, and two of the seven others. Asking all would ask six of these.
             long roundsBefore = initialMember.timesAsked.get();
             long questionsBefore = timesAsked(nodes, waiting);
-            TestFederation.await(
-                    "many rounds have passed", () -> initialMember.timesAsked.get() > roundsBefore + 70);
+            TestFederation.await("many rounds have passed", () -> initialMember.timesAsked.get() > roundsBefore + 70);
             long questions = timesAsked(nodes, waiting) - questionsBefore;
             long rounds = initialMember.timesAsked.get() - roundsBefore;
             assertThat(questions).isLessThan(5 * rounds);

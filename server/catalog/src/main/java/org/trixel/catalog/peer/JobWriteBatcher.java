@@ -82,8 +82,9 @@ public final class JobWriteBatcher {
         }
     }
 
+    @SuppressWarnings("ReferenceEquality") // A record's equals would compare whole jobs.
     private synchronized void withdraw(Waiter waiter) {
-        waiting.removeIf(other -> other.written().equals(waiter.written()));
+        waiting.removeIf(other -> other == waiter);
     }
 
     private synchronized List<Waiter> nextBatch() {

@@ -1,6 +1,7 @@
 package org.trixel.catalog.peer;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.EnumMap;

@@ -1,6 +1,7 @@
 package org.trixel.catalog.placement;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

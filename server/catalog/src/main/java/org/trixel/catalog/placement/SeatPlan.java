@@ -47,7 +47,8 @@ public record SeatPlan(Map<String, Integer> seatsBySite) {
                 .forEach(member ->
                         room.merge(member.site(), 1, (had, _) -> Math.min(InitialVoters.SEATS_PER_SITE, had + 1)));
         SeatPlan fullest = new SeatPlan(room.keySet().stream()
-                .sorted(Comparator.comparingInt((String site) -> -room.getOrDefault(site, 0)).thenComparingInt(site -> -seatsAt(site)))
+                .sorted(Comparator.comparingInt((String site) -> -room.getOrDefault(site, 0))
+                        .thenComparingInt(site -> -seatsAt(site)))
                 .limit(InitialVoters.SITES)
                 .collect(Collectors.toMap(site -> site, room::get)));
         boolean fits = seatsBySite.keySet().stream().allMatch(site -> room.getOrDefault(site, 0) >= seatsAt(site));

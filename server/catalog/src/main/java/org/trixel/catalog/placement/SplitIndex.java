@@ -56,7 +56,9 @@ final class SplitIndex {
 
     /** In order of their tiles. */
     Stream<TileSplit> all() {
-        return byBucket.entrySet().stream().sorted(Map.Entry.comparingByKey(Comparator.comparingLong(TimeRange::start))).flatMap(bucket -> bucket.getValue().values().stream().sorted(Comparator.comparing(TileSplit::tile)));
+        return byBucket.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey(Comparator.comparingLong(TimeRange::start)))
+                .flatMap(bucket -> bucket.getValue().values().stream().sorted(Comparator.comparing(TileSplit::tile)));
     }
 
     /** Those that the other has not, or has in another form. */

@@ -76,7 +76,8 @@ final class TargetShares {
         double copiesLeft = copies;
         double weightLeft =
                 weights.values().stream().mapToDouble(Double::doubleValue).sum();
-        for (Map.Entry<T, Double> heaviest : weights.entrySet().stream().sorted(Comparator.comparingDouble(entry -> -entry.getValue()))
+        for (Map.Entry<T, Double> heaviest : weights.entrySet().stream()
+                .sorted(Comparator.comparingDouble(entry -> -entry.getValue()))
                 .toList()) {
             double share = Math.min(1, copiesLeft * heaviest.getValue() / weightLeft);
             shares.put(heaviest.getKey(), share);

@@ -292,9 +292,9 @@ public final class RocksStore implements KeyValueStore {
 
     private void runWhileOpen(Procedure procedure) {
         whileOpen(() -> {
-procedure.run();
-return true;
-});
+            procedure.run();
+            return true;
+        });
     }
 
     private <T> T whileOpen(Action<T> action) {

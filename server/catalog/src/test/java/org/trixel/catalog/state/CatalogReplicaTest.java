@@ -38,7 +38,6 @@ class CatalogReplicaTest {
     Path folder;
 
     /** Of the replica that was opened last. */
-    /** The store of the replica that was opened last. */
     @SuppressWarnings("NullAway.Init") // Each test opens a replica first.
     private KeyValueStore store;
 

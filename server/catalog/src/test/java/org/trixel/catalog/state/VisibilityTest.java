@@ -1,6 +1,5 @@
 package org.trixel.catalog.state;
 
-import java.util.NavigableMap;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.Samples.HOUR;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
@@ -236,7 +236,8 @@ class VisibilityTest {
         TimeRange times = new TimeRange(start, start + random.nextInt(10) * HOUR);
         List<BatchId> expected = all.stream()
                 .filter(batch -> batch.times().overlaps(times))
-                .filter(batch -> IntStream.range(0, requireNonNull(ingests.get(batch.version())).getStepsCount())
+                .filter(batch -> IntStream.range(
+                                0, requireNonNull(ingests.get(batch.version())).getStepsCount())
                         .anyMatch(unit -> batch.isVisible(unit, snapshot)))
                 .map(StoredBatch::id)
                 .toList();

@@ -24,8 +24,8 @@ import org.trixel.model.dataset.DatasetId;
 /**
  * Incremental garbage collection of the catalog, one log entry's share at a time. It forgets expired jobs, advances the
  * {@link VersionHorizon}, and removes the batches and dropped datasets that no job can read any more, which releases
- * their pieces to be swept. The share is bounded, since it holds up the log on every node; the maintenance controller
- * proposes further entries while there is more to do.
+ * their pieces to be swept. The share is bounded, since it holds up the log on every node;
+ * {@code GarbageCollectionTrigger} proposes further entries while there is more to do.
  */
 final class GarbageCollection {
     private static final int JOBS_AT_ONCE = 1024;

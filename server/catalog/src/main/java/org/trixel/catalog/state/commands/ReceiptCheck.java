@@ -1,6 +1,7 @@
 package org.trixel.catalog.state.commands;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package org.trixel.catalog.state.tables;
 
 import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -170,8 +171,8 @@ public final class TimeIndex {
             });
             to = prefix.and(from);
             TimeRange found = requireNonNull(span.get());
-if (from + maxSpan <= found.end()) {
-return found;
+            if (from + maxSpan <= found.end()) {
+                return found;
             }
         }
     }

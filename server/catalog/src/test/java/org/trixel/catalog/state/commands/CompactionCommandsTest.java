@@ -292,7 +292,12 @@ class CompactionCommandsTest {
     }
 
     private void commit(Planned compaction) {
-        compactions.commit(compaction.id(), Optional.of(compaction.ingestHalo()), compaction.sources(), compaction.receipts(), SOON);
+        compactions.commit(
+                compaction.id(),
+                Optional.of(compaction.ingestHalo()),
+                compaction.sources(),
+                compaction.receipts(),
+                SOON);
     }
 
     private List<StoredBatch> allBatches() {

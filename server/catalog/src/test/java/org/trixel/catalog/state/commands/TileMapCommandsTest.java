@@ -156,14 +156,18 @@ class TileMapCommandsTest {
         assertThat(newestBatch().handoffNodes(leaves.getLast())).hasSameElementsAs(holders);
 
         Member formerHolder = holders.getFirst();
-        IngestRegistry.HintedCopy hintedCopy =
-                ingestRegistry.hintedCopiesOn(formerHolder, Optional.empty(), 100).getFirst();
+        IngestRegistry.HintedCopy hintedCopy = ingestRegistry
+                .hintedCopiesOn(formerHolder, Optional.empty(), 100)
+                .getFirst();
         ingestRegistry.handoff(formerHolder, map(), Map.of(hintedCopy, receipts(leaves.subList(0, 3))), WAIT);
-        assertThat(ingestRegistry.hintedCopiesOn(formerHolder, Optional.empty(), 100)).containsExactly(hintedCopy);
+        assertThat(ingestRegistry.hintedCopiesOn(formerHolder, Optional.empty(), 100))
+                .containsExactly(hintedCopy);
         ingestRegistry.handoff(formerHolder, map().at(0), Map.of(hintedCopy, receipts(leaves)), WAIT);
-        assertThat(ingestRegistry.hintedCopiesOn(formerHolder, Optional.empty(), 100)).containsExactly(hintedCopy);
+        assertThat(ingestRegistry.hintedCopiesOn(formerHolder, Optional.empty(), 100))
+                .containsExactly(hintedCopy);
         ingestRegistry.handoff(formerHolder, map(), Map.of(hintedCopy, receipts(leaves)), WAIT);
-        assertThat(ingestRegistry.hintedCopiesOn(formerHolder, Optional.empty(), 100)).isEmpty();
+        assertThat(ingestRegistry.hintedCopiesOn(formerHolder, Optional.empty(), 100))
+                .isEmpty();
     }
 
     @Test
