@@ -25,7 +25,7 @@ public final class PlacedFloats {
     private boolean hasGaps;
 
     /** The step must {@link Layer#givesFloats give floats}. */
-    public void read(Layer layer, int step) {
+    void read(Layer layer, int step) {
         long[] nonZero = layer.nonZero(step);
         if (!Arrays.equals(nonZero, cells)) {
             System.arraycopy(nonZero, 0, cells, 0, cells.length);

@@ -7,33 +7,33 @@ import org.trixel.compute.wire.WireWriter;
  * A single exact sum of finite float64 values, which is the same in any order of adding. It wraps {@link ExactSums} of
  * size one. Not thread-safe.
  */
-public final class ExactSum {
+final class ExactSum {
     private final ExactSums sum = new ExactSums(1);
 
     /** The value must be finite. */
-    public void add(double value) {
+    void add(double value) {
         sum.add(0, value);
     }
 
-    public void merge(ExactSum other) {
+    void merge(ExactSum other) {
         sum.merge(0, other.sum, 0);
     }
 
     /** Adds a sum that was written. */
-    public void merge(WireReader in) {
+    void merge(WireReader in) {
         sum.merge(0, in);
     }
 
-    public void write(WireWriter out) {
+    void write(WireWriter out) {
         sum.write(0, out);
     }
 
-    public void clear() {
+    void clear() {
         sum.clear(0);
     }
 
     /** The nearest float64, ties to even; infinite if the sum is too large. Zero is +0. */
-    public double round() {
+    double round() {
         return sum.round(0);
     }
 }

@@ -187,7 +187,7 @@ public final class ExactSums {
         }
     }
 
-    public void clear(int index) {
+    void clear(int index) {
         parts[2 * index] = 0;
         parts[2 * index + 1] = 0;
         if (isWide(index)) {

@@ -7,15 +7,15 @@ import org.trixel.piece.Layer;
  * Makes bitmaps of the cells of a swath's or curvilinear grid's patch, with one bit for each cell in order, as a
  * {@link Layer}'s own bitmaps have.
  */
-public final class CellBitmaps {
+final class CellBitmaps {
     private CellBitmaps() {}
 
-    public static long[] empty() {
+    static long[] empty() {
         return new long[Layer.WORDS];
     }
 
     /** Sets the first cells, and clears the others. */
-    public static long[] fill(long[] cells, int count) {
+    static long[] fill(long[] cells, int count) {
         int full = count / Long.SIZE;
         Arrays.fill(cells, 0, full, -1);
         Arrays.fill(cells, full, Layer.WORDS, 0);

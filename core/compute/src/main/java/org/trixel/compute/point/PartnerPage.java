@@ -12,8 +12,8 @@ import org.trixel.piece.Patch;
  * grid, or a patch of a swath. It caches its decoded layers and the outcomes of conditions, so each is computed once,
  * however many driving cells look at the page.
  */
-public abstract class PartnerPage {
-    public static final int CELLS = Patch.MAX_CELLS;
+abstract class PartnerPage {
+    static final int CELLS = Patch.MAX_CELLS;
 
     /** Of the outcomes of a test: two bits for each cell. */
     static final int OUTCOME_WORDS = 2 * CELLS / Integer.SIZE;

@@ -18,7 +18,7 @@ public record CellCentres(int[] latitudes, int[] longitudes) {
         return centres;
     }
 
-    public int count() {
+    int count() {
         return latitudes.length;
     }
 }

@@ -21,7 +21,7 @@ public final class DriverLayers {
         opened.clear();
     }
 
-    public Layer layer(int layer) {
+    Layer layer(int layer) {
         return opened.computeIfAbsent(layer, patch::layer);
     }
 

@@ -71,7 +71,7 @@ public final class PartnerTotals implements PartnerSequence {
     }
 
     /** Empty totals of the same kind. */
-    public PartnerTotals alike(int targets) {
+    PartnerTotals alike(int targets) {
         return new PartnerTotals(reduce, layers, targets);
     }
 
@@ -160,7 +160,7 @@ public final class PartnerTotals implements PartnerSequence {
     }
 
     /** Writes a target that has a partner. */
-    public void write(int target, WireWriter out) {
+    void write(int target, WireWriter out) {
         for (int entry = target * layers; entry < (target + 1) * layers; entry++) {
             out.writeUnsigned(counts[entry]);
             if (hasSums) {

@@ -39,11 +39,11 @@ public final class CellGroup {
         return new CellGroup(List.of(patch), false);
     }
 
-    public interface Visitor {
+    interface Visitor {
         void visit(int number, int latitude, int longitude, long time);
     }
 
-    public int size() {
+    int size() {
         return starts[patches.size()];
     }
 
@@ -56,7 +56,7 @@ public final class CellGroup {
         return patches;
     }
 
-    public void forEach(Visitor visitor) {
+    void forEach(Visitor visitor) {
         for (int i = 0; i < patches.size(); i++) {
             Patch patch = patches.get(i);
             int start = starts[i];

@@ -83,7 +83,7 @@ public final class IndexSorting {
     }
 
     /** The first place in an ascending range that holds at least {@code key}, or the range's end. */
-    public static int firstAtLeast(long[] ascending, int from, int to, long key) {
+    static int firstAtLeast(long[] ascending, int from, int to, long key) {
         int low = from;
         int high = to;
         while (low < high) {

@@ -30,7 +30,7 @@ public final class NearPatches {
     /** For each patch, the latest end of it and those before it. */
     private final long[] ends;
 
-    public NearPatches(TimeEligibility.Within within, long millimetres, List<Patch> partners) {
+    NearPatches(TimeEligibility.Within within, long millimetres, List<Patch> partners) {
         this.within = within;
         this.millimetres = millimetres;
         patches = partners.stream()
