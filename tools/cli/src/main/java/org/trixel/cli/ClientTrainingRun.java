@@ -46,9 +46,9 @@ final class ClientTrainingRun {
     /** @param arguments a folder for its files, and the cluster's; the environment names the federation */
     static void main(String[] arguments) throws IOException {
         Logging.forClient();
-        var rehearsal = new ClientTrainingRun(Path.of(arguments[0]), "snow", TrixelClient::fromEnvironment);
-        rehearsal.trixel("cluster", "env", "--dir", arguments[1]);
-        rehearsal.perform();
+        var run = new ClientTrainingRun(Path.of(arguments[0]), "snow", TrixelClient::fromEnvironment);
+        run.trixel("cluster", "env", "--dir", arguments[1]);
+        run.perform();
         Main.main(new String[] {"compaction", "--json"});
     }
 
@@ -69,7 +69,9 @@ final class ClientTrainingRun {
 
     /** A result is a CF file, so it will do as an input. But most inputs are NetCDF-4, which we do not write. */
     private void writeInputs() throws IOException {
-        Files.write(folder.resolve("in4.nc"), Resources.toByteArray(Resources.getResource(getClass(), "rehearsal.nc")));
+        Files.write(
+                folder.resolve("in4.nc"),
+                Resources.toByteArray(Resources.getResource(getClass(), "training-input.nc")));
         String job = JOB.replace("DATASET", dataset);
         Files.writeString(folder.resolve("job.yaml"), job);
         List<ResultAxis> axes = List.of(

@@ -10,7 +10,7 @@ import org.trixel.node.process.Logging;
 
 /** The {@code trixel} command's process. */
 public final class Main {
-    private static final Duration CLEAN_UP_PATIENCE = Duration.ofSeconds(30);
+    private static final Duration CLEAN_UP_TIMEOUT = Duration.ofSeconds(30);
 
     private Main() {}
 
@@ -42,7 +42,7 @@ public final class Main {
     private static void cancelOnSignal(Thread command, CountDownLatch finished) {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             command.interrupt();
-            var _ = Uninterruptibles.awaitUninterruptibly(finished, CLEAN_UP_PATIENCE);
+            var _ = Uninterruptibles.awaitUninterruptibly(finished, CLEAN_UP_TIMEOUT);
         }));
     }
 }

@@ -29,7 +29,7 @@ import org.trixel.protocol.rpc.TaskGroup;
  * clients, as a {@link ClientTrainingRun}.
  */
 final class TrainingRun {
-    private static final Duration LONGEST = Duration.ofMinutes(3);
+    private static final Duration TIMEOUT = Duration.ofMinutes(3);
     /** Neighbours and other sites, a node to spare for a drain, and few tiles. */
     private static final ClusterSpec SPEC =
             ClusterSpec.of(2, 3).withTiling(new Tiling(0, Tiling.DEFAULT.bucketMillis()));
@@ -49,13 +49,13 @@ final class TrainingRun {
     /** @param arguments the file of options for every JVM, and where to write the clients' cache */
     static void main(String[] arguments) throws IOException {
         Logging.forServer();
-        Path folder = Files.createTempDirectory("trixel-rehearsal");
+        Path folder = Files.createTempDirectory("trixel-training");
         int status = 0;
         try {
             CompletableFuture.runAsync(
                             () -> new TrainingRun(folder, arguments[0], arguments[1]).perform(),
                             Thread::startVirtualThread)
-                    .get(LONGEST.toSeconds(), TimeUnit.SECONDS);
+                    .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         } catch (ExecutionException | InterruptedException | TimeoutException e) {
             e.printStackTrace();
             status = 1;
@@ -79,7 +79,7 @@ final class TrainingRun {
             Process client = startClient();
             commands.perform();
             new NodeTrainingRun(folder, cluster, commands).perform();
-            checkState(client.onExit().join().exitValue() == 0, "The clients' rehearsal failed");
+            checkState(client.onExit().join().exitValue() == 0, "The clients' training run failed");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {

@@ -39,7 +39,7 @@ record ClusterFolder(Path root) {
     /** @param federation with every node that it ever had, so that sites keep their numbers and names are not reused */
     record Settings(ClusterSpec spec, Federation federation) {}
 
-    interface Change<T> {
+    interface LockedAction<T> {
         T make() throws IOException;
     }
 
@@ -52,7 +52,7 @@ record ClusterFolder(Path root) {
         }
     }
 
-    Path rosterFile() {
+    Path stateFile() {
         return root.resolve("cluster.json");
     }
 
@@ -68,16 +68,16 @@ record ClusterFolder(Path root) {
         return root.resolve("config/settings.json");
     }
 
-    Path config(String node) {
+    Path configFile(String node) {
         return root.resolve("config/" + node + ".yaml");
     }
 
-    BootstrapPermit permit(Federation federation) {
+    BootstrapPermit bootstrapPermit(Federation federation) {
         return BootstrapPermit.beside(
-                config(InitialVoters.bootstrapNode(federation).name()));
+                configFile(InitialVoters.bootstrapNode(federation).name()));
     }
 
-    Path hosts(String site) {
+    Path hostsFile(String site) {
         return root.resolve("config/" + site + ".hosts");
     }
 
@@ -97,12 +97,12 @@ record ClusterFolder(Path root) {
         return root.resolve("logs");
     }
 
-    Path data(String node) {
+    Path dataFolder(String node) {
         return root.resolve("nodes/" + node);
     }
 
     DaemonProcess daemon(String node) {
-        return new DaemonProcess(config(node), logs().resolve(node + ".log"));
+        return new DaemonProcess(configFile(node), logs().resolve(node + ".log"));
     }
 
     DaemonProcess emulator() {
@@ -111,11 +111,11 @@ record ClusterFolder(Path root) {
 
     /** The roster is written last, so a set-up that was cut short counts for nothing. */
     boolean holdsCluster() {
-        return Files.exists(rosterFile());
+        return Files.exists(stateFile());
     }
 
-    ClusterState roster() {
-        return read(rosterFile(), ClusterState.class);
+    ClusterState state() {
+        return read(stateFile(), ClusterState.class);
     }
 
     ClientTokens tokens() {
@@ -135,7 +135,7 @@ record ClusterFolder(Path root) {
     }
 
     /** Every change of the roster, and every start or stop of a process, happens in here. */
-    <T> T locked(Change<T> change) {
+    <T> T locked(LockedAction<T> change) {
         THREADS.lock();
         try (var file = FileChannel.open(root.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = file.lock()) {

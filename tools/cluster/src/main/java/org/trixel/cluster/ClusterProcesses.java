@@ -20,7 +20,7 @@ import org.trixel.protocol.rpc.TaskGroup;
 /** Starts and stops a cluster's processes, and keeps the roster in step with them. */
 final class ClusterProcesses {
     private static final int MIN_PROCESSORS = 4;
-    private static final Duration PORT_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration PORT_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClusterFolder folder;
 
@@ -36,15 +36,15 @@ final class ClusterProcesses {
     Map<String, Process> start(List<String> names) {
         return folder.locked(() -> {
             ClusterFolder.Settings settings = folder.settings();
-            ClusterState clusterState = folder.roster();
+            ClusterState clusterState = folder.state();
             if (settings.spec().wan().needsEmulator()
                     && folder.emulator().find(clusterState.emulatorPid()).isEmpty()) {
                 clusterState = new ClusterState(clusterState.nodes(), EmulatorProcess.start(folder));
-                ClusterFolder.replace(folder.rosterFile(), clusterState);
+                ClusterFolder.replace(folder.stateFile(), clusterState);
             }
-            if (clusterState.nodes().stream().allMatch(this::isBlank)) {
+            if (clusterState.nodes().stream().allMatch(this::hasNoCatalog)) {
                 // No node can know this, but here every disk is in sight: there is no federation to be split from.
-                folder.permit(settings.federation()).issue();
+                folder.bootstrapPermit(settings.federation()).issue();
             }
             Map<String, Process> started = new HashMap<>();
             for (String name : names) {
@@ -52,31 +52,34 @@ final class ClusterProcesses {
                     Process process = start(settings.federation().member(name), settings.spec());
                     started.put(name, process);
                     clusterState = clusterState.with(clusterState.node(name).withPid(process.pid()));
-                    ClusterFolder.replace(folder.rosterFile(), clusterState);
+                    ClusterFolder.replace(folder.stateFile(), clusterState);
                 }
             }
             return started;
         });
     }
 
-    private boolean isBlank(LocalNode node) {
-        return Files.notExists(folder.data(node.name()).resolve(Node.CATALOG_FOLDER));
+    private boolean hasNoCatalog(LocalNode node) {
+        return Files.notExists(folder.dataFolder(node.name()).resolve(Node.CATALOG_FOLDER));
     }
 
     private Process start(Member member, ClusterSpec spec) throws IOException {
         // A node that was killed a moment ago may hold its ports yet. If they stay taken, the new one will say so.
-        Await.until(
-                PORT_PATIENCE, () -> PortAllocator.isFree(member.port()) && PortAllocator.isFree(member.raftPort()));
-        Files.createDirectories(folder.data(member.name()));
-        List<String> networkOptions =
-                spec.wan().needsEmulator() ? List.of("-Djdk.net.hosts.file=" + folder.hosts(member.site())) : List.of();
+        Await.until(PORT_TIMEOUT, () -> PortAllocator.isFree(member.port()) && PortAllocator.isFree(member.raftPort()));
+        Files.createDirectories(folder.dataFolder(member.name()));
+        List<String> networkOptions = spec.wan().needsEmulator()
+                ? List.of("-Djdk.net.hosts.file=" + folder.hostsFile(member.site()))
+                : List.of();
         List<String> options = new ArrayList<>(jvmOptions(spec));
         options.addAll(compilerOptions());
         options.addAll(sharingOptions());
         options.addAll(networkOptions);
-        options.add(CrashReportProcess.hookOption(folder.config(member.name()), networkOptions));
+        options.add(CrashReportProcess.hookOption(folder.configFile(member.name()), networkOptions));
         return folder.daemon(member.name())
-                .start(options, NodeProcess.class, folder.config(member.name()).toString());
+                .start(
+                        options,
+                        NodeProcess.class,
+                        folder.configFile(member.name()).toString());
     }
 
     /** As the launcher gives to {@code trixel node}. Without the launcher there are none. */
@@ -114,7 +117,7 @@ final class ClusterProcesses {
     /** Returns how many of the nodes were running. The emulator ends with the last node. */
     int stop(Collection<String> names) {
         return folder.locked(() -> {
-            ClusterState clusterState = folder.roster();
+            ClusterState clusterState = folder.state();
             List<LocalNode> running = names.stream()
                     .map(clusterState::node)
                     .filter(this::isRunning)

@@ -45,7 +45,7 @@ final class ClusterSetup {
         List<LocalNode> nodes = new ArrayList<>();
         for (Member member : federation.members()) {
             String name = member.name();
-            Path data = Files.createDirectories(folder.data(name));
+            Path data = Files.createDirectories(folder.dataFolder(name));
             NodeCredentials credentials = issue(folder, authority, member);
             new NodeConfig(
                             name,
@@ -59,10 +59,10 @@ final class ClusterSetup {
                             Duration.ofMillis(spec.sweepAfterMillis()),
                             RetentionPolicy.DEFAULT,
                             allowSmall)
-                    .write(folder.config(name));
+                    .write(folder.configFile(name));
             nodes.add(listing(folder, member));
         }
-        folder.permit(federation).issue();
+        folder.bootstrapPermit(federation).issue();
         publish(folder, new ClusterFolder.Settings(spec, federation), new ClusterState(nodes, 0));
     }
 
@@ -76,23 +76,23 @@ final class ClusterSetup {
     /** The new node enrols itself when it is started. The folder must be locked. */
     static String add(ClusterFolder folder, String site, MemberSettings memberSettings) throws IOException {
         ClusterFolder.Settings settings = folder.settings();
-        ClusterState clusterState = folder.roster();
+        ClusterState clusterState = folder.state();
         Member newcomer = settings.spec()
                 .newMember(
-                        NewNodes.nameAt(site, settings.federation().members()),
+                        NewNodeSetup.nextNameAt(site, settings.federation().members()),
                         site,
                         clusterState.nodes().size());
         List<Path> configs = clusterState.nodes().stream()
-                .map(node -> folder.config(node.name()))
+                .map(node -> folder.configFile(node.name()))
                 .toList();
-        NodeConfig config = NewNodes.read(configs.getFirst())
+        NodeConfig config = NewNodeSetup.readConfig(configs.getFirst())
                 .forNewcomer(
                         newcomer,
                         memberSettings.weight(),
-                        folder.data(newcomer.name()),
+                        folder.dataFolder(newcomer.name()),
                         issue(folder, CertificateAuthority.loadFrom(folder.secrets()), newcomer));
-        config.write(folder.config(newcomer.name()));
-        NewNodes.tell(configs, config.members().joined());
+        config.write(folder.configFile(newcomer.name()));
+        NewNodeSetup.addToSeedMembers(configs, config.members().joined());
         publish(
                 folder,
                 new ClusterFolder.Settings(
@@ -113,7 +113,7 @@ final class ClusterSetup {
                 member.site(),
                 0,
                 "https://" + EmulatorRoutes.LOOPBACK + ":" + member.port(),
-                folder.data(member.name()).toString());
+                folder.dataFolder(member.name()).toString());
     }
 
     private static void publish(ClusterFolder folder, ClusterFolder.Settings settings, ClusterState clusterState)
@@ -121,11 +121,11 @@ final class ClusterSetup {
         List<String> sites = settings.federation().sites();
         if (settings.spec().wan().needsEmulator()) {
             for (String site : sites) {
-                ClusterFolder.replaceText(folder.hosts(site), EmulatorRoutes.hostsFile(sites, site, machineName()));
+                ClusterFolder.replaceText(folder.hostsFile(site), EmulatorRoutes.hostsFile(sites, site, machineName()));
             }
         }
         ClusterFolder.replace(folder.settingsFile(), settings);
-        ClusterFolder.replace(folder.rosterFile(), clusterState);
+        ClusterFolder.replace(folder.stateFile(), clusterState);
     }
 
     private static String machineName() {

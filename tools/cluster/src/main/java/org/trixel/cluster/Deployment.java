@@ -122,7 +122,7 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                     .filter(Files::exists)
                     .toList();
             NodeConfig model = configs.stream()
-                    .map(NewNodes::read)
+                    .map(NewNodeSetup::readConfig)
                     .max(Comparator.comparing((NodeConfig config) ->
                                     config.members().joined().size())
                             .thenComparing(config -> config.self().site().equals(site))
@@ -130,12 +130,13 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                     .orElseThrow(() -> new IOException("it has no node's folder"));
             AccessToken token = readToken(folder.resolve(model.self().site() + ".env"));
             int first = port.orElse(model.self().port());
-            Member newcomer = new Member(NewNodes.nameAt(site, model.members().all()), site, host, first, first + 1);
+            Member newcomer =
+                    new Member(NewNodeSetup.nextNameAt(site, model.members().all()), site, host, first, first + 1);
             Path own = folder.resolve(newcomer.name());
             NodeConfig config =
                     model.forNewcomer(newcomer, memberSettings.weight(), model.dir(), issue(newcomer, authority, own));
             config.write(own.resolve(CONFIG));
-            NewNodes.tell(configs, config.members().joined());
+            NewNodeSetup.addToSeedMembers(configs, config.members().joined());
             writeEnvironments(folder, config.members().all(), token);
             return newcomer;
         } catch (IOException e) {

@@ -18,7 +18,7 @@ import org.trixel.model.error.TrixelException;
 /** The link emulator's process. It keeps {@code links.json} current, which first appears when it listens. */
 final class EmulatorProcess {
     private static final Duration REPORT_INTERVAL = Duration.ofMillis(100);
-    private static final Duration START_PATIENCE = Duration.ofSeconds(60);
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
     private static final List<String> JVM_OPTIONS =
             List.of("-Xms64m", "-Xmx1g", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=4");
 
@@ -34,13 +34,13 @@ final class EmulatorProcess {
         ClusterFolder.replace(folder.cutsFile(), new Cuts(Set.of()));
         Process process = folder.emulator()
                 .start(JVM_OPTIONS, EmulatorProcess.class, folder.root().toString());
-        Await.until(START_PATIENCE, () -> Files.exists(folder.trafficFile()) || !process.isAlive());
+        Await.until(START_TIMEOUT, () -> Files.exists(folder.trafficFile()) || !process.isAlive());
         if (!Files.exists(folder.trafficFile())) {
             process.destroyForcibly();
             throw new TrixelException(
                     ErrorCode.INTERNAL,
                     "The link emulator did not start. %s",
-                    folder.emulator().lastWords());
+                    folder.emulator().logTail());
         }
         return process.pid();
     }
@@ -56,7 +56,7 @@ final class EmulatorProcess {
         ClusterFolder.replace(folder.cutsFile(), new Cuts(cuts));
         BooleanSupplier followed = () ->
                 ClusterFolder.read(folder.trafficFile(), Report.class).cuts().equals(cuts);
-        Await.until(START_PATIENCE, followed);
+        Await.until(START_TIMEOUT, followed);
         if (!followed.getAsBoolean()) {
             throw new TrixelException(
                     ErrorCode.NODE_UNREACHABLE, "The link emulator is not running. Run 'cluster up'.");
@@ -72,8 +72,8 @@ final class EmulatorProcess {
             while (true) {
                 Set<LinkCut> cuts =
                         ClusterFolder.read(folder.cutsFile(), Cuts.class).cuts();
-                emulator.cover(folder.settings().federation());
-                emulator.apply(cuts);
+                emulator.addRoutes(folder.settings().federation());
+                emulator.setCuts(cuts);
                 ClusterFolder.replace(folder.trafficFile(), new Report(emulator.traffic(), cuts));
                 Thread.sleep(REPORT_INTERVAL);
             }

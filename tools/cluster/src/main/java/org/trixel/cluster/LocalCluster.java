@@ -35,7 +35,7 @@ import org.trixel.model.federation.MemberSettings;
  * }
  */
 public final class LocalCluster {
-    private static final Duration CATALOG_PATIENCE = Duration.ofSeconds(30);
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClusterFolder folder;
     private final ClusterProcesses processes;
@@ -108,8 +108,8 @@ public final class LocalCluster {
     /** Starts a node unless it runs. Returns true when it serves, or false if it answers but the catalog is down. */
     public boolean startNode(String name) {
         Map<String, Process> started =
-                processes.start(List.of(folder.roster().node(name).name()));
-        LocalNode node = folder.roster().node(name);
+                processes.start(List.of(folder.state().node(name).name()));
+        LocalNode node = folder.state().node(name);
         try {
             return new StartupMonitor(this, folder, started).awaitReadyIfPossible(node);
         } catch (TrixelException e) {
@@ -140,7 +140,7 @@ public final class LocalCluster {
             return added;
         });
         Map<String, Process> started = processes.start(names);
-        List<LocalNode> added = names.stream().map(folder.roster()::node).toList();
+        List<LocalNode> added = names.stream().map(folder.state()::node).toList();
         new StartupMonitor(this, folder, started).awaitAllReady(added, _ -> {});
         return added;
     }
@@ -149,13 +149,13 @@ public final class LocalCluster {
     public void forget(List<String> names) {
         processes.stop(names().stream().filter(names::contains).toList());
         folder.locked(() -> {
-            ClusterFolder.replace(folder.rosterFile(), folder.roster().without(names));
+            ClusterFolder.replace(folder.stateFile(), folder.state().without(names));
             return names;
         });
     }
 
     private void checkCatalogAvailable() {
-        try (TrixelClient client = client(nodes(), CATALOG_PATIENCE)) {
+        try (TrixelClient client = client(nodes(), CATALOG_TIMEOUT)) {
             client.datasets();
         }
     }
@@ -197,7 +197,7 @@ public final class LocalCluster {
 
     /** As they are now: a node's pid changes when it is started again. */
     public List<LocalNode> nodes() {
-        return folder.roster().nodes();
+        return folder.state().nodes();
     }
 
     /** @param site its name, or its number from 1 */
@@ -223,7 +223,7 @@ public final class LocalCluster {
 
     /** What {@code trixel node --config} takes. */
     public Path configOf(LocalNode node) {
-        return folder.config(node.name());
+        return folder.configFile(node.name());
     }
 
     public TrixelClient client(List<LocalNode> through, Duration timeout) {

@@ -19,15 +19,15 @@ import org.trixel.protocol.rpc.TaskGroup;
 /** Watches nodes that were just started. A node that ends meanwhile is an error that quotes its log. */
 final class StartupMonitor {
     /** Generous: fifteen JVMs may be starting on two cores, or replaying long logs. */
-    private static final Duration PATIENCE = Duration.ofMinutes(5);
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
 
     /** For a node that is not ours to start, and so is probably frozen if it is silent. */
-    private static final Duration PATIENCE_IF_RUNNING = Duration.ofSeconds(60);
+    private static final Duration TIMEOUT_IF_RUNNING = Duration.ofSeconds(60);
 
     /** Enough for an election, if the nodes that run can hold one. */
-    private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(20);
 
-    private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(90);
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(90);
 
     private final LocalCluster cluster;
     private final ClusterFolder folder;
@@ -44,7 +44,7 @@ final class StartupMonitor {
         TaskGroup.forEach(nodes, node -> {
             try (TrixelClient client = clientOf(node)) {
                 awaitAnswer(node, client);
-                if (!await(node, PATIENCE, client::isReady)) {
+                if (!await(node, START_TIMEOUT, client::isReady)) {
                     throw failure(ErrorCode.CATALOG_UNAVAILABLE, node, "has not joined the catalog");
                 }
             }
@@ -66,33 +66,33 @@ final class StartupMonitor {
                 return await(node, Duration.ZERO, client::isReady);
             }
             // A majority of processes is not yet a quorum: some may be frozen, or have lost their disks.
-            return await(node, ELECTION_PATIENCE, client::isReady)
-                    || (isCatalogAvailable(running) && await(node, CATCH_UP_PATIENCE, client::isReady));
+            return await(node, ELECTION_TIMEOUT, client::isReady)
+                    || (isCatalogAvailable(running) && await(node, CATCH_UP_TIMEOUT, client::isReady));
         }
     }
 
     private TrixelClient clientOf(LocalNode node) {
-        return cluster.client(List.of(node), PATIENCE);
+        return cluster.client(List.of(node), START_TIMEOUT);
     }
 
     private boolean isCatalogAvailable(List<LocalNode> running) {
-        try (TrixelClient client = cluster.client(running, ELECTION_PATIENCE)) {
+        try (TrixelClient client = cluster.client(running, ELECTION_TIMEOUT)) {
             return client.status().getCatalogAvailable();
         }
     }
 
     private void awaitAnswer(LocalNode node, TrixelClient client) {
-        Duration patience = started.containsKey(node.name()) ? PATIENCE : PATIENCE_IF_RUNNING;
+        Duration timeout = started.containsKey(node.name()) ? START_TIMEOUT : TIMEOUT_IF_RUNNING;
         // A refused gRPC channel backs off for a second or more, so none is made until somebody listens.
         int port = cluster.federation().member(node.name()).port();
-        Await.until(patience, () -> PortAllocator.isListening(port) || hasEnded(node));
-        if (!await(node, patience, client::answers)) {
+        Await.until(timeout, () -> PortAllocator.isListening(port) || hasEnded(node));
+        if (!await(node, timeout, client::answers)) {
             throw failure(ErrorCode.NODE_UNREACHABLE, node, "runs as process " + node.pid() + " but does not answer");
         }
     }
 
-    private boolean await(LocalNode node, Duration patience, BooleanSupplier condition) {
-        return Await.until(patience, () -> {
+    private boolean await(LocalNode node, Duration timeout, BooleanSupplier condition) {
+        return Await.until(timeout, () -> {
             if (hasEnded(node)) {
                 throw failure(ErrorCode.INTERNAL, node, "ended while starting");
             }
@@ -111,6 +111,6 @@ final class StartupMonitor {
                 "Node %s %s. %s",
                 node.name(),
                 what,
-                folder.daemon(node.name()).lastWords());
+                folder.daemon(node.name()).logTail());
     }
 }

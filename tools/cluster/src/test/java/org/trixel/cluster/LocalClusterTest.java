@@ -57,7 +57,7 @@ class LocalClusterTest {
             assertThat(cluster.traffic()).hasSize(6).anyMatch(link -> link.bytes() > 0);
 
             var folder = ClusterFolder.create(dir);
-            folder.emulator().stop(folder.roster().emulatorPid());
+            folder.emulator().stop(folder.state().emulatorPid());
             assertThat(Await.until(TIMEOUT, () -> !client.status().getCatalogAvailable()))
                     .isTrue();
             assertThat(client.status().getNodesList())

@@ -36,7 +36,7 @@ public final class DatasetCommand {
                 "Creates an empty dataset with a file's grid and variables.",
                 "Options that say how to read the file are kept, and used for every ingest."
             })
-    static final class Create extends DatasetRequest {
+    static final class Create extends NamedDatasetCommand {
         @Option(
                 names = "--like",
                 paramLabel = "FILE",
@@ -81,7 +81,7 @@ public final class DatasetCommand {
                 "Widens a dataset's halo, and returns when jobs can use it.",
                 "If it is interrupted the widening stays pending: repeat it, give a narrower halo instead, or cancel it."
             })
-    static final class Alter extends DatasetRequest {
+    static final class Alter extends NamedDatasetCommand {
         @Mixin
         HaloOptions halo;
 
@@ -131,7 +131,7 @@ public final class DatasetCommand {
     }
 
     @Command(name = "show", description = "Shows what a dataset holds.")
-    static final class Show extends DatasetRequest {
+    static final class Show extends NamedDatasetCommand {
         @Override
         public void run() {
             DatasetView view = DatasetView.of(request("Asking the catalog", (client, _) -> client.dataset(name)));

@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "delete", description = "Removes steps or a granule, from a new version on.")
-public final class DeleteCommand extends DatasetRequest {
+public final class DeleteCommand extends NamedDatasetCommand {
     @Option(
             names = "--time",
             arity = "2",

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
             "Removes a dataset with all its versions, for good.",
             "Jobs that were confirmed before still get their answers, and its space returns when they have expired."
         })
-final class DropCommand extends DatasetRequest {
+final class DropCommand extends NamedDatasetCommand {
     @Option(names = "--yes", description = "Needed, since this cannot be undone.")
     boolean isSure;
 

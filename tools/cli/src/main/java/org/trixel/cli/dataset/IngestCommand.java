@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
             "Stores files as one version, wholly or not at all.",
             "Steps or granules that the dataset already has are replaced, so it is safe to repeat."
         })
-public final class IngestCommand extends DatasetRequest {
+public final class IngestCommand extends NamedDatasetCommand {
     @Parameters(
             index = "1..*",
             arity = "1..*",

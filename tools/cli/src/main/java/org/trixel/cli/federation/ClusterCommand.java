@@ -31,15 +31,15 @@ import picocli.CommandLine.Parameters;
             ClusterCommand.Up.class,
             ClusterCommand.Env.class,
             ClusterCommand.StartNode.class,
-            ClusterGrowth.AddNode.class,
-            ClusterGrowth.RemoveNode.class,
+            ClusterMemberCommands.AddNode.class,
+            ClusterMemberCommands.RemoveNode.class,
             ClusterCommand.Partition.class,
             ClusterCommand.Heal.class,
             ClusterCommand.Down.class
         })
 public final class ClusterCommand {
 
-    abstract static class InFolder extends AnsweringCommand {
+    abstract static class FolderCommand extends AnsweringCommand {
         @Option(
                 names = "--dir",
                 paramLabel = "D",
@@ -54,7 +54,7 @@ public final class ClusterCommand {
                 "Starts a cluster, and returns when its nodes serve.",
                 "If D holds one, starts its stopped nodes with their data and settings."
             })
-    static final class Up extends InFolder {
+    static final class Up extends FolderCommand {
         private static final Duration CATALOG_WAIT = Duration.ofMinutes(1);
 
         @Mixin
@@ -121,7 +121,7 @@ public final class ClusterCommand {
     }
 
     @Command(name = "env", description = "Prints `export` lines for all that a client needs.")
-    static final class Env extends InFolder {
+    static final class Env extends FolderCommand {
         @Option(
                 names = "--site",
                 paramLabel = "S",
@@ -143,7 +143,7 @@ public final class ClusterCommand {
     }
 
     @Command(name = "start-node", description = "Starts a stopped node again, and returns when it serves.")
-    static final class StartNode extends InFolder {
+    static final class StartNode extends FolderCommand {
         @Parameters(paramLabel = "NAME", description = "As in D/cluster.json.")
         String name;
 
@@ -153,7 +153,7 @@ public final class ClusterCommand {
         @Option(names = "--compact-after", paramLabel = "T", description = "As `compaction --quiet` (at first: 10m).")
         Optional<Duration> compactAfter = Optional.empty();
 
-        record Started(String name, boolean ready) {}
+        record NodeStarted(String name, boolean ready) {}
 
         @Override
         public void run() {
@@ -164,12 +164,12 @@ public final class ClusterCommand {
             String state = ready
                     ? "serves."
                     : "answers, but has not joined the catalog yet. It will serve once most nodes are up.";
-            terminal().answer(new Started(name, ready), () -> name + " " + state);
+            terminal().answer(new NodeStarted(name, ready), () -> name + " " + state);
         }
     }
 
     @Command(name = "partition", description = "Silently drops the traffic between two sites, to see what happens.")
-    static final class Partition extends InFolder {
+    static final class Partition extends FolderCommand {
         @Parameters(index = "0", paramLabel = "FROM", description = "A site's name, or its number from 1.")
         String from;
 
@@ -196,7 +196,7 @@ public final class ClusterCommand {
     }
 
     @Command(name = "heal", description = "Ends every partition.")
-    static final class Heal extends InFolder {
+    static final class Heal extends FolderCommand {
         @Override
         public void run() {
             LocalCluster.open(dir).heal();
@@ -205,7 +205,7 @@ public final class ClusterCommand {
     }
 
     @Command(name = "down", description = "Ends all of a cluster's processes. Its data stays.")
-    static final class Down extends InFolder {
+    static final class Down extends FolderCommand {
         @Override
         public void run() {
             int stopped = LocalCluster.open(dir).down();

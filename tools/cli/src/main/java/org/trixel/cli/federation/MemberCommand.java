@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
 public final class MemberCommand {
     static final String NAMES = "A node, or a site for all its nodes.";
 
-    abstract static class Changing extends ClientCommand {
+    abstract static class ChangingCommand extends ClientCommand {
         final void answer(List<NodeStatus> nodes, String outcome) {
             List<String> names = nodes.stream().map(NodeStatus::getName).toList();
             terminal().answer(Map.of("nodes", names), () -> String.join(", ", names) + ": " + outcome);
@@ -74,7 +74,7 @@ public final class MemberCommand {
     }
 
     @Command(name = "weight", description = "Sets a node's capacity. Data follows in the background.")
-    static final class Weight extends Changing {
+    static final class Weight extends ChangingCommand {
         @Parameters(index = "0", paramLabel = "NAME", description = NAMES)
         String name;
 
@@ -97,7 +97,7 @@ public final class MemberCommand {
                 "Moves all data and seats off nodes, dead or alive, and returns when they hold nothing.",
                 "The drain goes on if this command is stopped. `resume` cancels it."
             })
-    static final class Drain extends Changing {
+    static final class Drain extends ChangingCommand {
         @Parameters(paramLabel = "NAME", arity = "1..*", description = NAMES)
         List<String> names;
 
@@ -119,7 +119,7 @@ public final class MemberCommand {
     }
 
     @Command(name = "resume", description = "Cancels a drain. The nodes get their share again.")
-    static final class Resume extends Changing {
+    static final class Resume extends ChangingCommand {
         @Parameters(paramLabel = "NAME", arity = "1..*", description = NAMES)
         List<String> names;
 
@@ -135,7 +135,7 @@ public final class MemberCommand {
                 "Removes drained nodes for good, once all data is proven safe without them.",
                 "They stop, and their disks may be erased."
             })
-    static final class Remove extends Changing {
+    static final class Remove extends ChangingCommand {
         @Parameters(paramLabel = "NAME", arity = "1..*", description = NAMES)
         List<String> names;
 

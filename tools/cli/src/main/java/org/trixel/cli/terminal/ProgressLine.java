@@ -9,7 +9,7 @@ import java.time.Duration;
  * a new one now and then. A quick command shows nothing.
  */
 public final class ProgressLine implements AutoCloseable {
-    private static final Duration SILENCE = Duration.ofSeconds(2);
+    private static final Duration INITIAL_DELAY = Duration.ofSeconds(2);
     private static final Duration TERMINAL_INTERVAL = Duration.ofMillis(250);
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(5);
     private static final String ERASE = "\r\033[K";
@@ -33,7 +33,7 @@ public final class ProgressLine implements AutoCloseable {
 
     private void paint() {
         try {
-            Thread.sleep(SILENCE);
+            Thread.sleep(INITIAL_DELAY);
             while (true) {
                 String line = "[%d s] %s"
                         .formatted(

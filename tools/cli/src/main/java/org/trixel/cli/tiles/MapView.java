@@ -42,9 +42,9 @@ record MapView(
         }
     }
 
-    record Division(int levels, int parts) {
-        static Division of(SplitShapeProto division) {
-            return new Division(division.getLevels(), division.getParts());
+    record SplitShape(int levels, int parts) {
+        static SplitShape of(SplitShapeProto shape) {
+            return new SplitShape(shape.getLevels(), shape.getParts());
         }
     }
 
@@ -57,7 +57,7 @@ record MapView(
             List<String> holders,
             long bytes,
             double load,
-            @Nullable Division pendingSplit,
+            @Nullable SplitShape pendingSplit,
             List<String> movingTo) {
         static final List<String> HEADINGS =
                 List.of("TRIXEL", "LEVEL", "START", "END", "BYTES", "LOAD", "SLOT", "HOLDERS", "PENDING");
@@ -73,7 +73,7 @@ record MapView(
                     leaf.getHoldersList(),
                     leaf.getReport().getBytes(),
                     leaf.getReport().getLoad(),
-                    leaf.hasPendingSplit() ? Division.of(leaf.getPendingSplit()) : null,
+                    leaf.hasPendingSplit() ? SplitShape.of(leaf.getPendingSplit()) : null,
                     leaf.getMovingToList());
         }
 
@@ -107,17 +107,17 @@ record MapView(
         static final List<String> HEADINGS = List.of("NODE", "SITE", "TILES", "BYTES", "LOAD", "ARRIVING");
 
         static Node of(MapReply.Node node) {
-            NodeLoadReport heat = node.getReport();
+            NodeLoadReport report = node.getReport();
             return new Node(
                     node.getName(),
                     node.getSite(),
                     node.hasReport(),
-                    heat.getTiles(),
-                    heat.getBytes(),
-                    heat.getLoad(),
-                    heat.getArrivingBytes(),
-                    heat.getBytesStored(),
-                    heat.getScanSeconds());
+                    report.getTiles(),
+                    report.getBytes(),
+                    report.getLoad(),
+                    report.getArrivingBytes(),
+                    report.getBytesStored(),
+                    report.getScanSeconds());
         }
 
         List<String> cells() {

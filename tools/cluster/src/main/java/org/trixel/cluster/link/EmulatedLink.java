@@ -52,7 +52,7 @@ final class EmulatedLink {
     }
 
     /** To TCP, lost packets are packets that come late: nothing passes a cut, and no one is told. */
-    synchronized void awaitWhole() throws InterruptedException {
+    synchronized void awaitNotCut() throws InterruptedException {
         while (cut) {
             wait();
         }

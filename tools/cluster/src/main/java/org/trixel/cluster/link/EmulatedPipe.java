@@ -61,7 +61,7 @@ final class EmulatedPipe {
         while (true) {
             Packet packet = inFlight.take();
             sleepUntil(packet.arrival());
-            link.awaitWhole();
+            link.awaitNotCut();
             if (packet.bytes().length == 0) {
                 to.shutdownOutput();
                 return;

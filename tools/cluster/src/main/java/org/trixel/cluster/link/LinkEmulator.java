@@ -23,7 +23,7 @@ public final class LinkEmulator implements AutoCloseable {
     private static final int BACKLOG = 512;
 
     private final WanSpec wan;
-    private final int firstSites;
+    private final int initialSites;
     private final Map<LinkCut, EmulatedLink> links = new LinkedHashMap<>();
     private final Map<Member, Set<String>> reachedFrom = new HashMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -32,12 +32,12 @@ public final class LinkEmulator implements AutoCloseable {
     /** @param firstSites how many sites the round trips were given for */
     public LinkEmulator(Federation federation, WanSpec wan, int firstSites) throws IOException {
         this.wan = wan;
-        this.firstSites = firstSites;
-        cover(federation);
+        this.initialSites = firstSites;
+        addRoutes(federation);
     }
 
     /** Begins to relay for the nodes and sites that are new. */
-    public void cover(Federation federation) throws IOException {
+    public void addRoutes(Federation federation) throws IOException {
         List<String> sites = federation.sites();
         for (String from : sites) {
             for (String to : sites) {
@@ -45,7 +45,7 @@ public final class LinkEmulator implements AutoCloseable {
                     links.computeIfAbsent(
                             new LinkCut(from, to),
                             _ -> new EmulatedLink(
-                                    wan.oneWayDelay(sites.indexOf(from), sites.indexOf(to), firstSites),
+                                    wan.oneWayDelay(sites.indexOf(from), sites.indexOf(to), initialSites),
                                     wan.megabitsPerSecond(),
                                     Duration.ofMillis(wan.queueMillis())));
                 }
@@ -76,7 +76,7 @@ public final class LinkEmulator implements AutoCloseable {
     }
 
     /** Cuts these links, and heals all others. */
-    public void apply(Set<LinkCut> cuts) {
+    public void setCuts(Set<LinkCut> cuts) {
         links.forEach((ends, link) -> link.setCut(cuts.contains(ends)));
     }
 
@@ -112,8 +112,8 @@ public final class LinkEmulator implements AutoCloseable {
                 var callee = new Socket()) {
             // TCP's handshake takes a round trip.
             Thread.sleep(Duration.ofNanos(out.delayNanos() + back.delayNanos()));
-            out.awaitWhole();
-            back.awaitWhole();
+            out.awaitNotCut();
+            back.awaitNotCut();
             callee.connect(new InetSocketAddress(EmulatorRoutes.LOOPBACK, caller.getLocalPort()));
             caller.setTcpNoDelay(true);
             callee.setTcpNoDelay(true);

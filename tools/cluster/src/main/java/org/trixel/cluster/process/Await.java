@@ -15,11 +15,11 @@ public final class Await {
     private Await() {}
 
     /** Returns whether the condition came to hold in time. */
-    public static boolean until(Duration patience, BooleanSupplier condition) {
+    public static boolean until(Duration timeout, BooleanSupplier condition) {
         long start = System.nanoTime();
         while (!condition.getAsBoolean()) {
             Duration waited = Duration.ofNanos(System.nanoTime() - start);
-            if (waited.compareTo(patience) > 0) {
+            if (waited.compareTo(timeout) > 0) {
                 return false;
             }
             try {

@@ -23,7 +23,7 @@ import org.trixel.node.process.Logging;
  */
 public record DaemonProcess(Path identity, Path log) {
     private static final Duration GRACE = Duration.ofSeconds(3);
-    private static final Duration KILL_PATIENCE = Duration.ofSeconds(30);
+    private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
     private static final int TAIL_BYTES = 3000;
 
     public Process start(List<String> jvmOptions, Class<?> main, String... arguments) throws IOException {
@@ -67,7 +67,7 @@ public record DaemonProcess(Path identity, Path log) {
             if (!Await.until(GRACE, () -> !isRunningAs(process))) {
                 process.destroyForcibly();
             }
-            if (!Await.until(KILL_PATIENCE, () -> !isRunningAs(process))) {
+            if (!Await.until(KILL_TIMEOUT, () -> !isRunningAs(process))) {
                 throw new TrixelException(ErrorCode.INTERNAL, "Process %d (%s) will not end.", pid, identity);
             }
             // Its other threads may hold its files and ports for a moment yet. A zombie never stops being "alive".
@@ -76,7 +76,7 @@ public record DaemonProcess(Path identity, Path log) {
     }
 
     /** The end of its log, for an error message. */
-    public String lastWords() {
+    public String logTail() {
         try (var file = new RandomAccessFile(log.toFile(), "r")) {
             byte[] tail = new byte[(int) Math.min(file.length(), TAIL_BYTES)];
             file.seek(file.length() - tail.length);

@@ -23,7 +23,7 @@ import java.util.Random;
 public final class PortAllocator {
     private static final int FIRST = 10_000;
     private static final int COUNT = 22_000;
-    private static final int FEWEST = 2_000;
+    private static final int MIN_USABLE = 2_000;
     private static final int CONNECT_MILLIS = 1000;
 
     private PortAllocator() {}
@@ -61,7 +61,9 @@ public final class PortAllocator {
         String[] ends = Files.readAllLines(setting).getFirst().strip().split("\\s+", 2);
         Range<Integer> outgoing = Range.closed(Integer.parseInt(ends[0]), Integer.parseInt(ends[1]));
         // If that leaves none, we take our chances.
-        return outgoing.contains(FIRST + FEWEST) && outgoing.contains(FIRST + COUNT - FEWEST) ? usual : outgoing;
+        return outgoing.contains(FIRST + MIN_USABLE) && outgoing.contains(FIRST + COUNT - MIN_USABLE)
+                ? usual
+                : outgoing;
     }
 
     public static boolean isListening(int port) {

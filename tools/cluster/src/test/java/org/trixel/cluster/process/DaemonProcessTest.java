@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(90)
 class DaemonProcessTest {
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     @TempDir
     Path folder;
@@ -25,7 +25,7 @@ class DaemonProcessTest {
     static final class Sleeper {
         static void main(String[] arguments) throws InterruptedException {
             System.out.println("asleep");
-            Thread.sleep(PATIENCE.multipliedBy(2));
+            Thread.sleep(TIMEOUT.multipliedBy(2));
         }
     }
 
@@ -33,7 +33,7 @@ class DaemonProcessTest {
     void start() throws IOException {
         daemon = new DaemonProcess(folder.resolve("a node"), folder.resolve("log"));
         process = daemon.start(List.of("-Xmx32m"), Sleeper.class);
-        assertThat(Await.until(PATIENCE, () -> daemon.lastWords().endsWith("asleep")))
+        assertThat(Await.until(TIMEOUT, () -> daemon.logTail().endsWith("asleep")))
                 .isTrue();
     }
 

@@ -19,13 +19,13 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands that change a local cluster's nodes, and keep its {@code cluster.json} current. */
-final class ClusterGrowth {
-    private ClusterGrowth() {}
+final class ClusterMemberCommands {
+    private ClusterMemberCommands() {}
 
     @Command(
             name = "add-node",
             description = "Starts a new node, and returns when it serves. Its share of the data follows.")
-    static final class AddNode extends ClusterCommand.InFolder {
+    static final class AddNode extends ClusterCommand.FolderCommand {
         private static final int MAX_AT_ONCE = 50;
 
         @Option(
@@ -63,7 +63,7 @@ final class ClusterGrowth {
     @Command(
             name = "remove-node",
             description = "Drains nodes, removes them from the federation, and stops them. Their folders stay.")
-    static final class RemoveNode extends ClusterCommand.InFolder {
+    static final class RemoveNode extends ClusterCommand.FolderCommand {
         @Parameters(paramLabel = "NAME", arity = "1..*", description = MemberCommand.NAMES)
         List<String> names;
 

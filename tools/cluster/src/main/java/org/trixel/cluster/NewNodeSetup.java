@@ -15,11 +15,11 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.NodeConfig;
 
 /** What local clusters and real ones have in common when a node is added. */
-final class NewNodes {
-    private NewNodes() {}
+final class NewNodeSetup {
+    private NewNodeSetup() {}
 
     /** @param everyone all that were ever members, since a name is not used twice */
-    static String nameAt(String site, List<Member> everyone) {
+    static String nextNameAt(String site, List<Member> everyone) {
         if (!site.matches("[A-Za-z][\\w-]*")
                 || everyone.stream().anyMatch(member -> member.name().equals(site))) {
             throw new TrixelException(
@@ -38,15 +38,15 @@ final class NewNodes {
     }
 
     /** As it is written: relative paths stay so. */
-    static NodeConfig read(Path config) {
+    static NodeConfig readConfig(Path config) {
         return NodeConfig.read(config, Path.of(""));
     }
 
     /** Lets the older nodes find the catalog after the loss of their disks, even if its seats are all with newer ones. */
-    static void tell(List<Path> configs, List<Member> joined) throws IOException {
+    static void addToSeedMembers(List<Path> configs, List<Member> joined) throws IOException {
         for (Path config : configs) {
             Path draft = config.resolveSibling("." + config.getFileName() + ".new");
-            read(config).withJoined(joined).write(draft);
+            readConfig(config).withJoined(joined).write(draft);
             Files.move(draft, config, StandardCopyOption.ATOMIC_MOVE);
         }
     }

@@ -4,7 +4,7 @@ import org.trixel.cli.command.ClientCommand;
 import picocli.CommandLine.Parameters;
 
 /** A command about one dataset. */
-abstract class DatasetRequest extends ClientCommand {
+abstract class NamedDatasetCommand extends ClientCommand {
     @Parameters(index = "0", paramLabel = "NAME", description = "The dataset.")
     String name;
 }
