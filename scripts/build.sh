@@ -30,7 +30,7 @@ maven() {
 }
 
 # Sets `build` to the folder of jars, `jvm_options` to a file of options for every JVM that runs them,
-# `client_cache` to the start-up cache for clients, which may be missing, and `bench_class_path`.
+# `client_cache` to the AOT cache for clients, which may be missing, and `bench_class_path`.
 ensure_build() {
     until
         build=$root/.build/$(digest_sources "$root")
@@ -38,15 +38,15 @@ ensure_build() {
     do
         with_lock build compile
     done
-    # The product comes first, since a start-up cache serves only class paths that begin with the one it was made on.
+    # The product comes first, since an AOT cache serves only class paths that begin with the one it was made on.
     bench_class_path=$build/trixel.jar:$build/trixel-bench.jar:$build/trixel-catalog-fixtures.jar
-    # A start-up cache is good for one JDK and for jars with the same path and time.
+    # An AOT cache is good for one JDK and for jars with the same path and time.
     local fit
     fit=$({ cat "$JAVA_HOME/release" && date -r "$build/trixel.jar" +%s && echo "$build"; } | digest)
     jvm_options=$build/$fit.options
     client_cache=$build/$fit.client.aot
     if [[ ! -f $jvm_options && -w $build ]]; then
-        with_lock build make_startup_cache
+        with_lock build make_aot_cache
     elif [[ ! -f $jvm_options ]]; then
         jvm_options=$root/scripts/jvm.options
     fi
@@ -106,13 +106,13 @@ remove_old_builds() {
     done
 }
 
-# Records the classes that a rehearsal of the common commands loads (JEP 483). Without them Trixel is only slower.
-# It cannot hold the Vector API's. The rehearsal starts a second JVM, which records the clients' cache.
+# Makes the JVM's AOT cache (JEP 483) from a training run of the common commands. Without it Trixel is only slower. It
+# cannot hold the Vector API's classes. The training run starts a second JVM, which records the clients' cache.
 # The cache also keeps how far each method was compiled (JEP 515), and every node would optimise at once whatever the
-# rehearsal had. So the rehearsal stops at the quick compiler's code without counters, and nodes start from that.
-make_startup_cache() {
+# training run had. So that run stops at the quick compiler's (C1's) code without counters, and nodes start from that.
+make_aot_cache() {
     [[ -f $jvm_options ]] && return
-    local cache=${jvm_options%.options}.aot log=$root/.build/rehearsal.log
+    local cache=${jvm_options%.options}.aot log=$root/.build/training.log
     say "preparing for quick starts"
     cp "$root/scripts/jvm.options" "$jvm_options.new"
     echo "\"-Djava.library.path=$build/lib/META-INF/native\"" >>"$jvm_options.new"
@@ -120,7 +120,7 @@ make_startup_cache() {
         -XX:TieredStopAtLevel=2 -XX:Tier3InvocationThreshold=100 \
         -Dtrixel.vectors=never "-XX:AOTCacheOutput=$cache" -cp "$build/trixel.jar" org.trixel.cli.TrainingRun \
         "$jvm_options.new" "$client_cache" >"$log" 2>&1 ||
-        say "commands may start slowly, since the rehearsal failed; see $log"
+        say "commands may start slowly, since the training run failed; see $log"
     if [[ -s $cache ]]; then echo "\"-XX:AOTCache=$cache\"" >>"$jvm_options.new"; fi
     mv "$jvm_options.new" "$jvm_options"
 }

@@ -19,7 +19,11 @@ import org.trixel.model.result.ResultLayout;
 import org.trixel.model.time.Calendar;
 import org.trixel.node.process.Logging;
 
-/** The commands of a {@link TrainingRun}. In a JVM of their own, they load a client's classes and none of a node's. */
+/**
+ * The part of the {@link TrainingRun} that runs a user's common commands: status, inspect, ingest, submit and run. It
+ * runs once beside the nodes, and once in a JVM of its own. The second run records the clients' AOT cache, which
+ * therefore holds a client's classes and none of a node's.
+ */
 final class ClientTrainingRun {
     /** Enough for blocks to be compressed. */
     private static final int COLUMNS = 40;
@@ -91,7 +95,7 @@ final class ClientTrainingRun {
     }
 
     void trixel(String... arguments) {
-        var log = new PrintWriter(System.err, true);
+        var log = new PrintWriter(System.err, true, System.err.charset());
         int status = new TrixelCommand(log, log, connector).execute(arguments);
         checkState(status == 0, "%s ended with status %s", List.of(arguments), status);
     }

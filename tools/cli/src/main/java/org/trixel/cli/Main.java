@@ -8,7 +8,11 @@ import java.util.concurrent.CountDownLatch;
 import org.trixel.client.TrixelClient;
 import org.trixel.node.process.Logging;
 
-/** The {@code trixel} command's process. */
+/**
+ * The entry point of {@code ./trixel}. It sets up logging, runs one {@link TrixelCommand}, and ends the JVM with that
+ * command's exit status. For every command but {@code node}, Ctrl-C and SIGTERM interrupt the command's thread, so that
+ * it can cancel its requests and remove its temporary files.
+ */
 public final class Main {
     private static final Duration CLEAN_UP_TIMEOUT = Duration.ofSeconds(30);
 
@@ -31,8 +35,8 @@ public final class Main {
             Logging.forClient();
             cancelOnSignal(Thread.currentThread(), finished);
         }
-        var out = new PrintWriter(System.out, true);
-        var err = new PrintWriter(System.err, true);
+        var out = new PrintWriter(System.out, true, System.out.charset());
+        var err = new PrintWriter(System.err, true, System.err.charset());
         int status = new TrixelCommand(out, err, TrixelClient::fromEnvironment, externalCommands).execute(arguments);
         finished.countDown();
         System.exit(status);

@@ -1,5 +1,7 @@
 package org.trixel.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,9 +24,10 @@ import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.synthetic.SyntheticProduct;
 
 /**
- * Takes the nodes of a {@link TrainingRun} through the rest of their work: both kinds of ingest, each kind of join,
- * compaction, a widening, a split and a drain. Every node would otherwise load and link that code itself, and run it with
- * profiling counters.
+ * The part of the {@link TrainingRun} that takes the nodes through the rest of their work, on synthetic data: ingests
+ * cut by the client and by the coordinator, the common kinds of join, compaction, a halo widening, a tile split and a
+ * drain. Without it, every node would load and link that code itself, and first run it with profiling counters (see
+ * {@code journal/node-warm-up.md}).
  */
 final class NodeTrainingRun {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -80,7 +83,7 @@ final class NodeTrainingRun {
     private TrixelClient streamingClient() {
         Map<String, String> environment = cluster.environment(cluster.nodes());
         return new TrixelClient(
-                List.of(environment.get("TRIXEL_URL").split(",")),
+                List.of(requireNonNull(environment.get("TRIXEL_URL")).split(",")),
                 ClientTokens.of(ClientTokens.fromEnvironment(environment).token()),
                 TIMEOUT);
     }

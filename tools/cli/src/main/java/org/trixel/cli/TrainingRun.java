@@ -24,9 +24,13 @@ import org.trixel.node.process.Logging;
 import org.trixel.protocol.rpc.TaskGroup;
 
 /**
- * Goes through the common commands against six nodes in this JVM. The launcher runs it after each build and has the
- * JVM record the classes that it loads, so that nodes start from those, ready linked. A second JVM does the same for
- * clients, as a {@link ClientTrainingRun}.
+ * The training run for the JVM's ahead-of-time (AOT) cache, which makes nodes and commands start quickly. The launcher
+ * ({@code scripts/build.sh}) runs it after each build, with the JVM recording the classes that are loaded and the
+ * methods that run. Later JVMs start from that cache with the classes already linked.
+ *
+ * <p>It starts six nodes in this JVM, and takes them through a {@link ClientTrainingRun} and a {@link NodeTrainingRun};
+ * that makes the nodes' cache. A second JVM runs the {@code ClientTrainingRun} alone, which makes a smaller cache for
+ * clients. If the run fails, Trixel still works, but starts more slowly.
  */
 final class TrainingRun {
     private static final Duration TIMEOUT = Duration.ofMinutes(3);

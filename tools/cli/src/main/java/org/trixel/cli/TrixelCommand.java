@@ -1,5 +1,7 @@
 package org.trixel.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -40,7 +42,11 @@ import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
-/** Finds the command that was asked for, and turns whatever goes wrong into a message and an exit status. */
+/**
+ * The root of the picocli command tree. It parses the command line, runs the subcommand that is named, and turns any
+ * failure into a message, an error code and an exit status. It is also the {@link CommandContext} from which
+ * subcommands get their terminal and their connection to the federation.
+ */
 @Command(
         name = "trixel",
         description = "A federated array store with exact answers.",
@@ -161,7 +167,7 @@ final class TrixelCommand implements CommandContext {
     }
 
     private int reportUsage(ParameterException e) {
-        int status = terminal.fail(ErrorCode.BAD_ARGUMENT, e.getMessage());
+        int status = terminal.fail(ErrorCode.BAD_ARGUMENT, requireNonNull(e.getMessage()));
         CommandLine command = e.getCommandLine();
         if (!UnmatchedArgumentException.printSuggestions(e, terminal.err())) {
             terminal.note(
@@ -177,9 +183,9 @@ final class TrixelCommand implements CommandContext {
         return switch (failure) {
             case TrixelException e -> {
                 LoggerFactory.getLogger(TrixelCommand.class).debug("The command failed", e);
-                yield terminal.fail(e.code(), e.getMessage());
+                yield terminal.fail(e.code(), requireNonNull(e.getMessage()));
             }
-            case UncheckedIOException e -> report(e.getCause());
+            case UncheckedIOException e -> report(requireNonNull(e.getCause()));
             case IOException e -> terminal.fail(ErrorCode.IO_FAILURE, e.toString());
             default -> {
                 failure.printStackTrace(terminal.err());

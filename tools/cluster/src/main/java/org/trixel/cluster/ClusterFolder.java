@@ -19,12 +19,13 @@ import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.ClientTokens;
 
 /**
- * The files of a local cluster.
+ * The folder that holds all the state of a {@link LocalCluster}, and the lock that guards changes to it. Files that
+ * other processes read are replaced atomically.
  *
  * <pre>
  * cluster.json        the nodes and their processes, for scripts
  * links.json          bytes between sites, if links are emulated
- * config/             what was asked for, each node's configuration, and each site's host names
+ * config/             the cluster's settings, each node's configuration, and each site's host names
  * secrets/            certificates, keys and tokens, for the owner alone
  * logs/NODE.log
  * nodes/NODE/         the node's disk
@@ -43,7 +44,7 @@ record ClusterFolder(Path root) {
         T make() throws IOException;
     }
 
-    /** By its real path, which identifies its processes. */
+    /** Creates the folder if need be, and resolves its real path, since that identifies the cluster's processes. */
     static ClusterFolder create(Path dir) {
         try {
             return new ClusterFolder((Files.isDirectory(dir) ? dir : Files.createDirectories(dir)).toRealPath());
@@ -58,6 +59,10 @@ record ClusterFolder(Path root) {
 
     Path trafficFile() {
         return root.resolve("links.json");
+    }
+
+    Path configFolder() {
+        return root.resolve("config");
     }
 
     Path cutsFile() {
@@ -109,7 +114,7 @@ record ClusterFolder(Path root) {
         return new DaemonProcess(trafficFile(), logs().resolve("links.log"));
     }
 
-    /** The roster is written last, so a set-up that was cut short counts for nothing. */
+    /** {@code cluster.json} is written last, so a set-up that was cut short counts for nothing. */
     boolean holdsCluster() {
         return Files.exists(stateFile());
     }
@@ -134,7 +139,7 @@ record ClusterFolder(Path root) {
         return read(settingsFile(), Settings.class);
     }
 
-    /** Every change of the roster, and every start or stop of a process, happens in here. */
+    /** Every change of {@code cluster.json}, and every start or stop of a process, happens in here. */
     <T> T locked(LockedAction<T> change) {
         THREADS.lock();
         try (var file = FileChannel.open(root.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

@@ -17,7 +17,11 @@ import org.trixel.node.process.CrashReportProcess;
 import org.trixel.node.process.NodeProcess;
 import org.trixel.protocol.rpc.TaskGroup;
 
-/** Starts and stops a cluster's processes, and keeps the roster in step with them. */
+/**
+ * Starts and stops the JVMs of a {@link LocalCluster}: one for each node, and the link emulator if links are slow. It
+ * chooses JVM options that let many nodes share one machine, and records each process id in {@code cluster.json}. Every
+ * start and stop holds the folder's lock.
+ */
 final class ClusterProcesses {
     private static final int MIN_PROCESSORS = 4;
     private static final Duration PORT_TIMEOUT = Duration.ofSeconds(10);
@@ -82,7 +86,7 @@ final class ClusterProcesses {
                         folder.configFile(member.name()).toString());
     }
 
-    /** As the launcher gives to {@code trixel node}. Without the launcher there are none. */
+    /** The JIT options that the launcher gives to {@code trixel node}. Without the launcher there are none. */
     private static List<String> compilerOptions() {
         String home = System.getProperty("trixel.home");
         return home == null
@@ -93,7 +97,7 @@ final class ClusterProcesses {
     }
 
     /**
-     * JVMs that take turns on a core keep losing its caches. Mapped where it was recorded, the start-up cache is one copy
+     * JVMs that take turns on a core keep losing its caches. Mapped where it was recorded, the AOT cache is one copy
      * for them all. That gives up its random address, which a node that listens beyond loopback keeps.
      */
     private static List<String> sharingOptions() {

@@ -23,13 +23,16 @@ import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.PrivateFolders;
 import org.trixel.protocol.security.TokenHashes;
 
-/** Writes everything that a cluster's nodes need. */
+/**
+ * Writes the files of a new local cluster, or of a node that is added to one: a certificate authority, tokens, and each
+ * node's certificate and configuration. It starts no process. {@link Deployment} does the same for real machines.
+ */
 final class ClusterSetup {
     private ClusterSetup() {}
 
     static void write(ClusterFolder folder, ClusterSpec spec) throws IOException {
         Federation federation = spec.newFederation();
-        PrivateFolders.create(folder.settingsFile().getParent());
+        PrivateFolders.create(folder.configFolder());
         PrivateFolders.create(folder.logs());
         PrivateFolders.create(folder.secrets());
 
@@ -73,7 +76,7 @@ final class ClusterSetup {
         return token;
     }
 
-    /** The new node enrols itself when it is started. The folder must be locked. */
+    /** Adds a node, which joins when it is started, and returns its name. The folder must be locked. */
     static String add(ClusterFolder folder, String site, MemberSettings memberSettings) throws IOException {
         ClusterFolder.Settings settings = folder.settings();
         ClusterState clusterState = folder.state();

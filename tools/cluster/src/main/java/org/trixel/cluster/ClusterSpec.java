@@ -17,7 +17,8 @@ import org.trixel.node.maintenance.gc.SweepService;
 import org.trixel.node.query.coordinator.JobLimits;
 
 /**
- * The shape in which a federation on one machine is bootstrapped.
+ * The settings with which a {@link LocalCluster} is bootstrapped: its size, tiling, links and limits. Nodes that are
+ * added later do not change it. It is saved as JSON in the cluster's folder, under the components' names.
  *
  * @param heap each node's, as for {@code -Xmx}
  * @param processors that each node may use; 0 to let each site's nodes together fill the machine

@@ -9,7 +9,10 @@ import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** The content of {@code cluster.json}. {@code emulatorPid} is 0 unless links are emulated. */
+/**
+ * The content of {@code cluster.json}: a local cluster's nodes and their process ids, which scripts read.
+ * {@code emulatorPid} is 0 unless links are emulated.
+ */
 record ClusterState(
         List<LocalNode> nodes,
 

@@ -30,8 +30,9 @@ import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TokenHashes;
 
 /**
- * Writes what a federation on real machines needs: a folder for each node, to be copied to its machine, and the
- * clients' environment. The authority's key stays in the folder, for nodes that {@link #join} later.
+ * Writes the files that a federation on real machines needs, for {@code trixel configure}: a folder with each node's
+ * configuration and certificate, to be copied to its machine, and a file of environment variables for each site's
+ * clients. The certificate authority's key stays in the top folder, for nodes that {@link #join} later.
  *
  * @param data where each node is to keep its data, on its own machine
  */
@@ -107,7 +108,7 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
 
     /**
      * Adds a node's folder to those that were written before, with the settings of its site's newest node. The node
-     * enrols itself when it is started.
+     * joins by itself when it is started.
      */
     public static Member join(Path folder, String site, String host, OptionalInt port, double weight) {
         if (!host.matches("[\\w.:-]+") || port.stream().anyMatch(number -> number < 1 || number >= 0xffff)) {
@@ -123,10 +124,10 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                     .toList();
             NodeConfig model = configs.stream()
                     .map(NewNodeSetup::readConfig)
-                    .max(Comparator.comparing((NodeConfig config) ->
+                    .max(Comparator.comparingInt((NodeConfig config) ->
                                     config.members().joined().size())
                             .thenComparing(config -> config.self().site().equals(site))
-                            .thenComparing(config -> config.members().all().indexOf(config.self())))
+                            .thenComparingInt(config -> config.members().all().indexOf(config.self())))
                     .orElseThrow(() -> new IOException("it has no node's folder"));
             AccessToken token = readToken(folder.resolve(model.self().site() + ".env"));
             int first = port.orElse(model.self().port());

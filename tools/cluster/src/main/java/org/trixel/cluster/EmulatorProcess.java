@@ -15,7 +15,11 @@ import org.trixel.cluster.process.Await;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** The link emulator's process. It keeps {@code links.json} current, which first appears when it listens. */
+/**
+ * The process that runs a local cluster's {@link LinkEmulator}, and the methods with which other processes control it.
+ * They talk through files: ten times a second it reads the cuts and the list of nodes, and writes the byte counts to
+ * {@code links.json}. That file first appears when the emulator is listening.
+ */
 final class EmulatorProcess {
     private static final Duration REPORT_INTERVAL = Duration.ofMillis(100);
     private static final Duration START_TIMEOUT = Duration.ofSeconds(60);

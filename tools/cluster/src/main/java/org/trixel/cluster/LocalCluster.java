@@ -22,8 +22,9 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.MemberSettings;
 
 /**
- * A federation on this machine: one process a node, each with its own folder and sockets. All that is known of it is
- * in its folder, so any number of threads and processes may handle it at once. Its nodes run until {@link #down}.
+ * A federation on this machine, for {@code trixel cluster}, the demo, the benchmarks and the tests. Each node is a
+ * process with its own data folder and ports. All the cluster's state is in its folder, so any number of threads and
+ * processes may control it at once. The nodes outlive this JVM, and run until {@link #down}.
  *
  * {@snippet :
  * LocalCluster cluster = LocalCluster.up(dir, ClusterSpec.DEFAULT);
@@ -91,7 +92,7 @@ public final class LocalCluster {
     /**
      * Starts the nodes that are stopped, and returns when all serve. If that fails, those are stopped again.
      *
-     * @param readyCount hears how many nodes serve so far, from any thread
+     * @param readyCount is told how many nodes serve so far, from any thread
      */
     public void start(LongConsumer readyCount) {
         Map<String, Process> started = processes.start(names());
@@ -195,12 +196,12 @@ public final class LocalCluster {
                 all.tiling());
     }
 
-    /** As they are now: a node's pid changes when it is started again. */
+    /** The nodes as they are now: a node's pid changes when it is started again. */
     public List<LocalNode> nodes() {
         return folder.state().nodes();
     }
 
-    /** @param site its name, or its number from 1 */
+    /** The nodes of a site, which is given by its name, or by its number from 1. */
     public List<LocalNode> nodesAt(String site) {
         List<String> sites = federation().sites();
         String name = IntStream.range(0, sites.size())
@@ -221,7 +222,7 @@ public final class LocalCluster {
         return processes.isRunning(node);
     }
 
-    /** What {@code trixel node --config} takes. */
+    /** The node's configuration file, as for {@code trixel node --config}. */
     public Path configOf(LocalNode node) {
         return folder.configFile(node.name());
     }
@@ -237,7 +238,7 @@ public final class LocalCluster {
         return variables;
     }
 
-    /** What has passed between sites, up to a tenth of a second ago. Empty unless links are emulated. */
+    /** The bytes sent between sites, up to a tenth of a second ago. Empty unless links are emulated. */
     public List<LinkTraffic> traffic() {
         return Files.exists(folder.trafficFile())
                 ? ClusterFolder.read(folder.trafficFile(), EmulatorProcess.Report.class)

@@ -14,7 +14,10 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.NodeConfig;
 
-/** What local clusters and real ones have in common when a node is added. */
+/**
+ * The steps of adding a node that {@link ClusterSetup} and {@link Deployment} share: choosing its name, and adding its
+ * address to the other nodes' configurations.
+ */
 final class NewNodeSetup {
     private NewNodeSetup() {}
 
@@ -37,12 +40,12 @@ final class NewNodeSetup {
                 .orElseThrow();
     }
 
-    /** As it is written: relative paths stay so. */
+    /** Leaves relative paths unresolved, so that the configuration can be written back unchanged. */
     static NodeConfig readConfig(Path config) {
         return NodeConfig.read(config, Path.of(""));
     }
 
-    /** Lets the older nodes find the catalog after the loss of their disks, even if its seats are all with newer ones. */
+    /** Lets an older node find the catalog after the loss of its disk, even if all the voters are newer nodes. */
     static void addToSeedMembers(List<Path> configs, List<Member> joined) throws IOException {
         for (Path config : configs) {
             Path draft = config.resolveSibling("." + config.getFileName() + ".new");

@@ -16,12 +16,15 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.TaskGroup;
 
-/** Watches nodes that were just started. A node that ends meanwhile is an error that quotes its log. */
+/**
+ * Waits until nodes of a local cluster that were just started are ready: first until they answer, and then until they
+ * have joined the catalog. If a node's process ends meanwhile, the error quotes the end of its log.
+ */
 final class StartupMonitor {
     /** Generous: fifteen JVMs may be starting on two cores, or replaying long logs. */
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
 
-    /** For a node that is not ours to start, and so is probably frozen if it is silent. */
+    /** For a node that was running already, and so is probably frozen if it does not answer. */
     private static final Duration TIMEOUT_IF_RUNNING = Duration.ofSeconds(60);
 
     /** Enough for an election, if the nodes that run can hold one. */

@@ -5,7 +5,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * All that decides a synthetic archive.
+ * The parameters of a {@link SyntheticArchive}. The same parameters give the same cells on every machine.
  *
  * @param degrees the rain's resolution; the other grids are 2.5 times coarser
  * @param swathDays how many of the last days have swaths

@@ -21,7 +21,7 @@ import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** An hourly global grid. */
+/** A synthetic dataset on a global grid, with a step for each hour. A {@link SyntheticField} gives its values. */
 public final class GridProduct implements SyntheticProduct {
     /** Enough for a cutout's cells to have the extents that they have in the whole grid. */
     private static final int MARGIN_CELLS = 2;

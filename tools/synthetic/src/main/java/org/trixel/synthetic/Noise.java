@@ -1,6 +1,6 @@
 package org.trixel.synthetic;
 
-/** Random numbers that depend on their arguments alone, so that any cell can be made without the others. */
+/** Hash-based random numbers. Each depends on its arguments alone, so any cell can be generated without the others. */
 final class Noise {
     private Noise() {}
 

@@ -1,8 +1,8 @@
 package org.trixel.synthetic;
 
 /**
- * Some columns of a grid's row, which may wrap round the globe, with room to work them out in. It is used for row after
- * row, since new arrays would cost more than the arithmetic.
+ * A reusable buffer for a range of columns in one row of a grid, which may wrap round the globe, with scratch arrays
+ * for computing its values. It serves row after row, since new arrays would cost more than the arithmetic.
  */
 record RowRange(int firstColumn, float[] values, float[] spare, float[] turned) {
     RowRange(int firstColumn, int columns) {

@@ -2,7 +2,10 @@ package org.trixel.synthetic;
 
 import org.trixel.model.cells.CellPositions;
 
-/** Where a scanner looks, in granules that are numbered by their time. */
+/**
+ * The geometry of a synthetic scanning instrument: where each pixel of each granule lies. Granules are numbered by
+ * their time. A {@link SwathProduct} adds the values.
+ */
 interface ScannerTrack {
     /** A granule's rows. */
     int scans();

@@ -10,7 +10,10 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** Twelve days of global swaths, with some fifty times as much at the north pole and along three hurricanes' paths. */
+/**
+ * Synthetic datasets that make some tiles hot, for the benchmark of splitting: twelve days of global swaths, with about
+ * fifty times as many cells at the north pole and along the paths of three hurricanes.
+ */
 public final class SkewedArchive {
     public static final int STORMS = 3;
 
@@ -32,7 +35,7 @@ public final class SkewedArchive {
      */
     public SkewedArchive(int seed, double scale) {
         this.seed = seed;
-        long start = FIRST_SEASON + seed * (STORMS + 2) * StormSector.STORM_MILLIS;
+        long start = FIRST_SEASON + seed * (STORMS + 2L) * StormSector.STORM_MILLIS;
         times = new TimeRange(start, start + STORMS * StormSector.STORM_MILLIS);
         double km = 1 / Math.sqrt(scale);
         imager = swath("imager", 0, Duration.ZERO, () -> new Orbit(38 * km));

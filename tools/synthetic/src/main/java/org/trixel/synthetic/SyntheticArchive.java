@@ -10,7 +10,11 @@ import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** The synthetic datasets: three hourly grids, and two scanners that fly the same track three minutes apart. */
+/**
+ * The synthetic datasets of the demo, the benchmarks and the training run: hourly grids of rain, cloud and temperature,
+ * and the swaths of two scanners that fly the same track three minutes apart. Cells are generated as they are read, so
+ * an archive of any size needs no files.
+ */
 public final class SyntheticArchive {
     static final long START = Calendar.STANDARD.startOf(2015, 1, 1);
 

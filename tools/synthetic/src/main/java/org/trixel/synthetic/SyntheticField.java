@@ -3,9 +3,12 @@ package org.trixel.synthetic;
 import java.util.Arrays;
 import org.trixel.mesh.Microdegrees;
 
-/** One quantity on a global grid, for every hour. The same on every machine; thread-safe. */
+/**
+ * Generates one quantity, such as rain or temperature, on a global grid for any hour. The values are the same on every
+ * machine. Thread-safe.
+ */
 sealed interface SyntheticField {
-    /** Sets the stretch's values. */
+    /** Sets the values of the range. */
     void fill(RowRange rowRange, int hour, int row);
 
     /** Weather systems that last for days, and the cells within them that last for hours. */

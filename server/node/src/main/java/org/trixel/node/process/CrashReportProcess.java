@@ -9,7 +9,12 @@ import java.util.stream.Collectors;
 import org.trixel.node.CrashReporter;
 import org.trixel.node.NodeConfig;
 
-/** What a node's JVM starts as it runs out of memory. {@code ./trixel node} sets up the same. */
+/**
+ * The entry point of a small JVM that a node's JVM starts as it runs out of memory ({@code -XX:OnOutOfMemoryError}). It
+ * runs the {@link CrashReporter}, which tells the node's peers which jobs the node was running, so that one such job
+ * cannot kill node after node. A local cluster sets the hook with {@link #hookOption}; {@code ./trixel node} sets the
+ * same in the launcher.
+ */
 public final class CrashReportProcess {
     private static final List<String> JVM_OPTIONS = List.of("-Xmx128m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 

@@ -9,9 +9,9 @@ import java.util.Optional;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /**
- * Sends all logging, the libraries' too, to standard error. Call one of these before anything makes a logger.
- * {@code TRIXEL_LOG} (error, warn, info, debug) changes the level. A server's goes to {@code TRIXEL_LOG_FILE} instead, if
- * that is set, and is rotated there.
+ * Configures the logging of a Trixel process, the libraries' too. Call {@link #forServer} or {@link #forClient} before
+ * anything makes a logger. Logs go to standard error, and {@code TRIXEL_LOG} (error, warn, info, debug) changes the
+ * level. A server logs to {@code TRIXEL_LOG_FILE} instead if that is set, and rotates that file.
  */
 public final class Logging {
     public static final String FILE_VARIABLE = "TRIXEL_LOG_FILE";

@@ -7,7 +7,10 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.Node;
 
-/** One node in the foreground: what {@code trixel node} runs, and what each process of a local cluster is. */
+/**
+ * The entry point of a node's process: it starts one {@link Node} from a configuration file, and closes it on SIGTERM
+ * or Ctrl-C. {@code trixel node} runs it in the foreground, and a local cluster starts one JVM with it for each node.
+ */
 public final class NodeProcess {
     private NodeProcess() {}
 

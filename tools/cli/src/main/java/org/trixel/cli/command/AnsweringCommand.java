@@ -5,7 +5,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** A command that ends with one answer, for people or in JSON. */
+/**
+ * The base of every command that prints one answer: text for people, or one JSON object if {@code --json} is given. A
+ * subclass does its work in {@link #run}, and ends by calling {@link Terminal#answer}.
+ */
 public abstract class AnsweringCommand implements Runnable {
     @Spec
     CommandSpec command;

@@ -9,7 +9,10 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Option;
 
-/** A command that talks to a federation. */
+/**
+ * The base of every command that calls a federation through a {@link TrixelClient}. It adds the option
+ * {@code --timeout}, and shows a {@link ProgressLine} while a request runs.
+ */
 public abstract class ClientCommand extends AnsweringCommand {
     @Option(
             names = "--timeout",

@@ -18,6 +18,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/**
+ * {@code trixel dataset}: creates a dataset from a sample file, widens its halo, and lists or shows datasets. Only the
+ * schema is read from the sample file; {@link IngestCommand} adds cells.
+ */
 @Command(
         name = "dataset",
         description = "Creates, alters, drops, lists and shows datasets.",

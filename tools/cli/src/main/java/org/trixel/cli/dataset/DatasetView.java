@@ -18,7 +18,8 @@ import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Durations;
 
 /**
- * A dataset as the commands show it.
+ * The answer of {@code trixel dataset}: one dataset's schema, halo and size. The components' names are the keys of the
+ * JSON answer.
  *
  * @param grid rows and columns; empty for a swath
  * @param accumulation the length of time that each step is a sum over, if it is one

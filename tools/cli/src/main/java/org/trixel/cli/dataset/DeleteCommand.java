@@ -10,6 +10,10 @@ import org.trixel.model.time.TimeRange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
+/**
+ * {@code trixel delete}: removes a range of a grid's time steps, or one granule of a swath. A deletion is committed as
+ * an ingest without cells, so it makes a new version, and older versions still have the data.
+ */
 @Command(name = "delete", description = "Removes steps or a granule, from a new version on.")
 public final class DeleteCommand extends NamedDatasetCommand {
     @Option(

@@ -8,6 +8,10 @@ import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
+/**
+ * {@code trixel dataset drop}: removes a dataset with all its versions. Without {@code --yes} it only says how much
+ * would be lost.
+ */
 @Command(
         name = "drop",
         description = {

@@ -9,7 +9,10 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Option;
 
-/** How far jobs may look into a dataset. */
+/**
+ * The options that set a dataset's halo: how far from a driving cell, in space and in time, a job may look into that
+ * dataset. {@code dataset create} and {@code dataset alter} share them.
+ */
 final class HaloOptions {
     /** More than once round the Earth. */
     private static final int MAX_KILOMETRES = 50_000;

@@ -15,6 +15,11 @@ import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
+/**
+ * {@code trixel ingest}: where an ingest begins. It gives {@code TrixelClient.ingest} a way to open each file with
+ * {@link FileReaders}, using the reader options that were stored with the dataset. The client sends the cells, and all
+ * files are committed together as one version.
+ */
 @Command(
         name = "ingest",
         description = {

@@ -5,7 +5,10 @@ import java.util.Optional;
 import java.util.TreeMap;
 import picocli.CommandLine.Option;
 
-/** How to read files that do not describe themselves by the CF conventions. */
+/**
+ * The options that say how to read files that do not describe themselves by the CF conventions. {@code dataset create}
+ * stores them with the dataset, and every ingest uses them.
+ */
 final class ReaderOptions {
     @Option(names = "--latitude", paramLabel = "VARIABLE", description = "The variable that holds latitudes.")
     Optional<String> latitude = Optional.empty();

@@ -24,6 +24,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
+/**
+ * {@code trixel cluster}: starts, stops and partitions a {@link LocalCluster}, a federation on this machine. Each
+ * subcommand finds the cluster by its folder.
+ */
 @Command(
         name = "cluster",
         description = "Starts and stops a federation on this machine.",

@@ -18,7 +18,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that change a local cluster's nodes, and keep its {@code cluster.json} current. */
+/**
+ * {@code trixel cluster add-node} and {@code remove-node}. Unlike {@link MemberCommand}, they also start and stop the
+ * nodes' processes, and keep {@code cluster.json} current.
+ */
 final class ClusterMemberCommands {
     private ClusterMemberCommands() {}
 

@@ -9,7 +9,11 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.node.query.coordinator.JobLimits;
 import picocli.CommandLine.Option;
 
-/** The shape of a cluster. What is left out stays as it is in an existing one. */
+/**
+ * The options that set a local cluster's {@link ClusterSpec}: its size, links, tiling and limits. An option that is
+ * left out keeps the value of an existing cluster, or else the default. {@code cluster up} and the benchmarks share
+ * them.
+ */
 public final class ClusterOptions {
     @Option(names = "--sites", paramLabel = "N", description = "Default: 3.")
     Optional<Integer> sites = Optional.empty();

@@ -13,6 +13,10 @@ import org.trixel.protocol.v1.CompactionState;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
+/**
+ * {@code trixel compaction}: shows or changes the settings of compaction, which rewrites the batches of many small
+ * ingests as one. The settings are in the catalog, and hold for the whole federation.
+ */
 @Command(
         name = "compaction",
         sortOptions = false,

@@ -20,6 +20,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
+/**
+ * {@code trixel configure}: reads a list of hosts, and has a {@link Deployment} write each node's configuration and
+ * certificates. It starts nothing, and calls no node.
+ */
 @Command(
         name = "configure",
         description = "Writes the configurations and certificates of a federation on real machines.")

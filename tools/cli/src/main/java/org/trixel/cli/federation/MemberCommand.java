@@ -15,6 +15,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
+/**
+ * {@code trixel member}: changes the membership of a running federation. {@code join} only writes a new node's folder,
+ * since that node joins when it starts. The other subcommands change the member registry in the catalog, and
+ * rebalancing then moves the data.
+ */
 @Command(
         name = "member",
         description = "Adds, drains, removes and weighs a federation's nodes, while it runs.",
@@ -94,7 +99,7 @@ public final class MemberCommand {
     @Command(
             name = "drain",
             description = {
-                "Moves all data and seats off nodes, dead or alive, and returns when they hold nothing.",
+                "Moves all data and catalog seats off nodes, dead or alive, and returns when they hold nothing.",
                 "The drain goes on if this command is stopped. `resume` cancels it."
             })
     static final class Drain extends ChangingCommand {

@@ -6,6 +6,10 @@ import org.trixel.protocol.v1.RetentionStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
+/**
+ * {@code trixel retention}: shows or changes how long the catalog keeps superseded versions and confirmed jobs, and
+ * says which versions can still be read.
+ */
 @Command(
         name = "retention",
         description = {

@@ -5,7 +5,10 @@ import java.util.Optional;
 import org.trixel.model.time.RetentionPolicy;
 import picocli.CommandLine.Option;
 
-/** How long a federation keeps what is no longer current. What is left out stays as it is. */
+/**
+ * The options that set a {@link RetentionPolicy}: how long superseded versions and confirmed jobs are kept. An option
+ * that is left out keeps its present value.
+ */
 final class RetentionOptions {
     @Option(
             names = "--keep-versions",

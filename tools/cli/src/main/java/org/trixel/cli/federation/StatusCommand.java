@@ -14,10 +14,14 @@ import org.trixel.protocol.v1.Risk;
 import org.trixel.protocol.v1.VectorLoopUse;
 import picocli.CommandLine.Command;
 
+/**
+ * {@code trixel status}: shows each node's health, whether all data is fully replicated, and the progress of repair and
+ * rebalancing. The nested records' components are the keys of the JSON answer.
+ */
 @Command(name = "status", description = "Shows which nodes are up, and whether all data has all its copies.")
 public final class StatusCommand extends ClientCommand {
 
-    /** What a node has copied from others since it started. */
+    /** The pieces that a node has fetched for repair since it started. */
     record Repaired(long pieces, long bytesWithinSite, long bytesCrossSite) {}
 
     /** Shares are of all tiles, from 0 to 1. */
@@ -28,17 +32,17 @@ public final class StatusCommand extends ClientCommand {
 
         String describe() {
             if (belowCopyRule == 0) {
-                return "nothing: every tile has %d or more whole copies".formatted(fewestCopies);
+                return "nothing: every tile has %d or more complete copies".formatted(fewestCopies);
             }
             String unavailable = withoutCopy == 0
                     ? "the fewest is " + fewestCopies
-                    : "%.0f%% have no whole copy that is up".formatted(Math.ceil(100 * withoutCopy));
+                    : "%.0f%% have no complete copy that is up".formatted(Math.ceil(100 * withoutCopy));
             return "%.0f%% of tiles have too few copies for that; %s"
                     .formatted(Math.ceil(100 * belowCopyRule), unavailable);
         }
     }
 
-    /** In copies of the tile map's slots. */
+    /** Counted in copies of the tile map's slots, which are its placement groups. */
     record Rebalancing(int copiesToMake, int copies) {
         String describe() {
             return copiesToMake == 0

@@ -9,6 +9,10 @@ import org.trixel.protocol.v1.Explanation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
+/**
+ * {@code trixel explain}: has a coordinator plan a job without running it, and prints the estimated tiles, cells and
+ * bytes, and whether the job would be refused for its size.
+ */
 @Command(name = "explain", description = "Estimates a job's tiles, nodes, cells and bytes without running it.")
 public final class ExplainCommand extends ClientCommand {
     @Mixin
@@ -42,7 +46,7 @@ public final class ExplainCommand extends ClientCommand {
                     List.of("tiles", HumanFormat.count(tiles)),
                     List.of("nodes", nodes.isEmpty() ? "none" : String.join(", ", nodes)),
                     List.of("driving cells", "about " + HumanFormat.count(cells)),
-                    List.of("result", HumanFormat.bytes(bytes.result()) + " in " + HumanFormat.count(chunks, "chunk")),
+                    List.of("result", HumanFormat.bytes(bytes.result()) + " in " + HumanFormat.count(chunks, "part")),
                     List.of("halo exchange", "about " + HumanFormat.bytes(bytes.halo())),
                     List.of("between sites", "about " + HumanFormat.bytes(bytes.crossSite())),
                     List.of("would run", refusal == null ? "yes" : "NO: " + refusal)));

@@ -10,7 +10,10 @@ import org.trixel.formats.write.ResultFile;
 import org.trixel.model.result.ResultSink;
 import picocli.CommandLine.Option;
 
-/** A command that writes a job's result to a file. */
+/**
+ * The base of {@code run} and {@code result}, which stream a job's result into a {@link ResultFile} and then print a
+ * {@link JobSummary}. The file appears only when it is complete; after a failure, an older file stays as it was.
+ */
 abstract class FetchingCommand extends ClientCommand {
     @Option(
             names = {"-o", "--output"},

@@ -18,7 +18,10 @@ import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Which job, at which version. */
+/**
+ * The arguments that name a job's file and, optionally, the snapshot that it reads. It reads the job's text, and the
+ * GeoJSON file of regions if the job names one, since nodes cannot see the user's files.
+ */
 final class JobOptions {
     private static final int MAX_BYTES = 16 << 20;
 

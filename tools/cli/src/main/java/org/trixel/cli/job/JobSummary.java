@@ -11,7 +11,11 @@ import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.JobReport;
 import org.trixel.protocol.v1.Traffic;
 
-/** What {@code run} and {@code result} report. */
+/**
+ * The answer of {@code trixel run} and {@code trixel result}: which job ran at which snapshot, how many cells it
+ * scanned, and how many bytes of each kind it sent between nodes. The components' names are the keys of the JSON
+ * answer.
+ */
 public record JobSummary(
         String job,
         long snapshot,

@@ -6,6 +6,10 @@ import org.trixel.protocol.v1.Confirmation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
+/**
+ * {@code trixel submit}: starts a job, and returns once the catalog has recorded its id and its snapshot.
+ * {@link ResultCommand} fetches the result later.
+ */
 @Command(name = "submit", description = "Starts a job, and returns once its snapshot is fixed.")
 public final class SubmitCommand extends ClientCommand {
     @Mixin

@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Numbers and tables for people. */
+/** Formats counts, byte sizes and tables for people to read, alike in every locale. Sizes are in powers of 1000. */
 public final class HumanFormat {
     private static final List<String> BYTE_UNITS = List.of("B", "kB", "MB", "GB", "TB", "PB", "EB");
 

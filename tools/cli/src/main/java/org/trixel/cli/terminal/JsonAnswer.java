@@ -14,7 +14,11 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Writes records, maps and collections as JSON. Setting up Jackson's {@code ObjectMapper} takes 7% of a short command. */
+/**
+ * Writes a command's answer as JSON, from records, maps and collections. A record component's name becomes a key in
+ * snake case, so renaming one changes the {@code --json} output. It is written by hand because setting up Jackson's
+ * {@code ObjectMapper} takes 7% of a short command.
+ */
 final class JsonAnswer {
     private static final JsonFactory JSON =
             JsonFactory.builder().enable(JsonWriteFeature.ESCAPE_NON_ASCII).build();
@@ -34,6 +38,7 @@ final class JsonAnswer {
     }
 
     /** Not a switch on types, which generates a class when it first runs. */
+    @SuppressWarnings("IfChainToSwitch")
     private static void write(@Nullable Object value, JsonGenerator out) throws IOException {
         if (value instanceof Record record) {
             out.writeStartObject();

@@ -5,8 +5,9 @@ import java.io.PrintWriter;
 import java.time.Duration;
 
 /**
- * Shows that a long command is alive, and how far it has come. A terminal gets one line that is rewritten; a log gets
- * a new one now and then. A quick command shows nothing.
+ * Shows on standard error that a long command is alive, and how far it has come, until it is closed. A terminal gets
+ * one line that is rewritten; a log gets a new line every five seconds. A command that ends within two seconds shows
+ * nothing.
  */
 public final class ProgressLine implements AutoCloseable {
     private static final Duration INITIAL_DELAY = Duration.ofSeconds(2);

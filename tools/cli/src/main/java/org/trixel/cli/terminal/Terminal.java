@@ -6,7 +6,10 @@ import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.ErrorKind;
 
-/** Where a command speaks. Standard output gets its one answer; all else goes to standard error. */
+/**
+ * A command's output streams. Standard output gets exactly one answer, as text or as JSON; progress and error messages
+ * go to standard error. It also maps each kind of error to the command's exit status.
+ */
 public record Terminal(PrintWriter out, PrintWriter err, boolean wantsJson) {
 
     private record Failure(String code, String message) {}

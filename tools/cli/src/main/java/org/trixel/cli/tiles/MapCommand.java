@@ -6,6 +6,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/**
+ * {@code trixel map}: shows part of the tile map as a {@link MapView}: the largest and busiest tiles, their holders,
+ * and each node's share of bytes and load.
+ */
 @Command(
         name = "map",
         sortOptions = false,

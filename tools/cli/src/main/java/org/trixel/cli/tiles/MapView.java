@@ -14,7 +14,10 @@ import org.trixel.protocol.v1.NodeLoadReport;
 import org.trixel.protocol.v1.SplitSettingsProto;
 import org.trixel.protocol.v1.SplitShapeProto;
 
-/** The map as {@code trixel map} prints it. {@code map.proto} explains the fields. */
+/**
+ * The answer of {@code trixel map}: some leaves of the tile map, and each node's share. The components' names are the
+ * keys of the JSON answer; {@code map.proto} explains them.
+ */
 record MapView(
         long index,
         int tileLevel,

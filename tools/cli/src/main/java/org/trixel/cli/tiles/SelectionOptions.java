@@ -13,7 +13,7 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.TileSelectionProto;
 import picocli.CommandLine.Option;
 
-/** Names tiles by a place and a time. */
+/** The options with which {@code map} and {@code split} select tiles, by a trixel or a position, and by a time. */
 final class SelectionOptions {
     @Option(names = "--trixel", paramLabel = "ID", description = "The tiles in or around this trixel, of any level.")
     Optional<Long> trixel = Optional.empty();

@@ -15,6 +15,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/**
+ * {@code trixel split}: splits the selected tiles by hand, in space, in time or in both, and waits until the tile map
+ * has switched to their children.
+ */
 @Command(
         name = "split",
         sortOptions = false,

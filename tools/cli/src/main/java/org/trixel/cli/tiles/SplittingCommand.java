@@ -7,6 +7,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
+/**
+ * {@code trixel splitting}: shows or changes the settings by which the federation splits large or busy tiles
+ * automatically.
+ */
 @Command(name = "splitting", description = "Shows or changes when hot tiles are split automatically.")
 public final class SplittingCommand extends ClientCommand {
     @Parameters(paramLabel = "on|off", arity = "0..1", description = "Splits under way end even when it is off.")

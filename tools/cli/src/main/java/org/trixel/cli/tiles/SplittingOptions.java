@@ -11,7 +11,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.v1.SplitSettingsProto;
 import picocli.CommandLine.Option;
 
-/** The settings of automatic splitting. What is left out stays as it is. */
+/** The options that set when tiles are split automatically. An option that is left out keeps its present value. */
 public final class SplittingOptions {
     private static final Pattern SIZE = Pattern.compile("(\\d{1,6})\\s*([kmgt]?)b?");
 
@@ -30,7 +30,7 @@ public final class SplittingOptions {
             description = "Nor for its load, if recent scans took less processor time (default: 20s).")
     Optional<Duration> floorLoad = Optional.empty();
 
-    @Option(names = "--split-interval", paramLabel = "T", description = "Between looks for hot tiles (default: 30s).")
+    @Option(names = "--split-interval", paramLabel = "T", description = "Between checks for hot tiles (default: 30s).")
     Optional<Duration> interval = Optional.empty();
 
     /** Refuses bad options. */

@@ -2,7 +2,11 @@ package org.trixel.cluster.link;
 
 import java.time.Duration;
 
-/** One direction between two sites: a delay, and a capacity that all connections share. Thread-safe. */
+/**
+ * The model of one direction of a wide-area link between two sites: a fixed delay, and a bandwidth that all connections
+ * share. It computes when each packet leaves, counts the bytes, and can be cut; {@link EmulatedPipe} moves the bytes.
+ * Thread-safe.
+ */
 final class EmulatedLink {
     private static final int MAX_PACKET = 64 << 10;
     private static final int MIN_PACKET = 1500;

@@ -10,7 +10,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 
-/** Carries one direction of one connection over a {@link EmulatedLink}. One thread takes packets, another delivers them. */
+/**
+ * Copies one direction of one TCP connection, at the pace of an {@link EmulatedLink}. One thread reads packets and
+ * stamps each with its time of arrival; another writes them out when that time has come.
+ */
 final class EmulatedPipe {
     /** Like a TCP window: a receiver that stops reading soon stops the sender. */
     private static final int WINDOW_BYTES = 8 << 20;

@@ -1,7 +1,10 @@
 package org.trixel.cluster.link;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -18,7 +21,11 @@ import java.util.concurrent.Executors;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
-/** A TCP relay that delays, caps and counts all traffic between sites. {@link EmulatorRoutes} says how it gets here. */
+/**
+ * A wide-area network emulator: a TCP proxy that delays, limits, counts and can cut all traffic between the sites of a
+ * local cluster. It listens on each node's two ports once for every other site, so the address that was called tells it
+ * which link a connection crosses. {@link EmulatorRoutes} sends the nodes' traffic to those addresses.
+ */
 public final class LinkEmulator implements AutoCloseable {
     private static final int BACKLOG = 512;
 
@@ -29,14 +36,14 @@ public final class LinkEmulator implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<ServerSocket> listeners = new ArrayList<>();
 
-    /** @param firstSites how many sites the round trips were given for */
+    /** @param initialSites how many sites the round trips were given for */
     public LinkEmulator(Federation federation, WanSpec wan, int firstSites) throws IOException {
         this.wan = wan;
         this.initialSites = firstSites;
         addRoutes(federation);
     }
 
-    /** Begins to relay for the nodes and sites that are new. */
+    /** Begins to listen for any nodes and sites that have joined since the last call. */
     public void addRoutes(Federation federation) throws IOException {
         List<String> sites = federation.sites();
         for (String from : sites) {
@@ -57,8 +64,8 @@ public final class LinkEmulator implements AutoCloseable {
                         && reachedFrom
                                 .computeIfAbsent(member, _ -> new HashSet<>())
                                 .add(from)) {
-                    EmulatedLink out = links.get(new LinkCut(from, member.site()));
-                    EmulatedLink back = links.get(new LinkCut(member.site(), from));
+                    EmulatedLink out = requireNonNull(links.get(new LinkCut(from, member.site())));
+                    EmulatedLink back = requireNonNull(links.get(new LinkCut(member.site(), from)));
                     listen(sites.indexOf(from), member.port(), out, back);
                     listen(sites.indexOf(from), member.raftPort(), out, back);
                 }
@@ -114,7 +121,8 @@ public final class LinkEmulator implements AutoCloseable {
             Thread.sleep(Duration.ofNanos(out.delayNanos() + back.delayNanos()));
             out.awaitNotCut();
             back.awaitNotCut();
-            callee.connect(new InetSocketAddress(EmulatorRoutes.LOOPBACK, caller.getLocalPort()));
+            callee.connect(
+                    new InetSocketAddress(InetAddress.ofLiteral(EmulatorRoutes.LOOPBACK), caller.getLocalPort()));
             caller.setTcpNoDelay(true);
             callee.setTcpNoDelay(true);
             Thread replies = Thread.startVirtualThread(new EmulatedPipe(callee, caller, back)::run);

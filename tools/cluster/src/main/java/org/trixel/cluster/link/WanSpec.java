@@ -7,11 +7,12 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * The links between sites.
+ * The delay and bandwidth of the emulated wide-area links between a local cluster's sites.
  *
  * @param roundTripMillis none for no delay, one for all pairs, or one a pair in the order 1-2, 1-3, ..., 2-3, ...
  * @param megabitsPerSecond what one site can send to one other; 0 for no limit
- * @param queueMillis how long a queue bulk transfers can build, in which all others wait too; 0 for fair turns instead
+ * @param queueMillis the depth of one queue that all of a link's connections share, and that a bulk transfer can
+ *     fill; 0 to let connections take fair turns instead
  */
 public record WanSpec(List<Double> roundTripMillis, double megabitsPerSecond, int queueMillis) {
     public static final WanSpec NONE = new WanSpec(List.of(), 0);

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.trixel.model.error.TrixelException;
 
-/** Waits for something that another process does. */
+/** Polls a condition until it holds or a timeout passes. It is for events in other processes, which send no notice. */
 public final class Await {
     private static final long MIN_PAUSE_MILLIS = 50;
     private static final long MAX_PAUSE_MILLIS = 500;

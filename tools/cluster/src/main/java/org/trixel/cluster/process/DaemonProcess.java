@@ -1,5 +1,7 @@
 package org.trixel.cluster.process;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -16,8 +18,9 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.node.process.Logging;
 
 /**
- * A JVM that outlives the command that starts it. Its command line carries its identity, which tells it from a stranger
- * that has been given its old pid, and from its own zombie, which has no command line.
+ * Starts, finds and stops a JVM that outlives the command that started it. A process id alone is not trusted: the
+ * daemon's command line carries a marker, which tells it from an unrelated process that has reused the id, and from its
+ * own zombie, which has no command line.
  *
  * @param identity a file that belongs to this daemon alone
  */
@@ -39,7 +42,7 @@ public record DaemonProcess(Path identity, Path log) {
         command.addAll(List.of(arguments));
         ProcessBuilder process = new ProcessBuilder(command);
         process.environment().put(Logging.FILE_VARIABLE, log.toAbsolutePath().toString());
-        return process.directory(log.getParent().toFile())
+        return process.directory(requireNonNull(log.getParent()).toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()))
                 .redirectErrorStream(true)

@@ -16,9 +16,9 @@ import java.util.List;
 import java.util.Random;
 
 /**
- * Hands out loopback ports. That a port is free now is not enough: another cluster may be about to bind it, or have a
- * stopped node that will want it back. So all of a user's clusters take ports in turn, from one counter in the
- * temporary folder, and outside the range from which the kernel numbers outgoing connections.
+ * Chooses loopback ports for the nodes of local clusters. That a port is free now is not enough: another cluster may be
+ * about to bind it, or have a stopped node that will want it back. So all of a user's clusters take ports in turn, from
+ * one counter in the temporary folder, and outside the kernel's range of ephemeral ports.
  */
 public final class PortAllocator {
     private static final int FIRST = 10_000;
