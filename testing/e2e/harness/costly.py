@@ -71,7 +71,7 @@ def split_request(bucket, levels=0, parts=1):
     period = {"start": PERIOD.start + bucket * BUCKET, "end": PERIOD.end + bucket * BUCKET}
     return tile_map.SplitRequest(
         tiles=[{"trixel": HOME, "period": period}],
-        division={"levels": levels, "parts": parts},
+        shape={"levels": levels, "parts": parts},
         timeout_millis=TIMEOUT_MILLIS,
     )
 

@@ -82,7 +82,7 @@ def test_empty_tiles_are_split_only_while_their_bucket_has_few_leaves(bare):
     def request(trixels):
         some = split_request(30, levels=4)
         tiles = [{"trixel": trixel, "period": some.tiles[0].period} for trixel in trixels]
-        return tile_map.SplitRequest(tiles=tiles, division=some.division, timeout_millis=TIMEOUT_MILLIS)
+        return tile_map.SplitRequest(tiles=tiles, shape=some.shape, timeout_millis=TIMEOUT_MILLIS)
 
     list(bare.clients.SplitTiles(request(range(128, 144))))
     code, message = refusal(bare.clients.SplitTiles, request([144]))

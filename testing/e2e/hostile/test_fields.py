@@ -49,7 +49,7 @@ SOUND_REQUESTS = {
     "Ingest": lambda: ingest.IngestRequest(start={"dataset": "target", "max_cells": 4, **TIMEOUT}),
     "Delete": lambda: model.DeleteRequest(id=new_id(), dataset="spare", steps=pieces.FIRST_STEP, **TIMEOUT),
     "ShowMap": lambda: tile_map.MapRequest(selection={"times": pieces.PERIOD}, limit=10),
-    "SplitTiles": lambda: tile_map.SplitRequest(tiles=[HOME_TILE], division={"levels": 1, "parts": 1}, **TIMEOUT),
+    "SplitTiles": lambda: tile_map.SplitRequest(tiles=[HOME_TILE], shape={"levels": 1, "parts": 1}, **TIMEOUT),
     "SetSplitting": lambda: tile_map.SplittingRequest(**TIMEOUT),
     "Explain": submission,
     "Submit": submission,
