@@ -75,7 +75,10 @@ test_python() {
 
 # The checks for every edit. None starts a federation or needs the launcher's build, so Python runs beside Java.
 test_fast() {
-    local log=$root/.build/fast-python.log python_tests
+    local log=$root/.build/fast-python.log python_tests forks
+    # A module waits for the tests of those that it depends on, so each gets several JVMs if there are cores for them.
+    forks=$(test_workers)
+    if ((forks > 3)); then forks=3; fi
     ensure_python
     check_python
     mkdir -p "$root/.build"
@@ -83,7 +86,7 @@ test_fast() {
         testing/reference/tests testing/e2e/faults/test_checker*.py >"$log" 2>&1 &
     python_tests=$!
     step "Java format (./mvnw spotless:apply mends it), static checks, architecture and quick tests" \
-        maven --threads 1C --fail-at-end -Dmaven.test.redirectTestOutputToFile \
+        maven --threads 1C --fail-at-end -Dmaven.test.redirectTestOutputToFile -D{test.forks,forkCount}="$forks" \
         -Dsurefire.excludesFile="$root/testing/slow-tests.txt" test spotless:check
     step "Python tests of the reference and the checker (begun with Java's)" wait "$python_tests"
     cat "$log"

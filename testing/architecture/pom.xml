@@ -80,6 +80,10 @@
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>
+      <artifactId>trixel-catalog-fixtures</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
       <artifactId>trixel-bench</artifactId>
     </dependency>
     <dependency>
@@ -108,11 +112,12 @@
                 <configuration>
                   <title>Trixel</title>
                   <outputDirectory>${maven.multiModuleProjectDirectory}/target/coverage</outputDirectory>
-                  <!-- Generated code, and the benchmarks. -->
+                  <!-- Generated code, and all that is not the product. -->
                   <excludes>
                     <exclude>org/trixel/*/v1/**</exclude>
                     <exclude>org/trixel/job/expression/syntax/**</exclude>
                     <exclude>org/trixel/bench/**</exclude>
+                    <exclude>org/trixel/testing/**</exclude>
                   </excludes>
                 </configuration>
               </execution>

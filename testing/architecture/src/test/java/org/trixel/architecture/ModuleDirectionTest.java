@@ -31,8 +31,14 @@ class ModuleDirectionTest {
                     .putAll("testing", "core", "server", "clients", "tools", "testing")
                     .build();
 
-    /** The modules that the tests of any folder may use as well. */
-    private static final Set<String> TEST_HELPERS = Set.of("testing/support", "testing/fixtures");
+    /** The helpers that a folder's tests may use as well. The catalog's would bring a server's code with it. */
+    private static final ImmutableSetMultimap<String, String> TEST_HELPERS =
+            ImmutableSetMultimap.<String, String>builder()
+                    .putAll("core", "testing/support", "testing/fixtures")
+                    .putAll("clients", "testing/support", "testing/fixtures")
+                    .putAll("server", "testing/support", "testing/fixtures", "testing/catalog")
+                    .putAll("tools", "testing/support", "testing/fixtures", "testing/catalog")
+                    .build();
 
     /** A module uses only those named for it here, and the modules that they may use. */
     private static final Map<String, List<String>> MODULE_USES = Map.ofEntries(
@@ -51,7 +57,8 @@ class ModuleDirectionTest {
             Map.entry("tools/synthetic", List.of("core/model")),
             Map.entry("tools/cluster", List.of("server/node", "clients/java")),
             Map.entry("tools/cli", List.of("tools/cluster", "tools/synthetic", "clients/formats")),
-            Map.entry("testing/bench", List.of("tools/cli")));
+            Map.entry("testing/catalog", List.of("server/catalog")),
+            Map.entry("testing/bench", List.of("tools/cli", "testing/catalog")));
 
     private static final Map<String, MavenModule> BY_ARTIFACT = Maps.uniqueIndex(MODULES, MavenModule::artifact);
 
@@ -71,7 +78,7 @@ class ModuleDirectionTest {
             assertThat(modules(module.usesInTests()))
                     .as("what the tests of %s depend on", module)
                     .allMatch(used -> FOLDER_USES.containsEntry(module.folder(), used.folder())
-                            || TEST_HELPERS.contains(used.path()));
+                            || TEST_HELPERS.containsEntry(module.folder(), used.path()));
         }
     }
 

@@ -14,7 +14,7 @@ final class Project {
 
     static final List<MavenModule> MODULES = MavenModule.allBelow(ROOT);
 
-    /** The product and the benchmarks, generated classes included. The tests' own helpers are not on the class path. */
+    /** The product, the benchmarks and their in-memory catalog, generated classes included. */
     static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("org.trixel");
