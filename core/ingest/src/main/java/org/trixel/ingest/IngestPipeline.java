@@ -214,8 +214,8 @@ public final class IngestPipeline implements AutoCloseable {
         if (manifestBytes.addAndGet(bytes) > maxManifestBytes) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "The ingest has too many steps, granules or pieces for one commit. Nothing was ingested. Ingest fewer"
-                            + " files at a time.");
+                    "The ingest has too many steps or granules, or covers too many tiles, for one commit. Nothing was"
++ " ingested. Ingest fewer files at a time.");
         }
     }
 

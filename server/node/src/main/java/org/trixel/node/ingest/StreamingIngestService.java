@@ -90,7 +90,8 @@ public final class StreamingIngestService {
         if (catalog.ingests().isCommittedElsewhere(earlier, datasetId(start))) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
-                    "'earlier_attempt' is not of an ingest into dataset '%s'. Nothing was ingested. Set it only to fail over.",
+                    "'earlier_attempt' is not of an ingest into dataset '%s'. Nothing was ingested. Set it"
++ " only to fail over.",
                     start.getDataset());
         }
         return catalog.ingests().outcomeOf(earlier);

@@ -89,7 +89,7 @@ public final class MaintenanceServices implements AutoCloseable {
                         new MapSwitchover(catalog, new CompletenessCollector(network, catalog)),
                         new AutomaticSplitter(network, catalog),
                         new Rebalancer(catalog, new CompletenessCollector(network, catalog)),
-                        new GarbageCollectionTrigger(catalog.retention())::plan));
+                        new GarbageCollectionTrigger(catalog.retention())));
         compactor = new Compactor(network, catalog, sweeping.renewalPeriod());
     }
 

@@ -1,5 +1,6 @@
 package org.trixel.node.maintenance.gc;
 
+import org.trixel.node.maintenance.controller.MaintenancePlanner;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import org.trixel.catalog.state.RetentionRegistry;
@@ -15,7 +16,7 @@ import org.trixel.protocol.rpc.Stopwatch;
  * <p>It decides nothing itself, so this node's clock may be wrong. While nothing is waiting to expire, it writes
  * nothing.
  */
-public final class GarbageCollectionTrigger {
+public final class GarbageCollectionTrigger implements MaintenancePlanner {
     private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
     private static final int ROUNDS_PER_RETENTION = 8;
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
@@ -31,8 +32,8 @@ public final class GarbageCollectionTrigger {
         this.retentionRegistry = retentionRegistry;
     }
 
-    /** Proposes a collection if one is due. Called about once a second, by one thread, on the catalog's leader. */
-    public void plan() {
+    @Override
+public void plan() {
         if (hasBacklog || sinceRound.elapsed().compareTo(pause()) >= 0) {
             IdleTimeout turn = new IdleTimeout(TURN);
             do {
