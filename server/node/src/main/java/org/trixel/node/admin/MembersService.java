@@ -28,8 +28,8 @@ import org.trixel.protocol.v1.NodeStatus;
  * {@link Rebalancer} moves the data. A removal carries completeness proofs, by which the catalog checks that no slot
  * depends on the node.
  */
-public record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollector collector) {
-    public MemberList change(MembersRequest request) {
+record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollector collector) {
+    MemberList change(MembersRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         catalog.sync(timeout);
         List<Member> nodes = request.getNamesList().stream()

@@ -14,13 +14,13 @@ import org.trixel.protocol.v1.NodeStatus;
  * keeps hinted copies. A drain has finished when no slot, seat or hinted copy is left. Create one for each request,
  * since it keeps the tile map that it first saw.
  */
-public final class NodeAssignments {
+final class NodeAssignments {
     private final Catalog catalog;
     private final Federation federation;
     private final Map<Member, Long> slots;
     private final List<Member> voters;
 
-    public NodeAssignments(Catalog catalog) {
+    NodeAssignments(Catalog catalog) {
         TileMap map = catalog.view().tileMap();
         this.catalog = catalog;
         federation = map.federation();
@@ -29,7 +29,7 @@ public final class NodeAssignments {
     }
 
     /** Adds a node's assignments to the rest of its status. */
-    public NodeStatus describe(Member node, NodeStatus.Builder status) {
+    NodeStatus describe(Member node, NodeStatus.Builder status) {
         return status.setName(node.name())
                 .setSite(node.site())
                 .setWeight(federation.weight(node))

@@ -18,8 +18,8 @@ import org.trixel.protocol.v1.RetentionStatus;
  * Serves {@code trixel dataset drop}, and {@code trixel retention}, which shows or changes how long versions and jobs
  * are kept. Both only write to the catalog: garbage collection frees the space later.
  */
-public record RetentionService(Catalog catalog) {
-    public void route(RpcRoutes routes) {
+record RetentionService(Catalog catalog) {
+    void route(RpcRoutes routes) {
         routes.unary(ClientsGrpc.getDropDatasetMethod(), CLIENT, this::drop);
         routes.unary(ClientsGrpc.getRetainMethod(), CLIENT, this::retain);
     }

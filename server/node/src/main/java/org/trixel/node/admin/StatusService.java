@@ -37,7 +37,7 @@ import org.trixel.protocol.v1.VectorLoopUse;
  * relying on heartbeats, and combines the answers with the catalog's view. The federation is fully replicated if the
  * catalog and its voters work, and every node that is not drained is up and lacks no piece.
  */
-public final class StatusService {
+final class StatusService {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration ANTI_ENTROPY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -48,7 +48,7 @@ public final class StatusService {
     private final LocalPieces pieces;
     private final LoadingCache<TileMap, Integer> copiesToMake;
 
-    public StatusService(
+    StatusService(
             PeerNetwork network,
             Catalog catalog,
             RepairService repairService,
@@ -65,7 +65,7 @@ public final class StatusService {
                         map -> RebalancePlanner.copiesToMake(map, catalog.view().seatPlan())));
     }
 
-    public FederationStatus status() {
+    FederationStatus status() {
         boolean current = catchUp();
         HealthRequest request =
                 HealthRequest.newBuilder().setVersion(catalog.view().version()).build();
@@ -95,7 +95,7 @@ public final class StatusService {
     }
 
     /** Serves {@code Health}: this node's own row, with the pieces that it lacks as of the caller's version. */
-    public NodeStatus health(HealthRequest request) {
+    NodeStatus health(HealthRequest request) {
         Optional<MissingPieces.Total> missing = repairService.missingAt(request.getVersion(), ANTI_ENTROPY_TIMEOUT);
         BitSet slots = missing.map(MissingPieces.Total::slots).orElseGet(BitSet::new);
         NodeStatus.Builder status = named(network.self());

@@ -31,7 +31,7 @@ import org.trixel.protocol.v1.Receipt;
  * backup in between. So that a restart does not void a long ingest, this class first asks such nodes for new receipts.
  * Thread-safe.
  */
-public final class IngestCommitter {
+final class IngestCommitter {
     private static final Logger LOG = LoggerFactory.getLogger(IngestCommitter.class);
 
     private record ReceiptPosition(int batch, int receipt) {}
@@ -39,13 +39,13 @@ public final class IngestCommitter {
     private final PeerNetwork network;
     private final Catalog catalog;
 
-    public IngestCommitter(PeerNetwork network, Catalog catalog) {
+    IngestCommitter(PeerNetwork network, Catalog catalog) {
         this.network = network;
         this.catalog = catalog;
     }
 
     /** Returns the ingest's version. It is safe to repeat. */
-    public long commit(IngestManifest manifest, Duration timeout) {
+    long commit(IngestManifest manifest, Duration timeout) {
         IngestManifest sent = renewReceipts(manifest);
         while (true) {
             try {

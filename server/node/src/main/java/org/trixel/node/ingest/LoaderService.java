@@ -32,7 +32,7 @@ import org.trixel.protocol.v1.SealList;
  * contents and receipts ({@link SealSigner}). At the commit, which may go to another node, it builds the manifest from
  * the seals ({@link SealedManifest}). Thread-safe.
  */
-public final class LoaderService {
+final class LoaderService {
     private final Catalog catalog;
     private final DatasetLookup datasets;
     private final ParcelReplicator replicator;
@@ -41,7 +41,7 @@ public final class LoaderService {
     private final ParcelVerifier verifier;
     private final ParentBudget.Child memory;
 
-    public LoaderService(
+    LoaderService(
             Catalog catalog,
             DatasetLookup datasets,
             ParcelVerifier verifier,
@@ -59,7 +59,7 @@ public final class LoaderService {
     }
 
     /** Serves {@code Replicate}: verifies and replicates a parcel, and returns its receipts with their seal. */
-    public Receipts replicate(ReplicateRequest request) {
+    Receipts replicate(ReplicateRequest request) {
         Parcel parcel = request.getParcel();
         BatchId batch = ModelWire.decode(parcel.getBatch());
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
@@ -80,7 +80,7 @@ public final class LoaderService {
     }
 
     /** Serves {@code MergeSeals}: combines the seals of many parcels into one for each batch. */
-    public SealList mergeSeals(SealList unmerged) {
+    SealList mergeSeals(SealList unmerged) {
         SealList.Builder merged = SealList.newBuilder();
         cpu.run(
                 cpu.maintenance(),
@@ -93,7 +93,7 @@ public final class LoaderService {
      * Completes a loader's manifest from its seals, and passes it to {@code commit}. Seals swell tenfold when parsed,
      * so memory is reserved for them meanwhile.
      */
-    public void withManifest(CommitRequest request, Consumer<IngestManifest> commit) {
+    void withManifest(CommitRequest request, Consumer<IngestManifest> commit) {
         IngestManifest given = request.getManifest();
         Dataset dataset = datasets.requireById(
                 DatasetId.parse(given.getDataset()), Duration.ofMillis(request.getTimeoutMillis()));

@@ -43,7 +43,7 @@ import org.trixel.protocol.v1.TilePiece;
  * that lack copies are sent again, with backoff, until the timeout; then it fails with
  * {@link ErrorCode#TOO_FEW_COPIES}. Thread-safe.
  */
-public final class ParcelReplicator {
+final class ParcelReplicator {
     private static final Logger LOG = LoggerFactory.getLogger(ParcelReplicator.class);
     /** The most copies that the copy rule can need at one site. */
     private static final int MAX_COPIES_PER_SITE = 3;
@@ -72,14 +72,14 @@ public final class ParcelReplicator {
     private final PieceTaskRunner work;
     private final AtomicInteger relayTurn = new AtomicInteger();
 
-    public ParcelReplicator(PeerNetwork network, CatalogView catalog, DatasetLookup datasets, PieceTaskRunner work) {
+    ParcelReplicator(PeerNetwork network, CatalogView catalog, DatasetLookup datasets, PieceTaskRunner work) {
         this.datasets = datasets;
         this.network = network;
         this.catalog = catalog;
         this.work = work;
     }
 
-    public Receipts replicate(ReplicateRequest request) {
+    Receipts replicate(ReplicateRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         ParcelReceipts receipts = new ParcelReceipts(catalog);
         new LeafParcels(catalog.tileMap(), work, request)

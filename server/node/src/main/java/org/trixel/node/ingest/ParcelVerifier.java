@@ -22,7 +22,7 @@ import org.trixel.protocol.v1.TilePiece;
  * over each piece, and returns what the pieces contain. This class bounds that work, by the node's memory budget and by
  * its share of the cores. Thread-safe.
  */
-public final class ParcelVerifier {
+final class ParcelVerifier {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
     /** Enough for the JIT to compile the verifier. */
@@ -37,7 +37,7 @@ public final class ParcelVerifier {
     private final Semaphore verifiers =
             new Semaphore(Math.clamp(HEAP_BYTES / 7 / PieceVerifier.MAX_HEAP_BYTES, 1, Integer.MAX_VALUE), true);
 
-    public ParcelVerifier(Tiling tiling, CpuScheduler cpu, ParentBudget parent) {
+    ParcelVerifier(Tiling tiling, CpuScheduler cpu, ParentBudget parent) {
         this.tiling = tiling;
         this.cpu = cpu;
         this.owners = new CellOwners(tiling.level(), HEAP_BYTES / 48);
@@ -58,7 +58,7 @@ public final class ParcelVerifier {
      * Verifies a sample repeatedly, for {@link VerifierWarmUp}. It runs as maintenance, and takes no turn that a
      * loader's parcel could be waiting for.
      */
-    public void warmUp(Parcel sample, Dataset dataset) {
+    void warmUp(Parcel sample, Dataset dataset) {
         try (ParentBudget.Lease lease = memory.newLease()) {
             lease.growWithin(sample.getSerializedSize() + maxHeapBytes(sample, dataset), Duration.ZERO);
             cpu.run(cpu.maintenance(), () -> {

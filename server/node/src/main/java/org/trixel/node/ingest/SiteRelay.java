@@ -36,7 +36,7 @@ import org.trixel.protocol.v1.TilePiece;
  *
  * <p>As a holder or handoff node ({@link #store}), it syncs the pieces to disk and returns a receipt. Thread-safe.
  */
-public final class SiteRelay {
+final class SiteRelay {
     private static final Logger LOG = LoggerFactory.getLogger(SiteRelay.class);
 
     private final PeerNetwork network;
@@ -49,7 +49,7 @@ public final class SiteRelay {
      *
      * @param maxOutgoingBytes the limit on the bytes that are on their way to holders, for all parcels together
      */
-    public SiteRelay(PeerNetwork network, Catalog catalog, LocalPieces pieces, long maxOutgoingBytes) {
+    SiteRelay(PeerNetwork network, Catalog catalog, LocalPieces pieces, long maxOutgoingBytes) {
         this.outgoingKibibytes = new FairSemaphore(Ints.saturatedCast(maxOutgoingBytes >> 10));
         this.network = network;
         this.catalog = catalog;
@@ -61,7 +61,7 @@ public final class SiteRelay {
      * Serves {@code Relay}: makes as many of the requested copies as the site can. The coordinator judges whether that
      * is enough.
      */
-    public Receipts relay(RelayRequest request) {
+    Receipts relay(RelayRequest request) {
         ParcelReceipts receipts = new ParcelReceipts(catalog.view());
         Set<Member> failed = ConcurrentHashMap.newKeySet();
         for (var shares = shares(request, receipts, failed);
@@ -115,7 +115,7 @@ public final class SiteRelay {
     }
 
     /** Serves {@code Store}: returns a receipt once the pieces would survive a power loss. */
-    public Receipt store(Parcel parcel) {
+    Receipt store(Parcel parcel) {
         if (!catalog.isReady()) {
             // Until the catalog knows this disk, it would not honour a receipt from it.
             throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "Node %s is still catching up.", network.self());

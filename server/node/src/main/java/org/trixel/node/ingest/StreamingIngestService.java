@@ -31,7 +31,7 @@ import org.trixel.protocol.v1.IngestRequest.StepCase;
  * <p>The client sees no piece, receipt or manifest, so it can falsify none. Each call is one attempt, under an ingest
  * id that this node draws, so no call can write under another's id. Thread-safe.
  */
-public final class StreamingIngestService {
+final class StreamingIngestService {
     private static final int PARCELS_IN_FLIGHT = 4;
     private static final Duration START_TIMEOUT = Duration.ofSeconds(20);
 
@@ -44,7 +44,7 @@ public final class StreamingIngestService {
     private final LocalHealth health;
     private final Duration renewalPeriod;
 
-    public StreamingIngestService(
+    StreamingIngestService(
             Catalog catalog,
             DatasetLookup datasets,
             ParcelReplicator replicator,
@@ -63,7 +63,7 @@ public final class StreamingIngestService {
         this.renewalPeriod = renewalPeriod;
     }
 
-    public void serve(DuplexStream<IngestRequest, IngestReply> call) {
+    void serve(DuplexStream<IngestRequest, IngestReply> call) {
         IngestRequest first = call.poll(START_TIMEOUT)
                 .orElseThrow(() -> new TrixelException(ErrorCode.NODE_UNREACHABLE, "An ingest did not start in time."));
         IngestRequest.Start start = expect(first, StepCase.START).getStart();
@@ -91,7 +91,7 @@ public final class StreamingIngestService {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "'earlier_attempt' is not of an ingest into dataset '%s'. Nothing was ingested. Set it"
-+ " only to fail over.",
+                            + " only to fail over.",
                     start.getDataset());
         }
         return catalog.ingests().outcomeOf(earlier);

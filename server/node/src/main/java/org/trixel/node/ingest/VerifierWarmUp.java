@@ -15,7 +15,7 @@ import org.trixel.protocol.v1.Parcel;
  * takes thirty times as long (journal/verifying-loaders.md). So a node that stores a loader's parcels verifies one of
  * each dataset again, in the background. Nothing depends on the outcome. Thread-safe.
  */
-public final class VerifierWarmUp {
+final class VerifierWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(VerifierWarmUp.class);
 
     /** A federation that is sent only smaller parcels would gain less than the warm-up costs. */
@@ -32,13 +32,13 @@ public final class VerifierWarmUp {
     private final Set<DatasetId> sampledDatasets = new HashSet<>();
     private boolean isBusy;
 
-    public VerifierWarmUp(Consumer<Parcel> warmUp, Executor background) {
+    VerifierWarmUp(Consumer<Parcel> warmUp, Executor background) {
         this.warmUp = warmUp;
         this.background = background;
     }
 
     /** Called for each parcel that this node has stored. Never waits, and keeps one parcel at most. */
-    public void offer(Parcel parcel) {
+    void offer(Parcel parcel) {
         if (parcel.hasVerifiedCut()
                 && parcel.getSerializedSize() >= MIN_SAMPLE_BYTES
                 && tryBegin(DatasetId.parse(parcel.getVerifiedCut().getDataset()))) {

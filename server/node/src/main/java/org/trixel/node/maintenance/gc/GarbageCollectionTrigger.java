@@ -1,10 +1,10 @@
 package org.trixel.node.maintenance.gc;
 
-import org.trixel.node.maintenance.controller.MaintenancePlanner;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.model.time.RetentionPolicy;
+import org.trixel.node.maintenance.controller.MaintenancePlanner;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.Stopwatch;
 
@@ -33,7 +33,7 @@ public final class GarbageCollectionTrigger implements MaintenancePlanner {
     }
 
     @Override
-public void plan() {
+    public void plan() {
         if (hasBacklog || sinceRound.elapsed().compareTo(pause()) >= 0) {
             IdleTimeout turn = new IdleTimeout(TURN);
             do {

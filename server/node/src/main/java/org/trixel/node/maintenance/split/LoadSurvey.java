@@ -22,11 +22,11 @@ import org.trixel.protocol.v1.PeersGrpc;
  * the node's total bytes and scan load, and its largest and busiest tiles. Load is stored nowhere else: whoever needs
  * it takes a new survey.
  */
-public record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
+record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
 
     /** One tile's bytes (of one copy) and its scan load at each site, combined from its holders' reports. */
-    public record TileLoad(Tile tile, long bytes, Map<String, Double> loadBySite) {
-        public double load() {
+    record TileLoad(Tile tile, long bytes, Map<String, Double> loadBySite) {
+        double load() {
             return loadBySite.values().stream().mapToDouble(Double::doubleValue).sum();
         }
 
@@ -37,7 +37,7 @@ public record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
         }
     }
 
-    public static LoadSurvey take(PeerNetwork network, Collection<Member> members, LoadRequest request) {
+    static LoadSurvey take(PeerNetwork network, Collection<Member> members, LoadRequest request) {
         Map<Member, NodeLoadReport> answers = new ConcurrentHashMap<>();
         TaskGroup.forEach(members, member -> {
             try {
@@ -52,7 +52,7 @@ public record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
     }
 
     /** The tiles that any node named. */
-    public List<TileLoad> tiles() {
+    List<TileLoad> tiles() {
         Map<Tile, TileLoad> tiles = new TreeMap<>();
         nodes.forEach((node, report) -> report.getHottestList().forEach(named -> {
             Tile tile = ModelWire.decode(named.getTile());

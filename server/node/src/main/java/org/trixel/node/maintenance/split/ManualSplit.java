@@ -192,8 +192,8 @@ public final class ManualSplit {
         return new TrixelException(
                 ErrorCode.DATA_UNAVAILABLE,
                 "%d of %d tiles are split, and the others make no progress. Those that were begun stay pending,"
-+ " and end by themselves when enough nodes are up and have room. See `trixel status`"
-+ " and `trixel map`.",
+                        + " and end by themselves when enough nodes are up and have room. See `trixel status`"
+                        + " and `trixel map`.",
                 state.switched(),
                 tiles.size());
     }
