@@ -26,9 +26,9 @@ import org.trixel.protocol.v1.Crashes;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /**
- * Says which jobs a node was running as it ran out of memory. The dying JVM starts it, through {@code
- * -XX:OnOutOfMemoryError}, in a process of its own, and waits for it. It writes the crash to the node's folder, for
- * the next start, and tells a peer, which tells all the others.
+ * Reports which jobs a node was running when it ran out of memory, so that the {@link CrashGuard} can refuse a poison
+ * job. The dying JVM starts it in a process of its own, through {@code -XX:OnOutOfMemoryError}, and waits for it. It
+ * writes the crash to the node's folder, for the next start, and tells one peer, which tells all the others.
  */
 public final class CrashReporter {
     private static final Logger LOG = LoggerFactory.getLogger(CrashReporter.class);

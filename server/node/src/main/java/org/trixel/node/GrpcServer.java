@@ -33,7 +33,11 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.LinksGrpc;
 import org.trixel.protocol.v1.PeersGrpc;
 
-/** The node's one port for clients and peers. */
+/**
+ * The node's one gRPC port, for clients and peers alike, over TLS. A call passes the {@link AuthInterceptor}, then
+ * {@link AdmissionControl}, and then reaches its handler in the {@link RpcRoutes}. The catalog's calls go to the
+ * catalog's own service, and paced calls from other sites to the {@link WanScheduler}, which unwraps them.
+ */
 public final class GrpcServer implements AutoCloseable {
     /** With less than a few messages' worth, a handler and the socket's thread would take turns. */
     private static final int BUFFERED_BYTES = 256 << 10;

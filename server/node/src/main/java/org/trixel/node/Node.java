@@ -31,7 +31,11 @@ import org.trixel.protocol.security.PrivateFolders;
 import org.trixel.protocol.security.SealKey;
 import org.trixel.protocol.security.TlsContexts;
 
-/** One running node: its port, its disk and its part in the catalog. Every node is the same. */
+/**
+ * One running node. It opens the piece store, joins the catalog's Raft group, builds the {@link NodeServices} and
+ * listens on one gRPC port. There are no special nodes: each one stores pieces, keeps a replica of the catalog, and can
+ * coordinate any job or ingest.
+ */
 public final class Node implements AutoCloseable {
     /** Within its data folder. */
     public static final String CATALOG_FOLDER = "catalog";

@@ -29,14 +29,16 @@ import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TokenHashes;
 
 /**
- * All that one node is told. {@code docs/operations.md} describes the file.
+ * One node's configuration, as read from its YAML file. {@code docs/operations.md} describes the file.
  *
- * @param dir where it keeps its data, and nothing else
- * @param listen the address that it binds
- * @param repairMbit what its whole site may send to one other site for repairs, in Mbit/s
+ * @param dir where the node keeps its data, and nothing else
+ * @param listen the address that the node binds
+ * @param repairMbit how much repair traffic the node's whole site may send to one other site, in Mbit/s
  * @param sweepAfter how long an ingest's client may be silent before its pieces are removed
- * @param initialRetention what the catalog is told if nobody has set its retention yet; from then on the catalog decides
- * @param allowSmall whether it may start in a federation that cannot survive the loss of a site and two more nodes
+ * @param initialRetention is proposed to the catalog if nobody has set a retention yet; from then on the catalog
+ *     decides
+ * @param allowSmall whether the node may start in a federation that cannot survive the loss of a site and two more
+ *     nodes
  */
 public record NodeConfig(
         String name,
@@ -124,7 +126,7 @@ public record NodeConfig(
         return new Federation(members.all(), members.initialMembers().tiling()).member(name);
     }
 
-    /** The same, but for what it says of later nodes. */
+    /** Returns a copy with another list of the nodes that joined after the bootstrap. */
     public NodeConfig withJoined(List<Member> joined) {
         return copy(name, dir, new SeedMembers(members.initialMembers(), joined, members.weight()), credentials);
     }

@@ -15,9 +15,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The jobs that a node is working on, in a memory-mapped file that another process can read as this one dies. The file
- * is an array of big-endian longs, each a job's key or 0. It is never synced, since nobody reads it after a restart.
- * Not thread-safe.
+ * Lists the jobs that this node is working on in a memory-mapped file, so that the {@code CrashReporter}, which is
+ * another process, can read them while this JVM dies. The file is an array of big-endian longs, each a job's key or 0.
+ * It is never synced, since nobody reads it after a restart. Not thread-safe: the {@link CrashGuard} owns it.
  */
 public final class ActiveJobTable {
     private static final Logger LOG = LoggerFactory.getLogger(ActiveJobTable.class);

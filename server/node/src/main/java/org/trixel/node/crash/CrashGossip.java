@@ -15,7 +15,10 @@ import org.trixel.protocol.v1.Crash;
 import org.trixel.protocol.v1.Crashes;
 import org.trixel.protocol.v1.PeersGrpc;
 
-/** Spreads news of crashes from node to node. It does not use the catalog, which those crashes may have stopped. */
+/**
+ * Spreads reports of out-of-memory crashes from node to node by gossip, so that every node's {@link CrashGuard} knows
+ * of them. It does not use the catalog, which those very crashes may have stopped.
+ */
 public final class CrashGossip {
     private static final int MAX_ANNOUNCEMENTS = 6;
     private static final Duration BETWEEN_ANNOUNCEMENTS = Duration.ofSeconds(10);
@@ -44,7 +47,9 @@ public final class CrashGossip {
         return known();
     }
 
-    /** For a node that starts after crashes of its own. Its peers may be starting too, so it tells them several times. */
+    /**
+     * For a node that starts after crashes of its own. Its peers may be starting too, so it tells them several times.
+     */
     public void announce(List<Crash> own) {
         if (own.isEmpty()) {
             return;

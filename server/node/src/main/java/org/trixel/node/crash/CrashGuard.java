@@ -17,15 +17,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.node.CrashReporter;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.Crash;
 
 /**
- * A circuit breaker for poison jobs: it stops and refuses any job that was running as two nodes ran out of memory. All
- * work for jobs enters a node through here, so it does not matter which level retries. Only a {@link CrashReporter}
- * blames a job: a node that is killed, frozen, cut off or loses power reports nothing. Thread-safe.
+ * A circuit breaker for poison jobs: it stops and refuses any job that was running on two nodes when they ran out of
+ * memory. Every RPC of a job passes through {@link #guard}, so it does not matter whether the client, the coordinator
+ * or a merger retries. Only a {@code CrashReporter} blames a job: a node that is killed, frozen, cut off or loses power
+ * reports nothing. Thread-safe.
  */
 public final class CrashGuard {
     /** As long as a job is kept by default. */

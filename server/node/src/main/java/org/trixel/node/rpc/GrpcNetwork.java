@@ -24,8 +24,10 @@ import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
 
 /**
- * The real network. There are no heartbeats: a node becomes suspect when a call to it fails, and is then pinged until
- * it answers again.
+ * The {@link PeerNetwork} over gRPC, with one connection to each peer, and the node's failure detector. There are no
+ * heartbeats: a node becomes suspect when a call to it fails, and is then pinged until it answers again. A call to this
+ * node itself runs its handler directly, on the caller's thread. Bulk calls to other sites take the paced channels of a
+ * {@link ChannelSelector}.
  */
 public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GrpcNetwork.class);
@@ -47,7 +49,10 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private volatile ChannelSelector channelSelector = (_, _) -> Optional.empty();
     private volatile boolean closed;
 
-    /** Says which calls have a channel of their own. The others share one socket to each node with the catalog. */
+    /**
+     * Chooses the calls that take a paced channel of their own. The others share one socket to each node with the
+     * catalog.
+     */
     public interface ChannelSelector {
         Optional<Channel> channelFor(Member to, MethodDescriptor<?, ?> method);
 

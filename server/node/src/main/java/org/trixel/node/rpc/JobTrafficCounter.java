@@ -12,8 +12,9 @@ import org.trixel.protocol.v1.Traffic;
 import org.trixel.protocol.v1.Usage;
 
 /**
- * The one way by which a job's bytes leave a node. It counts each message, by what it holds and where it goes, and
- * refuses raw cells to another site. The counts ride back to the client on the replies. Thread-safe.
+ * Meters a job's traffic: every request and reply of a job leaves a node through here. It counts each message's bytes
+ * by their kind (raw, halo, partial, result or control), and by whether they cross between sites. It refuses to send
+ * raw cells to another site. The counts are piggybacked on the replies, and so reach the client. Thread-safe.
  */
 public final class JobTrafficCounter {
     /** gRPC's prefix to each message. TLS and TCP add a little more, which is not counted. */

@@ -10,19 +10,20 @@ import java.util.function.ToIntFunction;
 import org.trixel.model.federation.Member;
 
 /**
- * The items that each node has been asked for from here, and has yet to answer. New items go where fewest wait, so a slow
- * node gets less. But each item has a favourite among its holders, so that they do not all keep it in memory.
- * Thread-safe.
+ * Least-outstanding-requests load balancing among a tile's holders. It counts the items that this node has asked of
+ * each peer and not yet had answered, and a {@link ScatterGather} sends new items where fewest wait, so a slow node
+ * gets less work. For cache affinity, each item slightly favours one of its holders, so that they do not all keep it in
+ * memory. Thread-safe.
  */
 public final class OutstandingRequests {
-    /** How much longer than another's a favourite's backlog may be. */
+    /** How many times as many outstanding items as another holder an item's favourite may have, and still be chosen. */
     private static final double FAVOUR = 1.25;
 
     private final Multiset<Member> outstanding = ConcurrentHashMultiset.create();
 
     /**
      * @param key decides the item's favourite
-     * @param dealt how many of the items now being dealt a node has had
+     * @param dealt how many of the items now being assigned a node has been given
      */
     Optional<Member> choose(int key, List<Member> holders, ToIntFunction<Member> dealt) {
         if (holders.isEmpty()) {

@@ -9,7 +9,10 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 
-/** How one node reaches the others, and itself. Thread-safe. */
+/**
+ * How a node calls the other nodes, and itself: blocking RPCs, and a failure detector's hint about which nodes are
+ * down. {@link GrpcNetwork} implements it. Thread-safe.
+ */
 public interface PeerNetwork {
     Member self();
 
@@ -27,12 +30,12 @@ public interface PeerNetwork {
 
     RepairRateLimiter repairRateLimiter();
 
-    /** What a shortage of processors at this node adds to a round trip, of late. */
+    /** The delay that a shortage of processors at this node has lately added to a round trip. */
     default Duration lag() {
         return Duration.ZERO;
     }
 
-    /** Stretches the waits after which this node gives up on others. */
+    /** Stretches the timeouts after which this node gives up on others. */
     default LocalHealth health() {
         return new LocalHealth();
     }

@@ -7,11 +7,11 @@ import java.util.function.DoubleSupplier;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * Paces this node's repair traffic to each other site. Jobs and ingests never wait here, but what they send comes out
- * of the same budget, so repair gives way to them. Thread-safe.
+ * Limits the rate of this node's repair traffic to each other site. Jobs and ingests never wait here, but their bytes
+ * are charged to the same budget, so repair gives way to them. Thread-safe.
  */
 public final class RepairRateLimiter {
-    /** Of each pause that others cause, repair is spared all beyond this, so that it slows but never stops. */
+    /** Jobs and ingests slow repair down by at most this factor, so that it never stops. */
     private static final int MAX_SLOWDOWN = 4;
 
     private final DoubleSupplier bytesPerSecond;
@@ -28,7 +28,7 @@ public final class RepairRateLimiter {
         this.bytesPerSecond = bytesPerSecond;
     }
 
-    /** Notes bytes of a job or an ingest. */
+    /** Charges the budget for bytes that a job or an ingest has sent. */
     public synchronized void recordForegroundBytes(String site, long bytes) {
         links.computeIfAbsent(site, _ -> new Link()).othersBytes += bytes;
     }

@@ -6,7 +6,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.trixel.model.federation.Member;
 
-/** Where an item may be found. */
+/** Tells a {@link ScatterGather} which nodes may have an item, and in which order to ask them. */
 public interface ReplicaLocator<T> {
     List<Member> holders(T item);
 

@@ -32,8 +32,9 @@ import org.trixel.protocol.v1.TileProto;
 import org.trixel.protocol.v1.TimeRangeProto;
 
 /**
- * Checks the form of a client's request before its handler sees it: ids, lengths of time, names and lists. What depends on
- * the federation's state, and what a dataset, a job, a piece or a manifest means, is for the handlers and the catalog to check.
+ * Validates the form of a client's request before its handler sees it: ids, durations, names and the lengths of lists.
+ * The handlers and the catalog check whatever depends on the federation's state, and the meaning of a dataset, a job, a
+ * piece or a manifest.
  */
 final class RequestChecks {
     /** One spelling only, since ids are also compared as text. */

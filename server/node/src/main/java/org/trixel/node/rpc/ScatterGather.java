@@ -31,10 +31,14 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.TaskGroup;
 
 /**
- * Gets an answer for each of some items, exactly once, from any node that has it. Nodes at this site are asked first,
- * each for many items at once. What one leaves unanswered, for whatever reason, goes to the next; and what one is slow
- * to answer may be asked of the next as well. An item may give way to its parts, but only while nobody is being asked
- * for it.
+ * Scatter-gather with failover and hedged requests, and the one place that makes a job's reads exactly-once. It gets an
+ * answer for each item, from any node that has the item, and uses exactly one answer for each. A merger uses it to have
+ * tiles scanned; a scan, to fetch halo cells and trixel summaries; repair, to fetch missing pieces.
+ *
+ * <p>Nodes at this site are asked first, each for many items in one call. The items that a node leaves unanswered, for
+ * whatever reason, go to the next replica. The items of a straggler may be asked of the next replica as well, and the
+ * later answer is dropped. An item whose tile has been split is replaced by its parts, but only while no node is being
+ * asked for it. An instance serves one {@link #run}.
  *
  * @param <T> something that lies in one tile
  */
@@ -55,6 +59,7 @@ public final class ScatterGather<T> {
         void ask(Member node, List<T> items, Answers answers);
     }
 
+    /** Where a {@link Task} hands in the answers of its node. */
     public interface Answers {
         /**
          * Runs {@code use}, while no other is running, for an answer that covers the task's items at these indices.
@@ -71,6 +76,8 @@ public final class ScatterGather<T> {
     private final BlockingQueue<Attempt> endings = new LinkedBlockingQueue<>();
     private final Object accepting = new Object();
     private final Set<Attempt> running = new LinkedHashSet<>();
+
+    /** Items for which no node is left to ask. They are tried again until the idle timeout. */
     private final List<Item> stranded = new ArrayList<>();
     /** Left unanswered by attempts that have ended, and about to be asked for again. */
     private final List<Item> leftovers = new ArrayList<>();
@@ -94,7 +101,7 @@ public final class ScatterGather<T> {
         this.onRetry = onRetry;
     }
 
-    /** Has a second node race each one that falls behind. The loser's task is interrupted. */
+    /** Sends a hedged request to a second node for each straggler's items. The loser's task is interrupted. */
     public ScatterGather<T> hedgedBy(StragglerDetector stragglerDetector) {
         this.stragglerDetector = stragglerDetector;
         return this;
@@ -107,7 +114,7 @@ public final class ScatterGather<T> {
     }
 
     /**
-     * Chooses among holders by what they owe to other work as well.
+     * Chooses among holders by their outstanding requests from other work as well.
      *
      * @param keyOf the same at every node, so that an item has one favourite holder
      */
@@ -334,8 +341,8 @@ public final class ScatterGather<T> {
         }
 
         /**
-         * A call to this node answers on its handler's threads, which interrupt each other if one fails. That must not leave
-         * an answer half used, so only the end of the whole scatter can interrupt its use.
+         * A call to this node answers on its handler's threads, which interrupt each other if one fails. That must not
+         * leave an answer half used, so only the end of the whole scatter can interrupt its use.
          */
         private static void runApart(Runnable use, TaskGroup taskGroup) {
             try {
@@ -351,7 +358,9 @@ public final class ScatterGather<T> {
             }
         }
 
-        /** Others have answered what it has not, so there is no need to wait for its end. */
+        /**
+         * Other attempts have answered all the items that this one has not, so there is no need to wait for its end.
+         */
         boolean hasLost() {
             return items.stream().allMatch(item -> item.answered) && accepted < items.size();
         }
@@ -369,7 +378,7 @@ public final class ScatterGather<T> {
                 }
                 List<Item> covered = indices.stream().map(items::get).toList();
                 if (covered.stream().anyMatch(item -> item.answered)) {
-                    // A rival was first with some. This node has the rest, so it may be asked for them again.
+                    // A hedged request was first with some. This node has the rest, so it may be asked for them again.
                     covered.forEach(item -> item.tried.remove(node));
                     return;
                 }

@@ -12,7 +12,11 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.RpcFailures;
 
-/** Runs a blocking handler for one incoming call, on a virtual thread, at the pace that the caller reads. */
+/**
+ * Adapts a blocking {@link RpcRoutes.Handler} to gRPC's callbacks, for one incoming call with a single request. It
+ * validates the request, and runs the handler on a virtual thread that is interrupted if the caller goes away. Sending
+ * a reply blocks while the caller is not reading, which gives the handler backpressure.
+ */
 public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
     private static final Logger LOG = LoggerFactory.getLogger(ServedCall.class);
 

@@ -6,7 +6,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** Judges whether a piece of work is late, by how long its fellows took. Thread-safe. */
+/**
+ * Straggler detection for hedged requests: a task is late when it has taken several times the median of the tasks of
+ * its group that have finished. A coordinator uses it for a job's chunks, and a merger for its scans. Thread-safe.
+ */
 public final class StragglerDetector {
     /** Above a cold start or a collector's pause, so that a healthy federation does no work twice. */
     private static final Duration MIN_WAIT = Duration.ofSeconds(3);
@@ -19,7 +22,10 @@ public final class StragglerDetector {
 
     private int started;
 
-    /** @param firstWait what counts as late until half have finished: under load the first few say little of the rest */
+    /**
+     * @param firstWait the time after which a task is late until half have finished: under load the first few say
+     *     little of the rest
+     */
     public StragglerDetector(Duration firstWait, BooleanSupplier allAreSlow) {
         this.allAreSlow = allAreSlow;
         this.firstWait = firstWait;

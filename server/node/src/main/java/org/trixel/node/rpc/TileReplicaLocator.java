@@ -8,7 +8,10 @@ import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 
-/** Finds an item at its tile's holders, or at the nodes that stood in for them when its batches were ingested. */
+/**
+ * The {@link ReplicaLocator} that goes by the catalog. An item is found at its tile's holders, or at the handoff nodes
+ * that took hinted copies for them when the tile's batches were ingested.
+ */
 public record TileReplicaLocator<T>(
         CatalogView catalog, Function<T, Tile> tileOf, Function<T, List<StoredBatch>> batchesOf)
         implements ReplicaLocator<T> {

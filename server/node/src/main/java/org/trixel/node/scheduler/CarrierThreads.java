@@ -8,9 +8,10 @@ import org.slf4j.LoggerFactory;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
- * Sees to it that virtual threads can run. One that waits while a class is loaded or initialised keeps its carrier, and
- * a burst of calls down a new path can take them all. If what they wait for is held by another virtual thread, that
- * never runs again, and the node is mute for good. So carriers are added for as long as none comes free.
+ * A watchdog against the starvation of virtual threads. A virtual thread that waits while a class is loaded or
+ * initialised pins its carrier thread, and a burst of calls down a new path can pin them all. If they wait for another
+ * virtual thread, that one never runs again, and the node is mute for good. So a probe thread is started at intervals,
+ * and carriers are added until it has run.
  */
 public final class CarrierThreads implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CarrierThreads.class);

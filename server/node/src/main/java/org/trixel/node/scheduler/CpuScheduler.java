@@ -18,17 +18,17 @@ import org.trixel.model.work.YieldPoint;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
- * Shares the cores among jobs, in the order of the {@link FairShareQueue}. All heavy computing goes through here, on no more
- * running threads than there are cores. So the catalog's threads, and virtual threads, which are never preempted, do not
- * queue behind it.
+ * A cooperative fair-share scheduler for the node's cores. All heavy computing (scans, merges, cutting and checking of
+ * pieces) goes through here, in the order of the {@link FairShareQueue}, on no more running threads than there are
+ * cores. So the catalog's threads, and virtual threads, which are never preempted, do not queue behind it.
  *
- * <p>Work comes in slices. One that offers a {@link YieldPoint} gives up its core there when it is another's turn, and keeps
- * its thread until its own comes again.
+ * <p>Each call submits one <em>slice</em> of work. A slice that offers a {@link YieldPoint} gives up its core there
+ * when it is another's turn, and keeps its thread until its own turn comes again. Thread-safe.
  */
 public final class CpuScheduler implements AutoCloseable {
     private static final long NANOS_BETWEEN_CHECKS = 500_000;
 
-    /** Long slices of one kind gain nothing by changing places more often, and each change wakes a thread. */
+    /** Long slices of one class gain nothing by changing places more often, and each change wakes a thread. */
     private static final long MIN_TURN_NANOS = 25_000_000;
 
     /** If nothing has moved for this long, those that run may be waiting for something that a paused slice holds. */
@@ -77,12 +77,17 @@ public final class CpuScheduler implements AutoCloseable {
         return waiting.size();
     }
 
-    /** For checking a loader's parcels, which would take three times as long beside large jobs if it were maintenance. */
+    /**
+     * For checking a loader's parcels, which would take three times as long beside large jobs if it were maintenance.
+     */
     public JobShare verification() {
         return verification;
     }
 
-    /** The one share of all other work that is no job's: ingests, repairs and halos. Lost copies must not wait for a lull. */
+    /**
+     * The one share of all other work that is no job's: ingests, repairs and halos. Lost copies must not wait for a
+     * lull.
+     */
     public JobShare maintenance() {
         return maintenance;
     }

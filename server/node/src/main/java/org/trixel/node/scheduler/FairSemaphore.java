@@ -12,8 +12,9 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * A semaphore that is fair to users: next is the one who holds least, and of equals the one who has waited longest since their last turn. Nothing
- * passes the next in line, so a large request is not starved by small ones. Thread-safe.
+ * A weighted semaphore that is fair to users, on which the node's job queues and memory budgets are built. The next to
+ * enter is the user who holds the fewest units and, of equals, the one who has waited longest since their last turn.
+ * Nothing overtakes the next in line, so small requests cannot starve a large one. Thread-safe.
  */
 public final class FairSemaphore {
     private final int capacity;
@@ -57,7 +58,7 @@ public final class FairSemaphore {
         return sinceEntry.elapsed();
     }
 
-    /** Of those who are waiting now; zero if none is. */
+    /** The longest that any ticket now in the line has waited; zero if the line is empty. */
     public synchronized Duration longestWait() {
         return waiting.stream()
                 .map(ticket -> ticket.sinceJoined.elapsed())
@@ -89,7 +90,7 @@ public final class FairSemaphore {
         ticket.entered.release();
     }
 
-    /** Those who are in go before the line, since they free all that they hold by ending. */
+    /** Tickets that have entered go before the line, since they free all that they hold by ending. */
     private synchronized boolean grow(Ticket ticket, int units) {
         if (held.size() + units > capacity) {
             return false;
@@ -134,19 +135,19 @@ public final class FairSemaphore {
             InterruptibleWaits.acquire(entered, 1);
         }
 
-        /** For one that has entered. */
+        /** For a ticket that has entered. */
         public boolean holdsAny() {
             synchronized (FairSemaphore.this) {
                 return units > 0;
             }
         }
 
-        /** For one that has entered. Never waits. */
+        /** Takes more units for a ticket that has entered, if there is room. Never waits. */
         public boolean tryGrow(int more) {
             return grow(this, more);
         }
 
-        /** True once only. */
+        /** Waits to enter, and says whether it did in time. Returns true once only. */
         public boolean await(Duration time) {
             return InterruptibleWaits.tryAcquire(entered, time);
         }

@@ -7,7 +7,11 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
 
-/** Says whose turn it is: fair queueing among kinds of work, then among a kind's users, then among a user's jobs. */
+/**
+ * Hierarchical weighted fair queueing, which tells the {@link CpuScheduler} whose turn it is. Processor time is divided
+ * among the {@link WorkClass}es by their weights, then equally among a class's users, then equally among a user's jobs.
+ * At each level, the {@link CpuAccount} that has been charged least goes next. Not thread-safe.
+ */
 final class FairShareQueue {
     static final Comparator<Claim> NEXT = Comparator.<Claim>comparingDouble(claim -> claim.ofClass.charged)
             .thenComparing(claim -> claim.share.workClass)
@@ -26,7 +30,7 @@ final class FairShareQueue {
             .maximumSize(MAX_USERS)
             .build(CacheLoader.from(CpuAccount::new));
 
-    /** For work that starts to wait for a core. */
+    /** Returns the accounts of a slice that starts to wait for a core. */
     Claim claim(JobShare share) {
         return new Claim(share);
     }
@@ -45,7 +49,7 @@ final class FairShareQueue {
             share.account.queueIn(ofUser);
         }
 
-        /** It starts, or goes on, since nothing that waits comes before it. */
+        /** Notes that the slice starts, or goes on, since no waiting slice comes before it. */
         void hasTurn() {
             ofClass.runIn(all);
             ofUser.runIn(ofClass);

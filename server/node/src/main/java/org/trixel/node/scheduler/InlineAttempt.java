@@ -9,9 +9,10 @@ import org.trixel.model.work.YieldPoint;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * For work that nearly always takes less time than it would wait for a core, but that a stored dataset can make long. A
- * virtual thread is never preempted, so such work is abandoned there once it proves long, and begun again on the {@link CpuScheduler}.
- * So is work that proves large, since no budget charges it there.
+ * An optimistic fast path around the {@link CpuScheduler}, for work that nearly always takes less time than it would
+ * wait for a core, but that a stored dataset can make long. The work is first tried on the calling thread. It is
+ * abandoned there, and begun again on the scheduler, if it proves long, since a virtual thread is never preempted; or
+ * if it proves large, since no memory budget covers it there.
  */
 public final class InlineAttempt {
     private static final Duration MAX_INLINE_TIME = Duration.ofMillis(20);

@@ -7,7 +7,11 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.IdleTimeout;
 
-/** Bounds the jobs that one node coordinates. Some run, more wait their user's turn, and the rest are refused. */
+/**
+ * Bounds the number of jobs that one node coordinates at once. Further jobs wait in a queue that is fair to their
+ * users, and are refused as {@code OVERLOADED} when that is full. Small and large jobs have separate queues, so small
+ * ones never wait behind large ones. Thread-safe.
+ */
 public final class JobQueue {
     static final int MAX_WAITING = 1024;
     static final int MAX_WAITING_A_USER = 256;
@@ -53,7 +57,10 @@ public final class JobQueue {
         }
     }
 
-    /** Nobody waits for a job that is computed ahead, or can cancel it. So only a few may compete with the others at once. */
+    /**
+     * Nobody waits for a job that is computed ahead, or can cancel it. So only a few may compete with the others at
+     * once.
+     */
     public void runAhead(String user, Runnable job) {
         try (FairSemaphore.Ticket ticket = join(ahead, user)) {
             ticket.await();

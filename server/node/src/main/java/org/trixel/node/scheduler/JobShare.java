@@ -1,6 +1,9 @@
 package org.trixel.node.scheduler;
 
-/** One job's claim on this node's cores and memory. */
+/**
+ * One job's identity in this node's schedulers for cores and memory: its user, whether it is small or large, and the
+ * processor time that it has been charged. Maintenance and the verification of parcels each have one share too.
+ */
 public final class JobShare {
     private static final long SMALL_JOB_CELLS = 120_000_000;
 

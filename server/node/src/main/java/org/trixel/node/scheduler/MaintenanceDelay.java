@@ -7,8 +7,9 @@ import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * Holds maintenance back on a node that has just started, so that joining the catalog comes first. Until then maintenance would
- * work from an old catalog, and take the processor time that joining needs. Thread-safe.
+ * Delays repair and sweeping on a node that has just started, until it has joined the catalog or a limit has passed.
+ * Before that, maintenance would work from a stale catalog, and take the processor time that joining needs.
+ * Thread-safe.
  */
 public final class MaintenanceDelay {
     /** Repair and sweeping must go on without a catalog too. */

@@ -7,7 +7,10 @@ import org.slf4j.LoggerFactory;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
-/** Steps that a thread of their own repeats, with a pause after each round. One that fails does not hold up the next. */
+/**
+ * Repeats a list of steps on a background thread of its own, with a pause after each round, until it is closed. A step
+ * that fails is logged, and does not hold up the next step.
+ */
 public final class PeriodicTask implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
 

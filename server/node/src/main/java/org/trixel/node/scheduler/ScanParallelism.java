@@ -9,11 +9,15 @@ import java.util.concurrent.Semaphore;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 
-/** Decides how many tiles of a request are scanned side by side. Each lane costs memory. Thread-safe. */
+/**
+ * Decides how many lanes a scan request gets. A lane is one thread that scans the request's tiles one after another.
+ * Each lane costs memory, so the large jobs at this node share about one lane for each core, divided equally among
+ * their users. Thread-safe.
+ */
 public final class ScanParallelism {
     private final int cores;
     private final Multiset<String> ofLargeJobs = HashMultiset.create();
-    /** Those that could use more lanes than they have, oldest first. */
+    /** The requests that could use more lanes than they have, oldest first. */
     private final List<Request> wanting = new ArrayList<>();
 
     public ScanParallelism(int cores) {

@@ -1,17 +1,21 @@
 package org.trixel.node.wan;
 
 /**
- * The rate at which one class may send from this node to one site. It grows ever faster while the link's queue is short,
- * and is cut when that is too long. A cut takes the link below its capacity, so the queue empties now and then.
+ * Sets the rate at which one {@link TrafficClass} may send from this node to one site, and paces its slices to that
+ * rate. The rate grows ever faster while the link's queueing delay is short, and is cut multiplicatively when the delay
+ * passes the class's target. A cut takes the link below its capacity, so the queue empties now and then.
  *
- * <p>The rate is that for an empty queue. As with TCP's window, only a round trip's worth is on its way at any time, so
- * sending slows by itself as the round trip grows. Without that, a late cut would come after a flood.
+ * <p>The rate is that for an empty queue. As with TCP's window, only a round trip's worth is in flight at any time, so
+ * sending slows by itself as the round trip grows. Without that, a late cut would come after a flood. Not thread-safe:
+ * its {@link WanLink} guards it.
  */
 final class CongestionController {
     /** A sender that wakes late may use this much of the idle time behind it. */
     private static final long CREDIT_NANOS = 5_000_000;
 
-    /** So little overtakes the slices that wait, unless a flood of it has put the class too far in debt. */
+    /**
+     * A message this small overtakes the slices that wait, unless a flood of them has put the class too far in debt.
+     */
     private static final int SMALL_BYTES = 1024;
 
     private static final long MAX_DEBT_NANOS = 100_000_000;
@@ -55,11 +59,11 @@ final class CongestionController {
     }
 
     /**
-     * Ends a round.
+     * Adjusts the rate at the end of a round, which lasts from one ping to the next.
      *
-     * @param queueNanos what all the last few pings met at least
+     * @param queueNanos the least queueing delay that any of the last few pings met
      * @param stretch of the round trip, by that queue
-     * @param latestNanos what the last one met, which may have been only a busy machine
+     * @param latestNanos the delay that the last ping met, which may have been only a busy machine
      */
     void adjust(long queueNanos, double stretch, long latestNanos) {
         long maxDelay = trafficClass.maxQueueDelay.toNanos();

@@ -5,8 +5,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * What this node's own threads add to a round trip, as the time that its pings to itself take of late. They pass the
- * same threads as any ping and no link, so they tell a machine that is short of processors from a full link. Thread-safe.
+ * Measures the delay that this node's own threads add to a round trip, as the moving average of its pings to itself.
+ * Those pass through the same threads as any ping, but over no link. A {@link WanLink} subtracts this delay, so that a
+ * machine that is short of processors is not mistaken for a congested link. Thread-safe.
  */
 final class LocalLatency {
     private static final Duration MIN_GAP = Duration.ofMillis(100);

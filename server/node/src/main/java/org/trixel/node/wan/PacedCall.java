@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.v1.Slice;
 
-/** The caller's end of a call with one request, which crosses a link in slices. No method blocks. */
+/**
+ * The caller's end of a paced call: an ordinary peer call with one request, tunnelled to another site through the
+ * {@code Links} service. A {@link PacedSender} sends the request in slices, and the slices of each reply are
+ * reassembled here. No method blocks.
+ */
 final class PacedCall<Q, R> extends ClientCall<Q, R> {
     private final MethodDescriptor<Q, R> method;
     private final ClientCall<Slice, Slice> transport;

@@ -10,7 +10,10 @@ import org.trixel.node.rpc.admission.RequestPool.Reservation;
 import org.trixel.protocol.rpc.RpcFailures;
 import org.trixel.protocol.v1.Slice;
 
-/** The callee's end: gathers a request's slices if there is room for them all, and hands them on as one. */
+/**
+ * The callee's end of a {@link PacedCall}. It reserves memory for the whole request when the first slice arrives, or
+ * refuses the call. It then reassembles the slices, and hands the request on as one message.
+ */
 final class PacedRequestAssembler extends SimpleForwardingServerCallListener<Slice> {
     private final ServerCall<Slice, Slice> call;
     private final String caller;

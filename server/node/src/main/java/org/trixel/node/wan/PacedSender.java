@@ -11,10 +11,16 @@ import java.util.function.Consumer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.Slice;
 
-/** One class's use of a link. */
+/**
+ * Sends messages of one {@link TrafficClass} over a {@link WanLink}: it cuts each message into slices, and waits before
+ * each slice for as long as the link's congestion control says. Both the requests and the replies of paced calls pass
+ * through here.
+ */
 record PacedSender(WanLink link, TrafficClass trafficClass) {
 
-    /** Blocks for as long as the message may take. Whole, a parcel would hold a slow link for a good part of a second. */
+    /**
+     * Blocks for as long as the message may take. Whole, a parcel would hold a slow link for a good part of a second.
+     */
     void send(Object message, Consumer<Slice.Builder> slices) {
         MessageLite whole = (MessageLite) message;
         try (Slicer slicer = new Slicer(this, whole.getSerializedSize(), slices)) {

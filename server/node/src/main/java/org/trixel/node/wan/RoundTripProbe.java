@@ -16,8 +16,9 @@ import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.v1.Pong;
 
 /**
- * Measures the round trip to one site: over and over while this node sends there, and seldom otherwise. It pings a few
- * nodes at once and takes the first answer, so that a busy or dead node is not taken for a full link.
+ * Measures the round trip to one site for its {@link WanLink}: continually while this node sends there, and seldom
+ * otherwise. It pings a few nodes at once and takes the first answer, so that a busy or dead node is not mistaken for a
+ * congested link.
  */
 final class RoundTripProbe implements AutoCloseable {
     private static final int NODES_ASKED = 3;

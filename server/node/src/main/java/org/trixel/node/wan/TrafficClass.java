@@ -7,8 +7,9 @@ import java.util.Optional;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /**
- * Who gets a link first, after the catalog, which is never held back. Each class slows down at a shorter queue than the
- * one above it, and so has left the link before that one feels any need to.
+ * The priority classes of paced traffic between sites, highest first. The catalog comes before them all, and is never
+ * held back. Each class slows down at a shorter queueing delay than the class above it, so it has yielded the link
+ * before that class needs to slow down.
  */
 enum TrafficClass {
     JOB(Duration.ofMillis(60), 0.9, 0.01, 512e3, 8e6),
@@ -23,10 +24,11 @@ enum TrafficClass {
             PeersGrpc.getRelayMethod(), INGEST,
             PeersGrpc.getCopyMethod(), REPAIR);
 
+    /** The queueing delay above which the class cuts its rate. */
     final Duration maxQueueDelay;
-    /** When the queue is too long, the part that it keeps of what the link carries for it. */
+    /** When the delay is too long, the fraction of its delivered rate that the class keeps. */
     final double backoffFactor;
-    /** By how much each calm round steepens its growth. */
+    /** How much each round without congestion adds to the rate's growth factor. */
     final double acceleration;
     /** In bytes a second from one node. Above 0, so that a class is slowed but never stopped. */
     final double minRate;

@@ -13,9 +13,10 @@ import java.util.function.Supplier;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
- * This node's share of the link to one other site. No one knows what the link can carry, nor what the site's other nodes
- * send. But all of them see its queue, as the round trip's excess over the shortest of late, less
- * what busy machines add. Thread-safe.
+ * Delay-based congestion control, as in LEDBAT, for this node's traffic to one other site. No node knows the link's
+ * capacity, nor what the site's other nodes send. But all of them see the link's queueing delay: the round trip's
+ * excess over the shortest recent one, less the delay that busy machines add. A {@link RoundTripProbe} supplies the
+ * round trips, and each traffic class's {@link CongestionController} sets its rate by them. Thread-safe.
  */
 final class WanLink {
     /** A round lasts from one ping to the next. */
@@ -23,12 +24,18 @@ final class WanLink {
 
     static final Duration MAX_ROUND = Duration.ofSeconds(2);
 
-    /** Once the link is known, a node that sends little has no use for more: they would be most of an idle node's work. */
+    /**
+     * Once the link is known, a node that sends little has no use for more frequent pings: they would be most of an
+     * idle node's work.
+     */
     private static final Duration QUIET_ROUND = Duration.ofSeconds(8);
 
     /** What must have been sent for a round to end early. */
     private static final int ROUND_BYTES = 16 << 10;
-    /** For this long, a route that has become longer is taken for a queue. */
+    /**
+     * The baseline round trip is the shortest in this window. For this long, a route that has become longer is taken
+     * for a queue.
+     */
     private static final Duration BASELINE_WINDOW = Duration.ofSeconds(30);
     /** A busy machine delays some pings, and a full link all of them. */
     private static final int ROUNDS_TO_BELIEVE = 4;
@@ -39,7 +46,7 @@ final class WanLink {
 
     private final Supplier<Duration> clock;
     private final Map<TrafficClass, CongestionController> controllers = new EnumMap<>(TrafficClass.class);
-    /** Those that no later one has beaten, so the shortest is first. */
+    /** A sliding-window minimum: the recent round trips that no later one has beaten, so the shortest is first. */
     private final Deque<Sample> shortest = new ArrayDeque<>();
 
     private final Queue<Long> lastQueues = EvictingQueue.create(ROUNDS_TO_BELIEVE);

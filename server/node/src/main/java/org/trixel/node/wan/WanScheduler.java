@@ -32,8 +32,10 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Slice;
 
 /**
- * Spends the links to other sites on the catalog, jobs, ingests and repair, in that order. Each class has its own
- * sockets, so that none waits in another's buffers, and all but the catalog are paced. Thread-safe.
+ * Prioritises this node's traffic on the wide-area links to other sites: the catalog first, then jobs, ingests and
+ * repair. Each {@link TrafficClass} has sockets of its own, so that none waits in another's buffers. All calls but the
+ * catalog's and other small ones become {@link PacedCall}s, sent at the rate that the {@link WanLink} allows. This
+ * class also answers the paced calls of other sites, and paces their replies. Thread-safe.
  */
 public final class WanScheduler implements GrpcNetwork.ChannelSelector, AutoCloseable {
     private record Socket(Member to, TrafficClass trafficClass) {}

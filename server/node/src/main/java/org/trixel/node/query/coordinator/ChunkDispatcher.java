@@ -24,7 +24,12 @@ import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 
-/** The nodes that take one job's chunks in turn. A chunk moves on from one that fails, and races one that is slow. */
+/**
+ * Sends each chunk of one job to a merger, with failover and hedged requests. The nodes of one site take the chunks
+ * round-robin, unless {@link SiteOffload} offers a merger at a quieter site. If a merger fails, the next one is asked,
+ * and at last this node merges the chunk itself. If a merger is a straggler, a second one is asked as well, and the
+ * first to finish wins. The {@link JobCoordinator} calls it for several chunks at once.
+ */
 final class ChunkDispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkDispatcher.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
@@ -58,7 +63,8 @@ final class ChunkDispatcher {
     }
 
     /**
-     * Frames may come twice. Blocks hold final values, and the client counts a chunk's cells once.
+     * Returns when a merger has sent the whole chunk. Frames may come twice, which does no harm: blocks hold final
+     * values, and the client counts a chunk's cells once.
      *
      * @param attempts gives a receiver for the frames of each merger that is asked
      */
@@ -111,7 +117,10 @@ final class ChunkDispatcher {
         traffic.ask(network.self(), PeersGrpc.getMergeMethod(), request, attempts.get());
     }
 
-    /** The other site waits for nothing and decides nothing: whatever it cannot do is done here. */
+    /**
+     * The other site does not wait for missing replicas, and its failures are never final: the chunk is then merged at
+     * this site.
+     */
     private boolean tryOffloading(MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
         Optional<Member> merger = offloadMerger.get();
         try {
@@ -129,7 +138,10 @@ final class ChunkDispatcher {
         }
     }
 
-    /** With no memory for the blocks that would come ahead, the chunk is merged here, where none do. */
+    /**
+     * Returns false if the merger failed, or if there is no memory to buffer its blocks. A merge on this node buffers
+     * none.
+     */
     private boolean tryMerger(Member merger, MergeRequest request, Consumer<JobFrame> frames) {
         Optional<MemoryPool.Hold> room = request.getKeepOnly() ? Optional.of(() -> {}) : relayMemory.get();
         if (room.isEmpty()) {

@@ -28,7 +28,13 @@ import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.LayoutProto;
 import org.trixel.protocol.v1.SubmitRequest;
 
-/** Decides whether a job may run, and fixes its snapshot. */
+/**
+ * Admission control for jobs, and the first step of each at its coordinator. It checks the job's text against the
+ * datasets, and <em>confirms</em> the job by writing its record to the catalog, which fixes its snapshot. It then
+ * refuses the job if its estimated result or cross-site bytes pass the {@link JobLimits}. Confirming is idempotent: a
+ * repeat with the same id gets the first snapshot. It also answers {@code Explain}, which estimates a job without
+ * confirming it. Thread-safe.
+ */
 public final class JobAdmission {
     /** Enough tiles to tell what share of a job's work must go to other sites. */
     private static final int TILES_SAMPLED = 256;
@@ -57,11 +63,15 @@ public final class JobAdmission {
         this.limits = limits;
     }
 
-    /** @param beforeWrite is told the record that the log will have if no commit comes first, and may refuse it */
+    /**
+     * Writes the job's record to the catalog, unless it is there already, and returns its plan.
+     *
+     * @param beforeWrite is told the record that the log will have if no commit comes first, and may refuse it
+     */
     JobPlan confirm(SubmitRequest request, Consumer<JobPlanner.Checked> beforeWrite) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         OptionalLong snapshot = request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty();
-        // A repeat stands by the first confirmation, whatever has been dropped or has expired since.
+        // A repeat keeps the first confirmation, whatever has been dropped or has expired since.
         while (!plans.isConfirmed(new JobId(request.getId()))) {
             JobPlanner.Checked checked = plans.check(record(request), timeout);
             JobRecord record = checked.record();
@@ -91,14 +101,17 @@ public final class JobAdmission {
         }
     }
 
-    /** A job's size is known only at its snapshot, so a confirmed job may yet be refused: at each fetch too. */
+    /**
+     * Returns a confirmed job's plan. Its size is known only at its snapshot, so it may still be refused here, at each
+     * fetch too.
+     */
     JobPlan admitted(JobId id, Duration timeout) {
         JobPlan plan = plans.ofId(id, timeout);
         checkLimits(plan);
         return plan;
     }
 
-    /** For a record that is not in the log yet, and may never be. */
+    /** Returns the plan for a {@link SpeculativeStart}, whose record is not in the log yet, and may never be. */
     JobPlan guessed(JobPlanner.Checked guess) {
         catalog.retention().check(guess.record());
         JobPlan plan = plans.of(guess);
@@ -115,7 +128,10 @@ public final class JobAdmission {
         return plans.admitAhead(plan);
     }
 
-    /** Counts what a fetch keeps for as long as its client takes: the result's layout, and the chunks that it has already. */
+    /**
+     * Counts the memory that a fetch keeps for as long as its client takes: the result's layout, and the chunks that it
+     * has already.
+     */
     MemoryPool.Hold holdFetch(JobPlan plan, int doneChunks) {
         return memory.hold(
                 new Object(),
@@ -124,7 +140,7 @@ public final class JobAdmission {
                         + BYTES_PER_DONE_CHUNK * doneChunks);
     }
 
-    /** Under {@link #holdFetch}. */
+    /** Encodes the result's axes and entries. The caller must have called {@link #holdFetch}. */
     LayoutProto layout(JobPlan plan) {
         return memory.step(
                 plan.record().getUser(), () -> ResultWire.encode(plan.job().layout(plan.snapshot())));

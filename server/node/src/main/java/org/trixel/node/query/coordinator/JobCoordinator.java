@@ -33,14 +33,20 @@ import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SubmitRequest;
 
 /**
- * Hands a job's chunks to mergers, a few at a time, and passes their blocks on to the client at its pace. It keeps
- * nothing that cannot be derived from the job's record, so any node can take over.
+ * The coordinator of a job: the node that the client talks to, which answers its {@code Submit} and {@code Fetch}
+ * calls. It has {@link JobAdmission} fix the job's snapshot, waits for a place in the {@link JobQueue}, and hands the
+ * chunks of the result to mergers, a few at a time, through a {@link ChunkDispatcher}. The mergers' finished blocks go
+ * on to the client at the client's pace, through a {@link ResultDelivery}.
+ *
+ * <p>A job that is submitted now and fetched later ("detached") is <em>computed ahead</em>: its mergers cache the
+ * chunks on disk. The coordinator keeps nothing that cannot be derived from the job's record in the catalog, so the
+ * client can resume at any other node. Thread-safe.
  */
 public final class JobCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(JobCoordinator.class);
     private static final int MAX_CHUNKS_AT_ONCE = 16;
 
-    /** The blocks that one call to a merger may have brought, and the client has not yet taken. */
+    /** The most that is buffered for one call to a merger, in blocks that the client has not yet taken. */
     private static final long MAX_RELAY_BYTES = 2 << 20;
 
     /** Nobody waits for a job that is computed ahead. */
@@ -74,6 +80,7 @@ public final class JobCoordinator {
         this.relays = relays;
     }
 
+    /** Confirms a job and returns its snapshot. A detached job is then computed ahead, in the background. */
     public Confirmation submit(SubmitRequest request) {
         JobPlan plan = admission.confirm(request, _ -> {});
         LOG.debug("Job {} reads version {}", request.getId(), plan.snapshot());
@@ -101,6 +108,10 @@ public final class JobCoordinator {
         }
     }
 
+    /**
+     * Streams a job's result: its layout, and then the blocks of each chunk that the client does not have yet. If the
+     * request carries a submission, the job is confirmed first.
+     */
     public void fetch(FetchRequest request, Consumer<ResultFrame> replies) {
         Duration wait = Duration.ofMillis(request.getCatalogTimeoutMillis());
         JobTrafficCounter traffic = new JobTrafficCounter(network);
@@ -198,7 +209,9 @@ public final class JobCoordinator {
         return plan.share(plan.estimate().cells());
     }
 
-    /** A small job would lose more on the way than it gains, and a submitted one is looked for where it was kept. */
+    /**
+     * A small job would lose more on the link than it gains, and a detached job's chunks are cached at its home site.
+     */
     private Optional<Member> offloadMerger(JobPlan plan) {
         return share(plan).isSmall() || plan.record().getDetached()
                 ? Optional.empty()

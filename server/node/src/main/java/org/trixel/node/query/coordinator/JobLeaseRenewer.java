@@ -9,7 +9,10 @@ import org.trixel.model.result.JobId;
 import org.trixel.node.scheduler.PeriodicTask;
 import org.trixel.protocol.rpc.Stopwatch;
 
-/** Renews the jobs that this node coordinates, so that nothing is collected from under one, however long it runs. */
+/**
+ * Renews, in the catalog, the leases of the jobs that this node is coordinating. A job's lease pins its snapshot, so
+ * that garbage collection removes nothing that the job reads, however long it runs. Thread-safe.
+ */
 public final class JobLeaseRenewer implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(500);
     private static final Duration CATALOG_WAIT = Duration.ofSeconds(5);

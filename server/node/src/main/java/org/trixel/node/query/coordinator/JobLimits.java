@@ -3,7 +3,13 @@ package org.trixel.node.query.coordinator;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** What one job may cost, so that none can be used to copy an archive across a link. */
+/**
+ * The federation's limits on one job, so that no job can be used to copy an archive across a link. {@link JobAdmission}
+ * checks a job's estimate against them, and {@link ResultDelivery} its actual bytes.
+ *
+ * @param resultBytes the largest result
+ * @param crossSiteBytes the most that a job may send between sites
+ */
 public record JobLimits(long resultBytes, long crossSiteBytes) {
     public static final JobLimits DEFAULT = new JobLimits(16L << 30, 16L << 30);
 

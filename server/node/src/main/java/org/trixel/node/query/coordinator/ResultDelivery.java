@@ -11,7 +11,11 @@ import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.ResultFrame;
 
-/** Joins the frames of several mergers into one stream to the client, and holds the job to its limits. Thread-safe. */
+/**
+ * The last step of a job at its coordinator. It multiplexes the frames of all the job's mergers into one stream to the
+ * client, adds progress and byte counts, and fails the job if its actual size passes the {@link JobLimits}. It does not
+ * remove duplicates: blocks hold final values, so the client may be sent one twice. Thread-safe.
+ */
 final class ResultDelivery {
     private final Consumer<ResultFrame> client;
     private final JobTrafficCounter traffic;

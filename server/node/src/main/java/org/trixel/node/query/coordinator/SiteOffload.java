@@ -19,15 +19,16 @@ import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Pong;
 
 /**
- * Finds a merger at a quieter site for a chunk, when this site is busy. That merger has the tiles scanned at its own
- * site, so only the finished chunk crosses. Large jobs spread over all of a site's nodes, so one node's queue stands for
- * its site's. Thread-safe.
+ * Load balancing between sites: when this site is busy, it finds a merger at a quieter site for a chunk of a large job.
+ * That merger has the tiles scanned at its own site, so only the finished chunk crosses the link. A site's load is the
+ * number of large jobs that wait for a core at one of its nodes, learnt by pinging it. One node can stand for its site,
+ * since large jobs spread over all of a site's nodes. Thread-safe.
  */
 public final class SiteOffload {
     /** Large jobs waiting for a core. Below this a site is not busy, and asks no other. */
     static final int BUSY = 4;
 
-    /** A result that costs fewer cells than this for each byte is sooner computed than carried. */
+    /** A result that costs fewer cells than this for each byte is computed here faster than it crosses a link. */
     private static final int MIN_CELLS_A_BYTE = 100;
 
     private static final Duration BETWEEN_ASKING = Duration.ofMillis(500);
@@ -57,7 +58,9 @@ public final class SiteOffload {
         this.background = background;
     }
 
-    /** Never waits: it goes by what the other sites said last. */
+    /**
+     * Returns a merger at a quieter site, if offloading pays. Never waits: it goes by the sites' last reported loads.
+     */
     synchronized Optional<Member> mergerFor(CostEstimate job) {
         int queue = ownQueue.getAsInt();
         if (queue < BUSY || !pays(job)) {
@@ -74,7 +77,10 @@ public final class SiteOffload {
         return best.map(Offer::node);
     }
 
-    /** Spilling must never be what takes a job past its limit, even if the other site lacks tiles or a chunk is redone. */
+    /**
+     * Offloading must never be what takes a job past its limit, even if the other site lacks tiles or a chunk is
+     * redone.
+     */
     private boolean pays(CostEstimate job) {
         return job.cells() / MIN_CELLS_A_BYTE >= job.resultBytes()
                 && job.resultBytes() + job.crossSiteBytes(1) <= limits.crossSiteBytes() / 2;

@@ -12,9 +12,14 @@ import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.ResultFrame;
 
 /**
- * Work on a job whose snapshot is still being written, from a guess at its record. The work stands only if the log has
- * that very record. Then no commit came in between, and the version was on offer from before the work began until the
- * record pinned it, so nothing was collected from under it. Until then, no frame leaves. Only its owner may call it.
+ * Speculative execution that hides the round trip of a job's confirmation: the {@link JobCoordinator} starts the job
+ * from a guess at its record, while the real record is still being written to the catalog's log. No frame reaches the
+ * client until then.
+ *
+ * <p>The work is kept only if the confirmed record equals the guess. In that case no commit came in between, and the
+ * snapshot was readable from before the work began until the record pinned it, so garbage collection removed nothing
+ * that the work read. Otherwise the work is cancelled, and the job starts again. Only the owning thread may call this
+ * class.
  */
 final class SpeculativeStart implements AutoCloseable {
     /** Work that waits holds memory, which confirmed jobs may need while the catalog is out of reach. */
@@ -23,7 +28,7 @@ final class SpeculativeStart implements AutoCloseable {
     private final Consumer<ResultFrame> client;
     private final Duration maxHold;
     private final TaskGroup taskGroup = new TaskGroup(1);
-    /** Whether the work stands. The first to say decides: the owner, or the work as it gives up. */
+    /** Whether the work is kept. The first to complete this decides: the owner, or the work as it gives up waiting. */
     private final CompletableFuture<Boolean> verdict = new CompletableFuture<>();
 
     private final Semaphore released = new Semaphore(0);
@@ -53,7 +58,10 @@ final class SpeculativeStart implements AutoCloseable {
         }
     }
 
-    /** If the work stands, lets it send and waits for its end. If not, it has sent nothing, and never will. */
+    /**
+     * If the guess was right and the work has not given up, lets it send, waits for its end and returns true. Otherwise
+     * the work has sent nothing, and never will.
+     */
     boolean finish(JobRecord confirmed) {
         verdict.complete(confirmed.equals(guess));
         released.release();

@@ -11,7 +11,10 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.JobFrame;
 
-/** Makes a merge's frames side by side, and sends them in order from its own thread, so that no scan waits for a client. */
+/**
+ * The output stage of a merge: it makes the frames of finished blocks in parallel, and sends them in order from a
+ * thread of its own. So a slow client never holds up the scans whose partials are being merged.
+ */
 final class BlockSender implements AutoCloseable {
     private static final Supplier<List<JobFrame.Builder>> END = List::of;
 

@@ -31,8 +31,9 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.JobFrame;
 
 /**
- * Finished chunks of submitted jobs, on disk until they are fetched. They are only a cache, never synced: one that is
- * evicted, damaged or lost in a restart is computed again at its snapshot.
+ * A merger's disk cache of the finished chunks of submitted jobs, which wait there to be fetched. Concurrent requests
+ * for one chunk share one computation. The files are never synced: a chunk that is evicted, corrupt or lost in a
+ * restart is computed again at its snapshot. Thread-safe.
  */
 public final class ChunkResultCache {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkResultCache.class);
@@ -59,7 +60,10 @@ public final class ChunkResultCache {
     private final Semaphore writers = new Semaphore(MAX_UNFINISHED);
     private final AtomicLong unfinishedBytes = new AtomicLong();
 
-    /** @param diskHasRoom whether there is any beyond the reserve, which the catalog needs; pieces may fill the disk at any time */
+    /**
+     * @param diskHasRoom whether there is any beyond the reserve, which the catalog needs; pieces may fill the disk at
+     *     any time
+     */
     public ChunkResultCache(Path folder, BooleanSupplier diskHasRoom) throws IOException {
         this.diskHasRoom = diskHasRoom;
         this.folder = Files.createDirectories(folder);
@@ -116,7 +120,7 @@ public final class ChunkResultCache {
             this.file = file;
         }
 
-        /** Returns false if the file turns out to be gone or damaged, perhaps after some frames. */
+        /** Returns false if the file turns out to be gone or corrupt, perhaps after some frames. */
         boolean replay(Consumer<JobFrame> out) {
             try (InputStream in = Files.newInputStream(file)) {
                 for (Frame frame : frames) {

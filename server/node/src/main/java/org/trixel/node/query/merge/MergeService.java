@@ -53,7 +53,15 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.ScanRequest;
 
-/** Computes one chunk of a result. It releases a block only when partials have covered each tile that touches it, once. */
+/**
+ * The merger: it computes one chunk of a job's result, for the coordinator's {@code Merge} call. It lists the chunk's
+ * tiles, has their holders scan them through a {@link ScatterGather}, and merges the partial aggregates that come back.
+ * It sends a block of final values only when every tile that touches the block has been merged exactly once.
+ *
+ * <p>Quantiles take several passes over the tiles. A chunk that proves to have too many groups is computed in halves.
+ * The chunks of a job that is computed ahead are written to the {@link ChunkResultCache}, and sent from there.
+ * Thread-safe.
+ */
 public final class MergeService {
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
 
@@ -83,12 +91,12 @@ public final class MergeService {
     private final CpuScheduler cpu;
     private final MemoryBudget memory;
     private final Duration maxAheadStandstill;
-    /** Apart, since small jobs do not wait behind large ones. */
+    /** Counted apart, since small jobs do not wait behind large ones. */
     private final OutstandingRequests smallJobRequests = new OutstandingRequests();
 
     private final OutstandingRequests largeJobRequests = new OutstandingRequests();
 
-    /** @param maxAheadStandstill how long work that nobody waits for may go without progress */
+    /** @param maxAheadStandstill how long a chunk that is computed ahead may go without progress */
     public MergeService(
             PeerNetwork network,
             CatalogView catalog,
@@ -136,8 +144,8 @@ public final class MergeService {
     }
 
     /**
-     * This work outlives a caller that goes away, and nobody can cancel it, so it gives up if it makes no progress. It never
-     * waits for a missing replica either: how long to wait is for whoever fetches to say.
+     * This work outlives a caller that goes away, and nobody can cancel it, so it gives up if it makes no progress. It
+     * never waits for a missing replica either: how long to wait is for whoever fetches to say.
      */
     private void computeAhead(JobPlan plan, int index, Consumer<JobFrame> file) {
         JobTrafficCounter traffic = new JobTrafficCounter(network);
@@ -170,6 +178,7 @@ public final class MergeService {
         }
     }
 
+    /** The computing of one chunk, from listing its tiles to sending its last block. */
     private final class ChunkTask {
         private final JobPlan plan;
         private final Duration timeout;
@@ -274,7 +283,7 @@ public final class MergeService {
             return isHeavy ? cpu.compute(share, work::get) : work.get();
         }
 
-        /** Has each tile of a chunk scanned, and merges it exactly once. */
+        /** One pass over a chunk: it has each tile scanned, and merges it exactly once. */
         private final class Pass {
             private final Chunk chunk;
             private final ChunkMerge merge;

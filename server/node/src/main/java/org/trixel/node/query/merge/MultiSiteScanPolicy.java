@@ -6,8 +6,9 @@ import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.query.plan.CostEstimate;
 
 /**
- * Decides whether a small job is scanned at every site at once. Small jobs overtake large ones everywhere, so one that
- * would keep its own site's cores busy for several round trips ends sooner so. Only partials cross.
+ * Decides whether a merger spreads a small job's scans over the holders at every site, instead of its own site's alone.
+ * Small jobs overtake large ones at every node, so a small job that would keep its own site's cores busy for several
+ * round trips ends sooner that way. Only partials cross between sites.
  */
 final class MultiSiteScanPolicy {
     private static final double MIN_SECONDS = 0.4;

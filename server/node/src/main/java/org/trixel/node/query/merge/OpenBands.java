@@ -12,7 +12,11 @@ import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.tile.Tile;
 
-/** Counts, for each band of a chunk, the tiles at its latitudes that are not yet merged. Thread-safe. */
+/**
+ * Lets a merger send the first blocks of a chunk while its other tiles are still being scanned. A band is a strip of
+ * the chunk's groups, between two latitudes. This class counts, for each band, the tiles at its latitudes that have not
+ * been merged yet, and reports the band when none is left. Thread-safe.
+ */
 final class OpenBands {
     private static final class Band {
         final Chunk groups;

@@ -16,8 +16,10 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
 /**
- * A chunk's tiles, and the trixel of each. There may be millions, so they are asked for in waves, one after the other.
- * More than one wave is not held, but listed again as it is used, and compared with a checksum of the first listing.
+ * The tiles that a merger must have scanned for one chunk, and how many of them lie in each trixel. There may be
+ * millions, so they are scanned in <em>waves</em> of bounded size, one after the other. A listing of more than one wave
+ * is not kept in memory. Each wave is listed again when it is needed, and compared with its checksum from the first
+ * listing.
  */
 final class TileListing {
     static final int TILES_A_WAVE = 16_384;
@@ -27,7 +29,9 @@ final class TileListing {
 
     private static final int MAX_ENTRIES_OF_SMALL = 2048;
 
-    /** Compaction can add or remove tiles in which a job sees no cells. The counts are then wrong, so list them anew. */
+    /**
+     * Compaction can add or remove tiles in which a job sees no cells. The counts are then wrong, so list them anew.
+     */
     static final class ListingChanged extends RuntimeException {}
 
     private final Multiset<Trixel> trixels = LinkedHashMultiset.create();
@@ -61,7 +65,9 @@ final class TileListing {
         return trixels;
     }
 
-    /** Only {@code next} does any work. It throws {@link ListingChanged} rather than give other tiles than were counted. */
+    /**
+     * Only {@code next} does any work. It throws {@link ListingChanged} rather than give other tiles than were counted.
+     */
     Iterator<List<Tile>> waves() {
         Iterator<Tile> rest = Iterables.limit(tiles, trixels.size()).iterator();
         return Iterators.transform(checksums.iterator(), checksum -> {

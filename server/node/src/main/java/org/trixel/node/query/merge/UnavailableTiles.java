@@ -13,7 +13,10 @@ import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
 
-/** The error for tiles that no node could scan. It names them, since the user may do without. */
+/**
+ * Builds the error of a job whose tiles no node could scan before its timeout. The message names their trixels and
+ * times, since the user may be able to do without them.
+ */
 final class UnavailableTiles {
     private static final int MAX_PERIODS_NAMED = 6;
     private static final int MAX_TRIXELS_NAMED = 24;

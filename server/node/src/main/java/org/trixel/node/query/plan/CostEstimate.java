@@ -20,10 +20,13 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.YieldPoint;
 
 /**
- * What a job is expected to cost, from the catalog alone. It takes cells to be spread evenly within each batch, so the
- * limits are enforced again while the job runs.
+ * A job's expected cost, estimated from the catalog alone. It decides whether the job is admitted, whether it counts as
+ * small, and where it runs. It assumes that cells are spread evenly within each batch, so the limits are enforced again
+ * while the job runs.
  *
- * @param haloBytes to be fetched because a join reaches past its partner's halo
+ * @param cells the driving cells in the job's time and region
+ * @param resultBytes the size of the finished result
+ * @param haloBytes that must be fetched because a join reaches past its partner's halo
  */
 public record CostEstimate(long cells, long resultBytes, long haloBytes) {
     private static final double SPHERE_SQUARE_KM = 510e6;

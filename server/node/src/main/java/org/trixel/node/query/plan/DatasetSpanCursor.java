@@ -11,7 +11,10 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.YieldPoint;
 
-/** A cursor over time for {@link DatasetSpan#over}. Each step takes the outline that begins there, or a page of batches. */
+/**
+ * The paging iterator behind {@link DatasetSpan#over}. Each step gives the statistics of the bucket that begins at the
+ * cursor's time or, if there are none, a range of time with about one page of batches.
+ */
 final class DatasetSpanCursor extends AbstractIterator<DatasetSpan> {
     /** Eleven years of the usual buckets. */
     static final int BUCKETS_A_PAGE = 1024;

@@ -1,5 +1,7 @@
 package org.trixel.node.query.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,12 @@ import org.trixel.node.scheduler.JobShare;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.JobRecord;
 
-/** A job at its snapshot, as this node works on it. Every node derives the same from the job's record. Thread-safe. */
+/**
+ * A job bound to its snapshot: it lists the result's chunks, the tiles to scan for each chunk and the batches that the
+ * job sees, and estimates the job's cost. Plans are never sent. The coordinator, the mergers and the scanning nodes
+ * each derive the same plan from the job's record and their own replica of the catalog, through the {@link JobPlanner}.
+ * Thread-safe.
+ */
 public final class JobPlan {
     /** A larger record is not repeated in every request. */
     private static final int MAX_SENT_RECORD_BYTES = 16 << 10;
@@ -61,7 +68,10 @@ public final class JobPlan {
         return record;
     }
 
-    /** How a request names this job. */
+    /**
+     * Returns the record by which a request names this job: the whole record if it is small, or else its id and
+     * snapshot.
+     */
     public JobRecord reference() {
         return referenceTo(record);
     }
@@ -101,10 +111,10 @@ public final class JobPlan {
     }
 
     public Halo reach(Join join) {
-        return reaches.get(join.alias());
+        return requireNonNull(reaches.get(join.alias()));
     }
 
-    /** The first call may wait for a core, so it must not be made on one. */
+    /** The first call may wait for a core, so it must not be made from within the {@code CpuScheduler}. */
     public CostEstimate estimate() {
         CostEstimate known = estimate;
         if (known != null) {
@@ -175,7 +185,7 @@ public final class JobPlan {
         return DatasetSpan.over(catalog, dataset, times, snapshot());
     }
 
-    /** By the map as it is now, so that every walk through the list meets the same tiles. */
+    /** Expands base tiles by the tile map as it is now, so that every walk through the list meets the same tiles. */
     private Iterable<Tile> leaves(Iterable<Tile> baseTiles, Predicate<Tile> wanted) {
         TileMap map = catalog.tileMap();
         return Iterables.concat(Iterables.transform(baseTiles, base -> {

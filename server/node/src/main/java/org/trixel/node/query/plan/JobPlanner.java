@@ -32,7 +32,12 @@ import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.JobRecord;
 
-/** Turns jobs' texts into {@link JobPlan}s, and keeps recent ones. Whoever keeps one while waiting must {@link #hold} it. */
+/**
+ * Parses a job's text, binds it to its datasets, and makes its {@link JobPlan}. Recent plans are cached, since a node
+ * gets many calls for one job. Before it plans a confirmed job, it waits until this node's replica of the catalog has
+ * reached the job's snapshot. A caller that keeps a plan while it waits must {@link #hold} it, so that its memory is
+ * counted. Thread-safe.
+ */
 public final class JobPlanner {
     /** How long a node that is behind may hold up a peer, which has other replicas to ask. */
     private static final Duration PEER_WAIT = Duration.ofSeconds(3);
@@ -40,7 +45,10 @@ public final class JobPlanner {
     private static final Duration MAX_IDLE = Duration.ofMinutes(5);
     private static final int PLAN_BYTES = 12 << 10;
 
-    /** They exist only while in use. With so many, a job hardly ever waits for another that is slow to plan. */
+    /**
+     * Locks for planning, which exist only while in use. With so many, a job hardly ever waits for another that is slow
+     * to plan.
+     */
     private static final int LOAD_STRIPES = 1 << 20;
 
     /** A plan shares its datasets with the catalog, but keeps them alive once they have been dropped. */
@@ -73,12 +81,14 @@ public final class JobPlanner {
     private final Striped<Semaphore> loads = Striped.lazyWeakSemaphore(LOAD_STRIPES, 1);
 
     /**
-     * By reference. An id is not enough: a guess at a job's record may differ from the one that is confirmed. Softly, since
-     * each may keep a dropped dataset alive, of which only a vast grid is weighed.
+     * Keyed by {@link JobPlan#reference}. An id is not enough: a guess at a job's record may differ from the one that
+     * is confirmed. Held softly, since each may keep a dropped dataset alive, of which only a vast grid is weighed.
      */
     private final Cache<JobRecord, JobPlan> smallPlans;
 
-    /** Likewise, of confirmed jobs alone. Softly too, so that one which is not in use takes no memory that is needed. */
+    /**
+     * Likewise, of confirmed jobs alone. Softly too, so that one which is not in use takes no memory that is needed.
+     */
     private final Map<JobRecord, JobPlan> largePlans;
 
     public JobPlanner(Catalog catalog, DatasetLookup datasets, Tiling tiling, PlanMemory memory) {
@@ -131,7 +141,7 @@ public final class JobPlanner {
         return hold(new Checked(plan.record(), plan.job()));
     }
 
-    /** To be held beside {@link #hold}, by work that nobody waits for. */
+    /** Counts a plan against the quota for jobs that are computed ahead. Such a job needs {@link #hold} as well. */
     public MemoryPool.Hold admitAhead(JobPlan plan) {
         return memory.admitAhead(plan.job(), bytesOf(plan.record(), plan.job()));
     }
@@ -177,7 +187,7 @@ public final class JobPlanner {
         return new JobPlan(checked.record(), checked.job(), tiling, catalog.view(), memory);
     }
 
-    /** For a guess at a job's record. This node must have seen the snapshot. */
+    /** Returns the plan for a guess at a job's record. This node must have seen the snapshot. */
     public JobPlan of(Checked guess) {
         // A large record's reference leaves out its text, so a guess would pass for the confirmed job of that id.
         return JobPlan.isSentWhole(guess.record()) ? smallPlans.get(guess.record(), _ -> draft(guess)) : draft(guess);
@@ -197,7 +207,7 @@ public final class JobPlanner {
         return isWhole(synopsis.reference()) ? small(synopsis.reference(), timeout) : large(synopsis, timeout);
     }
 
-    /** For a peer's request, which names the job by {@link JobPlan#reference}. */
+    /** Returns the plan for a peer's request, which names the job by {@link JobPlan#reference}. */
     public JobPlan ofReference(JobRecord reference) {
         if (isWhole(reference)) {
             return small(reference, PEER_WAIT);

@@ -11,7 +11,11 @@ import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.MemoryPool;
 
-/** Keeps planning within the node's budgets for memory and cores. Thread-safe. */
+/**
+ * Runs the steps of planning (parsing, estimating, listing tiles) within the node's budgets for memory and cores, and
+ * counts the memory of the plans that are in use. A huge job text or dataset then waits its turn, or is refused, and
+ * cannot stop the node. Short steps run on the calling thread. Thread-safe.
+ */
 public final class PlanMemory {
     /** So short a job is parsed in less time than it would wait for a core, and in a few megabytes at worst. */
     private static final int MAX_INLINE_BYTES = 4 << 10;
@@ -58,7 +62,10 @@ public final class PlanMemory {
         return InlineAttempt.orElse(work, () -> walk(user, work));
     }
 
-    /** For a plan, or a result's axes. See {@link MemoryPool#tryHold}. */
+    /**
+     * Counts the memory of a plan or of a result's axes, or fails at once if there is no room. See
+     * {@link MemoryPool#tryHold}.
+     */
     public MemoryPool.Hold hold(Object object, long bytes) {
         if (bytes > maxBytesHeld()) {
             throw new TrixelException(

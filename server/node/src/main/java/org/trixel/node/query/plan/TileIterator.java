@@ -15,7 +15,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.YieldPoint;
 
-/** Lists the tiles in which some batches have pieces, in order of time, and holds only one period's at once. */
+/**
+ * Lists the base tiles in which any of the given batches has a piece, one period at a time and in order of time. A
+ * {@link JobPlan} uses it for times without bucket statistics. It holds only one period's tiles at once.
+ */
 final class TileIterator extends AbstractIterator<List<Tile>> {
     private final List<Trixel> trixels;
     private final TimeRange times;

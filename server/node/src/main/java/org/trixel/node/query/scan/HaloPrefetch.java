@@ -15,8 +15,9 @@ import org.trixel.node.data.GatheredSupplements;
 import org.trixel.node.data.HaloExchange.Target;
 
 /**
- * Fetches one join's small halo supplements for a lane's next tiles in the same calls as that of its present tile, since a call costs
- * more than cutting such a halo supplement does. Large halo supplements are still fetched tile by tile. Not thread-safe.
+ * Batches the fetching of halo supplements, for one lane of a scan and one join that reaches past the stored halo. The
+ * small supplements of the lane's next tiles are fetched in the same calls as that of its present tile, since a call
+ * costs more than cutting a small supplement does. Large supplements are still fetched tile by tile. Not thread-safe.
  */
 final class HaloPrefetch {
     static final long MAX_BYTES = 4 << 20;
@@ -25,7 +26,7 @@ final class HaloPrefetch {
     private final Function<List<Target>, Map<Tile, GatheredSupplements>> gatherAll;
     private final Map<Key, GatheredSupplements> fetched = new HashMap<>();
 
-    /** The batches count, since a merge or a stored halo supplement may change which of them a tile needs. */
+    /** The batches count, since a compaction or a stored halo supplement may change which of them a tile needs. */
     private record Key(Tile tile, List<BatchId> batches) {
         static Key of(Target target) {
             return new Key(
@@ -52,7 +53,7 @@ final class HaloPrefetch {
         return gathered.get(wanted.tile());
     }
 
-    /** Of the halo supplements that wait for their tiles. */
+    /** The memory of the supplements that have been fetched, and wait for their tiles. */
     long heapBytes() {
         return fetched.values().stream()
                 .mapToLong(GatheredSupplements::heapBytes)

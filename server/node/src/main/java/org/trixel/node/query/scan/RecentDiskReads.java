@@ -10,8 +10,9 @@ import org.trixel.mesh.Trixel;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * The trixels for which scans at this node have lately waited for the disk. Other scans go there next, while the page
- * cache still has those pieces, so that one read serves them all. With data in memory this stays empty. Thread-safe.
+ * Supports cooperative scans: it lists the trixels for which scans at this node have lately waited for the disk. The
+ * {@link TileQueue} sends other scans to those trixels next, while the page cache still has their pieces, so that one
+ * read serves them all. The list stays empty while the data fits in memory. Thread-safe.
  */
 final class RecentDiskReads {
     private static final int MAX_TRIXELS = 256;

@@ -6,11 +6,14 @@ import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.node.scheduler.memory.ParentBudget;
 
 /**
- * Heap for the decoded lists of tiles of the scans in hand. A scan keeps its list while it waits for a lane, and every node's
- * merges may ask this one, so neither their budgets nor that of scans bounds the lists. Thread-safe.
+ * A memory budget for the decoded tile lists of the {@code Scan} requests that this node is serving. A scan keeps its
+ * list while it waits for a lane, and the mergers of every node may ask this one, so neither the budget for merges nor
+ * that for scans bounds the lists. Thread-safe.
  */
 public final class ScanListMemory {
-    /** Its message, its {@code Tile}, and a run of its own in the {@link TileQueue}. It is some 25 bytes on the wire. */
+    /**
+     * Its message, its {@code Tile}, and a run of its own in the {@link TileQueue}. It is some 25 bytes on the wire.
+     */
     private static final long BYTES_A_TILE = 384;
 
     /** Short lists have a pool of their own, so that large jobs cannot shut out small ones. */
@@ -25,7 +28,9 @@ public final class ScanListMemory {
         longLists = new MemoryPool(parent.heapBytes() / 12, parent, ParentBudget.Role.WORKER);
     }
 
-    /** @throws TrixelException {@code OVERLOADED} at once if there is no room. The merger asks another holder, or again. */
+    /**
+     * @throws TrixelException {@code OVERLOADED} at once if there is no room. The merger asks another holder, or again.
+     */
     MemoryPool.Hold hold(int tiles) {
         MemoryPool pool = tiles <= MAX_TILES_OF_SHORT_LIST ? shortLists : longLists;
         // Splits can make a list longer than the pool. It then goes alone.

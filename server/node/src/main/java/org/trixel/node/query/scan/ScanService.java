@@ -53,7 +53,15 @@ import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.ScanRequest;
 
-/** Scans the tiles that a merger asks for, and answers with partial states that each name the tiles they cover. */
+/**
+ * The leaf of a job's execution: it answers a merger's {@code Scan} call, by aggregating the tiles that this node
+ * holds. A {@link TileInputLoader} gathers each tile's cells and their partners, and a {@link ChunkScan} adds them to a
+ * partial aggregate. Several <em>lanes</em> (threads) take tiles from one {@link TileQueue}, each within the node's
+ * budgets for cores and memory.
+ *
+ * <p>Each partial that is sent names the tiles that it covers, so the merger can count every tile exactly once. A tile
+ * with a missing or corrupt piece is left out, and the merger asks another holder. Thread-safe.
+ */
 public final class ScanService {
     /** A partial is sent when it is this large or this old. That bounds memory, and the work that a death wastes. */
     private static final long PARTIAL_BYTES = 4 << 20;
@@ -62,7 +70,7 @@ public final class ScanService {
 
     private static final int MIN_EARLY_GROUPS = 512;
 
-    /** The most that a lane takes ahead, so that their halo supplements share calls. */
+    /** The most tiles that a lane takes ahead, so that their halo supplements share calls. */
     private static final int MAX_TILES_IN_HAND = 64;
 
     private static final MemoryUse[] OF_A_TILE = {
@@ -121,6 +129,7 @@ public final class ScanService {
         }
     }
 
+    /** One {@code Scan} request, and the state that its lanes share. */
     private final class Task {
         private final ScanRequest request;
         private final JobPlan plan;
@@ -147,14 +156,19 @@ public final class ScanService {
             queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
         }
 
-        /** Waits for memory first. An ordinary small job seldom fills its partial or its caches, so it counts for less. */
+        /**
+         * Waits for memory first. An ordinary small job seldom fills its partial or its caches, so it counts for less.
+         */
         void runLane() {
             long bytes = ChunkScan.bytesNeeded(plan.job()) + PARTIAL_BYTES;
             boolean isLight = share.isSmall() && bytes <= 2 * PARTIAL_BYTES;
             memory.withPreemptibleAccount(share, isLight ? bytes / 4 : bytes, new Lane()::scanTiles);
         }
 
-        /** Each turn on a core wakes two threads, so a tile takes one turn, the making of its partial included. */
+        /**
+         * One thread of a scan, with a partial of its own. Each turn on a core wakes two threads, so a tile takes one
+         * turn, the making of its partial included.
+         */
         private final class Lane {
             private final TileQueue.Cursor cursor = queue.newCursor();
             private final List<Integer> covered = new ArrayList<>();
@@ -170,7 +184,10 @@ public final class ScanService {
             private MemoryAccount account;
             private Preemption preemption;
 
-            /** If its memory cannot grow, or is taken back, it is run again, and scans anew the tiles that it had not sent. */
+            /**
+             * If its memory cannot grow, or is taken back, it is run again, and scans anew the tiles that it had not
+             * sent.
+             */
             void scanTiles(MemoryAccount account, Preemption preemption) {
                 this.account = account;
                 this.preemption = preemption;
@@ -240,8 +257,8 @@ public final class ScanService {
             }
 
             /**
-             * A partial for each trixel keeps the state small, and lets the merger finish groups while scans go on. Other
-             * trixels have other groups, so this sends little more; but to another site even that is too much.
+             * A partial for each trixel keeps the state small, and lets the merger finish groups while scans go on.
+             * Other trixels have other groups, so this sends little more; but to another site even that is too much.
              */
             private boolean isDue() {
                 return age.isOver()
@@ -252,7 +269,7 @@ public final class ScanService {
                                 && cursor.hasEndedItsRun());
             }
 
-            /** The state holds part of a damaged tile. Other replicas will do all that it covered. */
+            /** The state holds part of a corrupt tile. Other replicas will do all that it covered. */
             private void startAfresh() {
                 dropScan();
                 covered.clear();
@@ -313,7 +330,10 @@ public final class ScanService {
                         targets -> supplements.gather(dataset, targets, reach, traffic));
             }
 
-            /** Those in hand, and then new ones, which it takes as they are asked for: up to one core's share. */
+            /**
+             * The lane's other unfinished tiles, and then new ones, which it takes as the iterator advances: up to one
+             * core's share.
+             */
             private Iterator<Integer> tilesAhead() {
                 int maxTiles = Math.min(MAX_TILES_IN_HAND, Math.ceilDiv(tiles.size(), cpu.cores()));
                 Iterator<Integer> taken = new AbstractIterator<>() {

@@ -38,8 +38,12 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.HaloSupplements;
 
 /**
- * Assembles what a job may read of one tile. The catalog says which pieces the tile has at the job's snapshot, and if
- * one is not here this fails with {@link ErrorCode#DATA_UNAVAILABLE}. That is a node's proof that its answer is whole.
+ * Loads the input for scanning one tile: the driving patches that the tile owns, and each join's partner patches within
+ * reach. Partners come from the tile's own pieces, from its stored halo supplements, or else from supplements that are
+ * fetched for this job.
+ *
+ * <p>The catalog says which pieces the tile has at the job's snapshot. If one of them is not on this node, loading
+ * fails with {@link ErrorCode#DATA_UNAVAILABLE}, so a node never answers from part of a tile. Not thread-safe.
  */
 final class TileInputLoader {
     private static final Predicate<IngestUnit> EVERY_UNIT = _ -> true;
@@ -140,7 +144,9 @@ final class TileInputLoader {
                 : times.intersection(tile.period()).widenedBy(reach.millis());
     }
 
-    /** Runs work that reads this tile. Empty if a piece is missing or damaged, which leaves the tile to another node. */
+    /**
+     * Runs work that reads this tile. Empty if a piece is missing or corrupt, which leaves the tile to another node.
+     */
     <T> Optional<T> attempt(Supplier<T> work) {
         try {
             return Optional.of(work.get());
@@ -149,7 +155,7 @@ final class TileInputLoader {
                 opened.forEach(pieces::forget);
             }
             if (e.code() == ErrorCode.CORRUPT_DATA) {
-                // Finds the damaged piece, so that it is copied again.
+                // Finds the corrupt piece, so that it is copied again.
                 opened.forEach(pieces::verify);
             } else if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
                 throw e;
@@ -167,7 +173,10 @@ final class TileInputLoader {
                 : EVERY_UNIT;
     }
 
-    /** Every node has all timeless tiles, so a join that reaches past the halo reads the neighbours and needs no halo supplement. */
+    /**
+     * Every node has all timeless tiles, so a join that reaches past the halo reads the neighbours and needs no halo
+     * supplement.
+     */
     private Stream<Patch> longSteps(Join join, StoredBatch batch, TimeRange times) {
         Wanted wanted = new Wanted(served(join, timeless, times), placesOf(join));
         Halo reach = plan.reach(join);
@@ -208,7 +217,10 @@ final class TileInputLoader {
                 : Box.WORLD;
     }
 
-    /** A tile of a fine grid has millions of patches. So one header is in hand at a time, and only those in reach are kept. */
+    /**
+     * A tile of a fine grid has millions of patches. So one header is in hand at a time, and only those in reach are
+     * kept.
+     */
     private List<Patch> visible(Piece piece, Dataset dataset, StoredBatch batch, Wanted wanted) {
         YieldPoint.offer();
         long headerBytes = piece.bytesHeld();

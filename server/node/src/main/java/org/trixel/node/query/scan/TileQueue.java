@@ -17,8 +17,9 @@ import org.trixel.mesh.TrixelCover;
 import org.trixel.model.tile.Tile;
 
 /**
- * Hands each tile of a request to one lane, as its index. The tiles lie in runs: a lane keeps to its run, then begins
- * the next, and at last helps with the longest that is left. Thread-safe.
+ * A work-stealing queue that hands each tile of one {@code Scan} request, as its index, to exactly one lane. The tiles
+ * are grouped in runs, usually of one trixel. A lane finishes its run, then begins a new one, and when none is left
+ * helps with the longest unfinished run. Thread-safe.
  */
 final class TileQueue {
     private final SequencedMap<Trixel, Queue<Integer>> fresh;
@@ -71,7 +72,7 @@ final class TileQueue {
         return new Cursor();
     }
 
-    /** One lane's place. */
+    /** One lane's position in the queue. */
     final class Cursor {
         private Queue<Integer> run = new ArrayDeque<>();
 

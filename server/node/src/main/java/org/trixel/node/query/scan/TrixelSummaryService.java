@@ -44,8 +44,11 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.SummariseRequest;
 
 /**
- * Joins by a trixel that is larger than the driving tile. Each tile with a part of that trixel, be it smaller or larger,
- * reduces its partners there to exact states, and only those states are shared.
+ * Serves {@code trixel} joins whose trixel is larger than the driving tile, and whose partners therefore lie in many
+ * tiles on other nodes. It is a distributed pre-aggregation: a scan calls {@link #gather}, which asks a holder of each
+ * tile that overlaps the trixel, and that holder's {@link #summarise} reduces the tile's partners to exact aggregate
+ * states. Only those summaries travel, never cells. They are cached, since all the driving tiles of a trixel and period
+ * need the same ones. Thread-safe.
  */
 public final class TrixelSummaryService {
     /** Besides its content: its tile while that is asked for, and its reader. */
@@ -131,7 +134,10 @@ public final class TrixelSummaryService {
                 .sum();
     }
 
-    /** Unless it is long, a step whose bounds hold a driving time is owned in its batch's times, a few buckets away at most. */
+    /**
+     * Unless it is long, a step whose bounds hold a driving time is owned in its batch's times, a few buckets away at
+     * most.
+     */
     private static TimeRange partnerTimes(JobPlan plan, Join join, TimeRange drivingTimes) {
         if (!(join.eligibility() instanceof TimeEligibility.Bounds)) {
             return drivingTimes.widenedBy(plan.reach(join).millis());

@@ -16,8 +16,10 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /**
- * Bounds the calls in flight, and has each read its requests only when there is room. It comes after the gate. The
- * catalog's calls pass untouched, and so do hauls, whose requests are counted as they are put together.
+ * Admission control for incoming calls; it is the interceptor after {@code AuthInterceptor}. It bounds the number of
+ * clients' calls in flight, and wraps each call in an {@link AdmittedCall}, which reads a request only when there is
+ * memory for it. The catalog's calls pass untouched. So do paced calls from other sites, whose requests are counted as
+ * they are reassembled.
  */
 public final class AdmissionControl implements ServerInterceptor {
     private final RequestLimits limits;

@@ -28,8 +28,10 @@ import org.trixel.protocol.rpc.RpcFailures;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * Backpressure for one call: a message that its handler asks for is read only when its pool has room. The room is kept
- * until the handler asks for the next message, or ends. Handlers must ask for one at a time.
+ * Backpressure on the requests of one incoming call. When the handler asks for a message, its size is read first, and
+ * its body only once that much is reserved in the method's {@link RequestPool}. The reservation lasts until the handler
+ * asks for the next message, or ends. Oversized, silent and very slow requests are refused. Handlers must ask for one
+ * message at a time.
  */
 final class AdmittedCall<Q, R> extends SimpleForwardingServerCall<Q, R> {
     /** For a call's first message, or the start of it if it is large. */

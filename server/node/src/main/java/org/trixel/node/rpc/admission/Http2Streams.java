@@ -22,8 +22,9 @@ import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
- * The open calls of one connection, and their HTTP/2 flow control. A call starts with a small window, so that one that
- * waits for room holds little, and gets the window for its whole message when it is admitted.
+ * Tracks the open calls (HTTP/2 streams) of one inbound connection, and sets their flow-control windows. A call starts
+ * with a small window, so that it holds little memory while it waits to be admitted. Once admitted, it gets a window
+ * for its whole message.
  */
 final class Http2Streams {
     /** At gRPC's 1 MiB, the first parcels from a far site would take four round trips each. */
@@ -43,7 +44,8 @@ final class Http2Streams {
     /**
      * On the socket's thread.
      *
-     * @param isFar whether the caller is a node at another site. Its calls never wait, so they start with a wide window.
+     * @param isFar whether the caller is a node at another site. Its calls never wait, so they start with a wide
+     *     window.
      * @param mayOpen given the number of open calls, says whether the connection may open one more, or must end
      */
     Http2Streams(Channel socket, boolean isPeer, boolean isFar, LongConsumer charge, IntPredicate mayOpen) {

@@ -15,7 +15,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.trixel.protocol.rpc.ConnectionLimit;
 
-/** One accepted socket, from before its TLS handshake. It counts the memory that its caller makes the node hold. */
+/**
+ * One accepted socket, from before its TLS handshake until it closes. It counts the memory that its caller makes the
+ * node hold, so that {@link InboundConnections} can evict the worst offender. It closes itself if the caller does not
+ * authenticate in time.
+ */
 final class InboundConnection extends ChannelInboundHandlerAdapter implements ConnectionLimit.Evictable {
     /** For the handshake and a first call with a token. In a storm of new connections, handshakes have taken 12 s. */
     private static final Duration MAX_ANONYMOUS_TIME = Duration.ofSeconds(30);
@@ -75,8 +79,9 @@ final class InboundConnection extends ChannelInboundHandlerAdapter implements Co
     }
 
     /**
-     * Asked before gRPC makes a call's objects. Waiting for the end of a read would be too late, since one read can open
-     * thousands; and a connection that another thread has evicted goes on being read until its own thread has closed it.
+     * Asked before gRPC makes a call's objects. Waiting for the end of a read would be too late, since one read can
+     * open thousands; and a connection that another thread has evicted goes on being read until its own thread has
+     * closed it.
      */
     private boolean mayOpenCall(int openCalls) {
         if (caller != Caller.PEER && openCalls >= MIN_FLOOD_CALLS && all.isFlooded()) {
@@ -92,7 +97,7 @@ final class InboundConnection extends ChannelInboundHandlerAdapter implements Co
         }
     }
 
-    /** For each call that has passed the gate. */
+    /** Called for each call that has been authenticated. */
     void authenticated() {
         synchronized (this) {
             if (caller != Caller.ANONYMOUS) {
@@ -183,7 +188,10 @@ final class InboundConnection extends ChannelInboundHandlerAdapter implements Co
         var _ = belowTls.close();
     }
 
-    /** The objects of its calls are freed by tasks that wait for the socket's thread, so they count until those have run. */
+    /**
+     * The objects of its calls are freed by tasks that wait for the socket's thread, so they count until those have
+     * run.
+     */
     synchronized void onClose() {
         long closingBytes = heldBytes;
         stopCounting(Caller.GONE);

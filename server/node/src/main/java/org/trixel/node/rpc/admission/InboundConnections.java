@@ -31,9 +31,9 @@ import org.slf4j.LoggerFactory;
 import org.trixel.protocol.rpc.ConnectionLimit;
 
 /**
- * Bounds the connections to the node's port, and the memory that they hold: open calls, requests that are not being read
- * yet, and replies that are not being read either. Past that bound, the connection that holds most is closed. Other
- * nodes' connections are never limited here. Thread-safe.
+ * Protects the node's port from floods. It bounds the number of connections, and the memory that they hold in open
+ * calls, in requests that have not been admitted yet, and in replies that their callers do not read. Past that bound,
+ * the connection that holds most is closed. Other nodes' connections are never limited here. Thread-safe.
  */
 public final class InboundConnections extends ServerTransportFilter implements AutoCloseable {
     /** What a call may send before it is admitted. HTTP/2 lets a new connection send this much in any case. */

@@ -8,8 +8,9 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches the bytes of one incoming call for the prefix that gives each message's size, which gRPC tells no one until it
- * has buffered the whole message. Thread-safe.
+ * Learns the size of each message of one incoming call before the message has arrived, so that an {@link AdmittedCall}
+ * can reserve memory for it. It reads gRPC's length prefix from the raw HTTP/2 frames, since gRPC gives the size only
+ * after it has buffered the whole message. Thread-safe.
  */
 final class InboundStream {
     /** A flag, and the size as a big-endian int32. */

@@ -51,7 +51,9 @@ final class MeteredReplies<Q, R> extends SimpleForwardingServerCall<Q, R> {
         }
     }
 
-    /** Replies to clients come as streams that know their length, and serialise their message only when they are read. */
+    /**
+     * Replies to clients come as streams that know their length, and serialise their message only when they are read.
+     */
     private static int sizeOf(Object reply) {
         try {
             return reply instanceof InputStream message ? message.available() : 0;

@@ -4,9 +4,9 @@ import org.trixel.node.rpc.admission.RequestPool.Reservation;
 import org.trixel.node.scheduler.FairSemaphore;
 
 /**
- * Bounds the replies to clients that are being serialised, or wait for their socket's thread. From then on they count
- * against their {@link InboundConnection}. Room is never held while a client is waited for, so the queue always moves.
- * A reply that is larger than all the room has it to itself. Thread-safe.
+ * A memory budget for the replies to clients that are being serialised, or wait for their socket's thread. After that
+ * they count against their {@link InboundConnection}. A reservation is never held while a client is waited for, so the
+ * queue always moves. A reply that is larger than the whole budget has it to itself. Thread-safe.
  */
 final class ReplyBuffers {
     private static final int UNIT_BYTES = 1 << 10;

@@ -10,10 +10,12 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /**
- * How large each method's requests may be, and which pool they are counted in. A request waits only for those in later
- * pools (Replicate for Relay, and Relay for Store), so full pools cannot deadlock across nodes. Requests that have
- * crossed a link, and the nodes' calls for jobs and maintenance, which nest more freely, are refused rather than kept waiting.
- * The catalog's calls are in no pool, so nothing here can keep them out.
+ * The table of each RPC method's largest request, and of the {@link RequestPool} that its requests are counted in.
+ *
+ * <p>A request waits only for requests in later pools (Replicate for Relay, and Relay for Store), so full pools cannot
+ * deadlock across nodes. Requests that have crossed a link, and the nodes' calls for jobs and maintenance, which nest
+ * more freely, are refused rather than kept waiting. The catalog's calls are in no pool, so nothing here can keep them
+ * out.
  */
 public final class RequestLimits {
     /** Smaller requests never wait. They are bounded by the number of calls. */

@@ -9,18 +9,20 @@ import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
- * Memory for one class of requests in flight, shared fairly among callers. A request that is larger than the pool has it
- * to itself. Thread-safe.
+ * A memory budget for one class of requests in flight, such as parcels or job texts, shared fairly among their callers.
+ * A request that is larger than the pool has it to itself. Thread-safe.
  */
 public final class RequestPool {
     private static final int UNIT_BYTES = 1 << 10;
 
-    /** Longer than a client lets one request wait for copies or the catalog, so such waits are not taken for overload. */
+    /**
+     * Longer than a client lets one request wait for copies or the catalog, so such waits are not taken for overload.
+     */
     private static final Duration MAX_STANDSTILL = Duration.ofSeconds(15);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-    /** Some of the pool. Close it once. */
+    /** Bytes that are reserved in the pool. Close it once. */
     public interface Reservation extends AutoCloseable {
         Reservation NONE = () -> {};
 

@@ -6,8 +6,9 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.node.scheduler.FairSemaphore;
 
 /**
- * Admission control for the ingests that a node cuts itself. Each reserves its memory before it sends a cell. Small ones
- * have a pool of their own, since a large one may hold its reservation for an hour. Thread-safe.
+ * Admission control for streamed ingests, whose cells this node buffers and cuts into pieces. Each ingest reserves its
+ * memory before its client sends a cell. Small ingests have a pool of their own, since a large one may hold its
+ * reservation for an hour. Thread-safe.
  */
 public final class IngestMemory {
     private static final int UNIT_BYTES = 1 << 10;

@@ -3,13 +3,14 @@ package org.trixel.node.scheduler.memory;
 import org.trixel.node.scheduler.memory.ParentBudget.Role;
 
 /**
- * The parts of a node's heap that jobs may take. They cannot share one budget: a merge holds its memory while it waits
- * for scans, and a scan while it waits for summaries. Each budget has a quarter as much again for small jobs.
+ * The budgets into which the jobs' part of a node's heap is divided. One shared budget would deadlock: a merge holds
+ * its memory while it waits for scans, and a scan while it waits for summaries. Each {@link MemoryBudget} has a quarter
+ * as much again for small jobs.
  *
  * @param preparation for work that waits for nothing else: parsing, explaining, and summaries of coarse trixels
- * @param plans for the plans and the results' axes of the jobs in hand
+ * @param plans for the plans and the results' axes of the jobs in progress
  * @param relays for blocks on their way from other nodes' mergers to clients
- * @param cacheBytes for each cache of plans or summaries
+ * @param cacheBytes the size of each cache of plans or summaries
  */
 public record JobMemory(
         MemoryBudget scans,

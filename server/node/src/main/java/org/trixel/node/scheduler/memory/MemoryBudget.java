@@ -13,8 +13,10 @@ import org.trixel.node.scheduler.FairSemaphore;
 import org.trixel.node.scheduler.JobShare;
 
 /**
- * Makes work wait its turn for heap, so that overload means queueing rather than a dead node. Work whose turn has come
- * fails with {@code OVERLOADED} if the {@link ParentBudget} stays full.
+ * Admission control for heap: a task reserves its memory here before it runs, and waits in a queue that is fair to
+ * users, so that overload means queueing rather than a dead node. A task can grow its reservation through a
+ * {@link MemoryAccount}, and is restarted if there is no room to grow. Small jobs have a reserve and a queue of their
+ * own. A task whose turn has come fails with {@code OVERLOADED} if the {@link ParentBudget} stays full. Thread-safe.
  */
 public final class MemoryBudget {
     /** For the largest copy: a piece of 16 MiB as a message and as an array, and 4 MiB of others that await a sync. */
@@ -39,7 +41,9 @@ public final class MemoryBudget {
     private final FairSemaphore common;
     private final FairSemaphore reserve;
 
-    /** Limits the part of the common memory that tasks may hold which cannot be preempted until their next save point. */
+    /**
+     * Limits the part of the common memory that tasks may hold which cannot be preempted until their next save point.
+     */
     private final FairSemaphore demoted;
 
     private final int guaranteedUnits;
@@ -98,9 +102,9 @@ public final class MemoryBudget {
     }
 
     /**
-     * As {@link #withAccount}, for work that may run for days, and must not keep others from memory meanwhile. This is a
-     * two-level feedback queue. A task that finishes no step within its quantum is stopped once, and demoted: it is run
-     * again, undisturbed until its next save point, but demoted tasks together get only half of the common memory.
+     * As {@link #withAccount}, for work that may run for days, and must not keep others from memory meanwhile. This is
+     * a two-level feedback queue. A task that finishes no step within its quantum is stopped once, and demoted: it is
+     * run again, undisturbed until its next save point, but demoted tasks together get only half of the common memory.
      */
     public void withPreemptibleAccount(JobShare share, long expectedBytes, BiConsumer<MemoryAccount, Preemption> work) {
         var _ = computePreemptibly(share, expectedBytes, (account, preemption) -> {
@@ -168,8 +172,8 @@ public final class MemoryBudget {
         }
 
         /**
-         * A node that calls itself takes each reply inside the task that sends it. If that task caught its caller's restart,
-         * it would send for ever to a caller that has failed.
+         * A node that calls itself takes each reply inside the task that sends it. If that task caught its caller's
+         * restart, it would send for ever to a caller that has failed.
          */
         void rethrowUnlessFor(Reservation catcher) {
             if (!task.equals(catcher)) {
@@ -262,7 +266,9 @@ public final class MemoryBudget {
             }
         }
 
-        /** Large jobs may wait for long in a line that moves; small ones should not. A small one may hold both kinds. */
+        /**
+         * Large jobs may wait for long in a line that moves; small ones should not. A small one may hold both kinds.
+         */
         private boolean isInTheWay() {
             return (inReserve.holdsAny() && reserve.longestWait().compareTo(STANDSTILL) >= 0)
                     || (inCommon.holdsAny() && isStuck(common))

@@ -5,11 +5,15 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Heap for what is held while its holder waits for other nodes. Nobody waits for it, since two nodes could then wait
- * for each other. Thread-safe.
+ * A non-blocking memory limit, for objects that are held while their holder waits for other nodes, such as plans and
+ * relayed blocks. Unlike a {@link MemoryBudget} it has no queue, since two nodes could then wait for each other: a
+ * request is granted or refused at once. Thread-safe.
  */
 public final class MemoryPool {
-    /** So little is always given. The number of calls bounds it, and large holders cannot shut out ordinary jobs. */
+    /**
+     * An object this small is never refused. The number of calls bounds such objects, and large holders cannot shut out
+     * ordinary jobs.
+     */
     private static final int MAX_UNCOUNTED_BYTES = 32 << 10;
 
     private final long capacity;

@@ -8,13 +8,14 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
- * Bounds the sum of a node's memory pools, as Elasticsearch's parent circuit breaker does. Each pool is large enough for
- * the largest work of its kind, so together they exceed the heap. A pool has a small guaranteed minimum, and borrows the
- * rest from a half of the heap that all share with the catalog. The catalog never waits: it overdraws that half, and
- * scans then give their memory back. The other half is for the minimums, the caches and garbage. Thread-safe.
+ * Bounds the sum of a node's memory pools, as Elasticsearch's parent circuit breaker does. Each pool is large enough
+ * for the largest work of its kind, so together they exceed the heap. A pool has a small guaranteed minimum, and
+ * borrows the rest from a half of the heap that all pools share with the catalog. The catalog never waits: it overdraws
+ * that half, and scans then give their memory back. The other half is for the minimums, the caches and garbage.
+ * Thread-safe.
  */
 public final class ParentBudget {
-    /** Some pools have a least size, and would not fit the shares of a smaller heap. The sum is not safe below it. */
+    /** Some pools have a minimum size, and would not fit the shares of a smaller heap. The sum is not safe below it. */
     private static final long MIN_HEAP_BYTES = 768 << 20;
 
     private static final double SHARED_PART = 0.5;
@@ -62,7 +63,7 @@ public final class ParentBudget {
         return new Child(role, guaranteedBytes);
     }
 
-    /** One pool's standing with its parent. */
+    /** One pool's account with its parent. */
     public final class Child {
         private final Role role;
         private final long guaranteed;
@@ -73,7 +74,7 @@ public final class ParentBudget {
             this.guaranteed = guaranteed;
         }
 
-        /** Of no bytes yet. */
+        /** Returns a lease of no bytes, which can grow. */
         public Lease newLease() {
             return new Lease(this);
         }

@@ -14,11 +14,12 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
- * Runs all that makes pieces from pieces (cutting, merging, copying out) within one memory budget. Work charges the
- * current {@link MemoryAccount} as it goes, and its result stays charged until it has been sent or stored. Thread-safe.
+ * Runs the tasks that make pieces from other pieces (cutting, compacting, copying out) on the {@link CpuScheduler},
+ * within one memory budget. A task charges the current {@link MemoryAccount} as it goes, and its result stays charged
+ * until it has been sent or stored. Thread-safe.
  *
- * <p>Work is begun again if the budget is full, so it must have no effects. Whatever uses its result may wait for other
- * nodes, but never for their {@code PieceWork}: that could deadlock.
+ * <p>A task is begun again if the budget is full, so it must have no side effects. The code that uses its result may
+ * wait for other nodes, but never for their {@code PieceTaskRunner}: that could deadlock.
  */
 public final class PieceTaskRunner {
     /** Room for the largest piece twice over, its source's open blocks, and a parcel. */

@@ -70,7 +70,10 @@ class MemoryAccountingTest {
         assertThat(attempts).hasValueBetween(3, 4);
     }
 
-    /** As when a node gathers a halo supplement from itself: the cutter hands over each part, and the gatherer charges it. */
+    /**
+     * As when a node gathers a halo supplement from itself: the cutter hands over each part, and the gatherer charges
+     * it.
+     */
     @Test
     void aTaskWithoutRoomIsBegunAgainItselfAndNotTheTaskThatAnswersIt() {
         AtomicLong catalogBytes = new AtomicLong(1 << 30);
