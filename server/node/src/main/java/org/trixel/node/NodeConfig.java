@@ -154,7 +154,7 @@ public record NodeConfig(
     }
 
     public static NodeConfig read(Path path) {
-        return read(path, path.toAbsolutePath().getParent());
+        return read(path, Objects.requireNonNull(path.toAbsolutePath().getParent()));
     }
 
     /** @param folder against which the file's paths are resolved */

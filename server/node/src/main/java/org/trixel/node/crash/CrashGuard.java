@@ -1,5 +1,7 @@
 package org.trixel.node.crash;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -94,7 +96,7 @@ public final class CrashGuard {
     }
 
     private synchronized void leave(long key, Call call) {
-        ActiveJob job = active.get(key);
+        ActiveJob job = requireNonNull(active.get(key));
         job.calls().remove(call);
         if (job.calls().isEmpty()) {
             job.slot().ifPresent(table::remove);

@@ -1,5 +1,7 @@
 package org.trixel.node.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -351,7 +353,7 @@ public final class ScatterGather<T> {
                     return true;
                 }));
             } catch (ExecutionException e) {
-                Throwables.throwIfUnchecked(e.getCause());
+                Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
                 throw new IllegalStateException(e.getCause());
             } catch (RejectedExecutionException _) {
                 throw TrixelException.interrupted();

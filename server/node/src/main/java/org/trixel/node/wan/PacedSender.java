@@ -72,6 +72,7 @@ record PacedSender(WanLink link, TrafficClass trafficClass) {
             return ByteBuffer.allocate(Math.min(messageBytes - sentBytes, sender.link.sliceBytes(sender.trafficClass)));
         }
 
+        @SuppressWarnings("ByteBufferBackingArray") // The slice comes from allocate, so it is the whole array.
         private void sendSlice() {
             Duration wait = sender.link.reserve(sender.trafficClass, slice.capacity());
             if (wait.isPositive()) {

@@ -1,5 +1,7 @@
 package org.trixel.node.wan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.EvictingQueue;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -67,7 +69,7 @@ final class WanLink {
     }
 
     synchronized int sliceBytes(TrafficClass trafficClass) {
-        return controllers.get(trafficClass).sliceBytes();
+        return controllerOf(trafficClass).sliceBytes();
     }
 
     /** Says how long to wait before sending a slice. */
@@ -78,8 +80,7 @@ final class WanLink {
         bytesThisRound += bytes;
         long now = clock.get().toNanos();
         long overdue = isPinging ? now - pingedAtNanos - usualNanos : 0;
-        return Duration.ofNanos(
-                controllers.get(trafficClass).reserve(bytes, now, stretch(Math.max(queueNanos, overdue))));
+        return Duration.ofNanos(controllerOf(trafficClass).reserve(bytes, now, stretch(Math.max(queueNanos, overdue))));
     }
 
     synchronized boolean isPingDue() {
@@ -124,6 +125,10 @@ final class WanLink {
                 .forEach(congestionController -> congestionController.adjust(standing, stretch(standing), queueNanos));
         bytesThisRound = 0;
         isPinging = false;
+    }
+
+    private CongestionController controllerOf(TrafficClass trafficClass) {
+        return requireNonNull(controllers.get(trafficClass));
     }
 
     private double stretch(long queue) {

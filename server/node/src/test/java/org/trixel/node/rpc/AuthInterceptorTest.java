@@ -84,7 +84,7 @@ class AuthInterceptorTest {
 
     @BeforeEach
     void serve() throws IOException {
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
             self = new Member("self", "site", HOST, free.getLocalPort(), 1);
         }
         registerANodesRoutes();

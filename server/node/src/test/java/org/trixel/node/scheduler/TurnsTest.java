@@ -212,6 +212,7 @@ class TurnsTest {
 
     /** This is what keeps scans from crowding out the catalog's threads, and those that answer pings. */
     @Test
+    @SuppressWarnings("ThreadPriorityCheck") // The yield only gives an overlap more chance to show.
     void howeverManyScansHaveBegunNoMoreRunThanThereAreCores() {
         AtomicInteger running = new AtomicInteger();
         AtomicInteger most = new AtomicInteger();

@@ -54,14 +54,14 @@ class PacedCallTest {
     private final List<AutoCloseable> parts = new ArrayList<>();
     private final Member near = new Member("near", "a", HOST, 1, 1);
     private final List<JobFrame> replies = new ArrayList<>();
-    private RpcRoutes.Handler<ScanRequest, JobFrame> handler;
+    private RpcRoutes.Handler<ScanRequest, JobFrame> handler = (_, _, _) -> {};
     private Member far;
     private WanScheduler wanScheduler;
     private NodeConnection connection;
 
     @BeforeEach
     void connect(@TempDir Path folder) throws IOException {
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
             far = new Member("far", "b", HOST, free.getLocalPort(), 1);
         }
         Federation federation = new Federation(List.of(near, far), Tiling.DEFAULT);

@@ -1,11 +1,13 @@
 package org.trixel.node.query.merge;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -75,7 +77,7 @@ public final class ChunkResultCache {
                 .<Key, Chunk>weigher((_, chunk) -> Math.max(minBlocks, chunk.blocks()))
                 .expireAfterWrite(Duration.ofDays(1))
                 .executor(Executors.newVirtualThreadPerTaskExecutor())
-                .removalListener((_, chunk, _) -> chunk.delete())
+                .removalListener((_, chunk, _) -> requireNonNull(chunk).delete())
                 .buildAsync();
     }
 
@@ -90,7 +92,7 @@ public final class ChunkResultCache {
             return null;
         }
         Chunk chunk = new Chunk(folder.resolve(UUID.randomUUID().toString()));
-        try (OutputStream file = new java.io.FileOutputStream(chunk.file.toFile())) {
+        try (OutputStream file = new FileOutputStream(chunk.file.toFile())) {
             work.accept(frame -> {
                 // The size of a chunk by trixel is known only at its end.
                 chunk.bytes += frame.getSerializedSize();

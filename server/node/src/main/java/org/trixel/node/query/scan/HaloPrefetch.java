@@ -1,5 +1,7 @@
 package org.trixel.node.query.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -50,7 +52,7 @@ final class HaloPrefetch {
         List<Target> group = groupOf(wanted, upcoming);
         Map<Tile, GatheredSupplements> gathered = gatherAll.apply(group);
         group.stream().skip(1).forEach(target -> fetched.put(Key.of(target), gathered.get(target.tile())));
-        return gathered.get(wanted.tile());
+        return requireNonNull(gathered.get(wanted.tile()));
     }
 
     /** The memory of the supplements that have been fetched, and wait for their tiles. */

@@ -1,5 +1,7 @@
 package org.trixel.node.query.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.primitives.Longs;
@@ -131,7 +133,6 @@ public final class ScanService {
 
     /** One {@code Scan} request, and the state that its lanes share. */
     private final class Task {
-        private final ScanRequest request;
         private final JobPlan plan;
         private final Chunk chunk;
         private final byte[] quantileQuery;
@@ -144,7 +145,6 @@ public final class ScanService {
         private final TileQueue queue;
 
         Task(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
-            this.request = request;
             plan = plans.ofReference(request.getJob());
             chunk = plan.job().chunk(Longs.toArray(request.getChunkList()));
             quantileQuery = request.getQuantileQuery().toByteArray();
@@ -181,7 +181,11 @@ public final class ScanService {
             private final Map<String, HaloPrefetch> prefetches = new HashMap<>();
 
             private @Nullable ChunkScan scan;
+
+            @SuppressWarnings("NullAway.Init") // Each run of scanTiles sets it first.
             private MemoryAccount account;
+
+            @SuppressWarnings("NullAway.Init") // Likewise.
             private Preemption preemption;
 
             /**
@@ -206,7 +210,7 @@ public final class ScanService {
                         }
                     }
                     if (!covered.isEmpty()) {
-                        send(cpu.compute(share, () -> account.call(scan::drain)));
+                        send(cpu.compute(share, () -> account.call(requireNonNull(scan)::drain)));
                     }
                 } finally {
                     scan = null;
@@ -243,12 +247,13 @@ public final class ScanService {
                 if (scan == null) {
                     scan = new ChunkScan(plan.job(), chunk, quantileQuery, mayShareValues);
                 }
-                boolean wasCold = DiskWaits.happenDuring(() -> load.measure(input.tile(), () -> scan.add(input)));
+                ChunkScan current = scan;
+                boolean wasCold = DiskWaits.happenDuring(() -> load.measure(input.tile(), () -> current.add(input)));
                 if (wasCold && !share.isSmall()) {
                     recentDiskReads.note(input.tile().trixel());
                 }
                 boolean isFull = scan.bytesHeld() >= PARTIAL_BYTES;
-                Optional<Partial> partial = isFull || isDue() ? Optional.of(scan.drain()) : Optional.empty();
+                Optional<Partial> partial = isFull || isDue(current) ? Optional.of(scan.drain()) : Optional.empty();
                 // A drain keeps the state's room.
                 if (isFull) {
                     dropScan();
@@ -260,12 +265,12 @@ public final class ScanService {
              * A partial for each trixel keeps the state small, and lets the merger finish groups while scans go on.
              * Other trixels have other groups, so this sends little more; but to another site even that is too much.
              */
-            private boolean isDue() {
+            private boolean isDue(ChunkScan current) {
                 return age.isOver()
                         || (queue.isEmpty() && unfinished.size() == 1)
                         || (isByTrixel
                                 && mayShareValues
-                                && scan.groupCount() >= MIN_EARLY_GROUPS
+                                && current.groupCount() >= MIN_EARLY_GROUPS
                                 && cursor.hasEndedItsRun());
             }
 
@@ -338,7 +343,7 @@ public final class ScanService {
                 int maxTiles = Math.min(MAX_TILES_IN_HAND, Math.ceilDiv(tiles.size(), cpu.cores()));
                 Iterator<Integer> taken = new AbstractIterator<>() {
                     @Override
-                    protected Integer computeNext() {
+                    protected @Nullable Integer computeNext() {
                         OptionalInt next = unfinished.size() < maxTiles ? cursor.next() : OptionalInt.empty();
                         next.ifPresent(unfinished::add);
                         return next.isPresent() ? unfinished.getLast() : endOfData();

@@ -1,5 +1,6 @@
 package org.trixel.node.query.scan;
 
+import com.google.common.base.Predicates;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -46,7 +47,7 @@ import org.trixel.piece.cut.HaloSupplements;
  * fails with {@link ErrorCode#DATA_UNAVAILABLE}, so a node never answers from part of a tile. Not thread-safe.
  */
 final class TileInputLoader {
-    private static final Predicate<IngestUnit> EVERY_UNIT = _ -> true;
+    private static final Predicate<IngestUnit> EVERY_UNIT = Predicates.alwaysTrue();
 
     /** A patch, its entry in the header, and its share of the steps. */
     private static final int BYTES_PER_PATCH = 520;

@@ -46,7 +46,7 @@ final class MeteredReplies<Q, R> extends SimpleForwardingServerCall<Q, R> {
 
     private void releaseOnceWritten() {
         Reservation room = unflushed.getAndSet(Reservation.NONE);
-        if (room != Reservation.NONE) {
+        if (!room.equals(Reservation.NONE)) {
             connection.afterQueuedWrites(room::close);
         }
     }

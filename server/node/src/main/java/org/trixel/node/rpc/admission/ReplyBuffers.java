@@ -14,7 +14,7 @@ final class ReplyBuffers {
     private final FairSemaphore queue;
 
     ReplyBuffers(long bytes) {
-        queue = new FairSemaphore((int) Math.clamp(bytes / UNIT_BYTES, 1, Integer.MAX_VALUE / 2));
+        queue = new FairSemaphore(Math.clamp(bytes / UNIT_BYTES, 1, Integer.MAX_VALUE / 2));
     }
 
     /** Waits until there is room, or the thread is interrupted. */

@@ -42,7 +42,7 @@ public final class RequestPool {
      */
     RequestPool(String contents, long bytes, int maxWaiting, ParentBudget parent, ParentBudget.Role role, int copies) {
         this.contents = contents;
-        this.queue = new FairSemaphore((int) Math.clamp(bytes / UNIT_BYTES, 1, Integer.MAX_VALUE / 2));
+        this.queue = new FairSemaphore(Math.clamp(bytes / UNIT_BYTES, 1, Integer.MAX_VALUE / 2));
         this.maxWaiting = maxWaiting;
         this.inParent = parent.newChild(role, copies * bytes / 16);
         this.copies = copies;

@@ -1,7 +1,8 @@
 package org.trixel.node.scheduler.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -17,9 +18,9 @@ public final class MemoryPool {
     private static final int MAX_UNCOUNTED_BYTES = 32 << 10;
 
     private final long capacity;
-    private final Map<Object, Integer> holders = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, Integer> holders = new IdentityHashMap<>();
     private final ParentBudget.Child inParent;
-    private final Map<Object, ParentBudget.Lease> leases = new IdentityHashMap<>();
+    private final IdentityHashMap<Object, ParentBudget.Lease> leases = new IdentityHashMap<>();
     private long held;
 
     public interface Hold extends AutoCloseable {
@@ -69,7 +70,7 @@ public final class MemoryPool {
     private synchronized void giveBack(Object object, long bytes) {
         if (holders.merge(object, -1, Integer::sum) == 0) {
             holders.remove(object);
-            leases.remove(object).close();
+            requireNonNull(leases.remove(object)).close();
             held -= bytes;
         }
     }

@@ -84,6 +84,8 @@ public final class ParentBudget {
             return held > guaranteed && borrowed + catalogBytes.getAsLong() > maxBorrowed;
         }
 
+        @SuppressWarnings(
+                "NonAtomicVolatileUpdate") // Callers hold the parent's lock; only mustGiveWay reads without it.
         private boolean tryChange(long bytes) {
             long more = Math.max(0, held + bytes - guaranteed) - Math.max(0, held - guaranteed);
             long moreByHolders = role == Role.HOLDER ? more : 0;

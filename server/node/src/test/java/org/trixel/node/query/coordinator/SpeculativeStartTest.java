@@ -33,7 +33,7 @@ class SpeculativeStartTest {
 
     private void awaitWorker(Thread.State state) {
         while (worker.join().getState() != state && worker.join().isAlive()) {
-            Thread.yield();
+            Thread.onSpinWait();
         }
     }
 

@@ -5,6 +5,7 @@ import static org.trixel.node.data.SwathCatalog.SWATH;
 import static org.trixel.node.data.SwathCatalog.TILE;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,8 @@ import org.trixel.testing.catalog.UnreplicatedCatalog;
 class ListingMemoryTest {
     /** Sixty jobs that each listed 50 MB of batch records, outside any budget, stopped a node of 1 GiB. */
     @Test
-    void theBatchesBehindAChunksTilesAreChargedToItsMerge(@TempDir Path folder) {
+    void theBatchesBehindAChunksTilesAreChargedToItsMerge(@TempDir Path folder, @TempDir Path results)
+            throws IOException {
         try (UnreplicatedCatalog catalog = SwathCatalog.open(folder);
                 CpuScheduler cpu = new CpuScheduler(1)) {
             SwathCatalog.ingest(catalog, TILE, 10_000);
@@ -39,7 +41,14 @@ class ListingMemoryTest {
                     catalog, new DatasetLookup(catalog), Tiling.DEFAULT, new PlanMemory(cpu, JobMemory.within(heap)));
             MemoryBudget merges = new MemoryBudget(2 << 20, heap, ParentBudget.Role.HOLDER);
             MergeService merger = new MergeService(
-                    new FakeNetwork(), catalog.view(), plans, null, JobLimits.DEFAULT, cpu, merges, Duration.ZERO);
+                    new FakeNetwork(),
+                    catalog.view(),
+                    plans,
+                    new ChunkResultCache(results, () -> true),
+                    JobLimits.DEFAULT,
+                    cpu,
+                    merges,
+                    Duration.ZERO);
             // Away from the batches' tile, so that listing is all that there is to do.
             JobRecord job = JobRecord.newBuilder()
                     .setText(

@@ -18,6 +18,7 @@ class ScanListMemoryTest {
     private final ScanListMemory lists = new ScanListMemory(new ParentBudget(1L << 30, () -> 0));
 
     @Test
+    @SuppressWarnings("NullAway") // The nulls show that the refusal comes before any other part is used.
     void aScanIsRefusedBeforeItsTilesAreDecodedWhileOthersFillThePool() {
         ScanRequest request = ScanRequest.newBuilder()
                 .addAllTiles(Collections.nCopies(16_384, TileProto.getDefaultInstance()))
