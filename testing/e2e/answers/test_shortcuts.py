@@ -43,9 +43,9 @@ def test_grids_with_replaced_and_deleted_steps(mirror, landscape, seed, job_coun
     assert_most_found_something(mirror.check_all([jobs.of_grids() for _ in range(job_count)]))
 
 
-def test_status_says_that_the_vector_loops_are_in_use(mirror, landscape, seed):
-    jobs = EverydayJobs(landscape, seed)
-    mirror.check_all([jobs.of_swaths() for _ in range(3)])
+def test_status_says_that_the_vector_loops_are_in_use(mirror, landscape):
+    times = [instant(0), instant(1000)]
+    mirror.check({"from": "sounder", "time": times, "group": {"degrees": 1}, "compute": {"x": "sum(sounder.packed)"}})
     if mirror.cluster.times_logged("this processor's vectors have"):
         pytest.skip("this processor's vectors are too narrow")
     if "trixel.vectors=never" in os.environ.get("JAVA_TOOL_OPTIONS", ""):

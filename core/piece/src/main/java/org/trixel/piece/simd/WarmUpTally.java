@@ -4,7 +4,7 @@ import java.lang.System.Logger.Level;
 
 /**
  * Counts how the warm-ups of {@link VectorKernels} have ended, and sums that up as a {@link VectorUse}. It logs the
- * first success and the first failure. Thread-safe.
+ * first success and the first failure, before {@link #use} shows them. Thread-safe.
  */
 final class WarmUpTally {
     private int started;
@@ -15,22 +15,14 @@ final class WarmUpTally {
         started++;
     }
 
-    void noteSuccess() {
-        boolean isFirst;
-        synchronized (this) {
-            isFirst = succeeded++ == 0;
-        }
-        if (isFirst) {
+    synchronized void noteSuccess() {
+        if (succeeded++ == 0) {
             log("Vector loops have begun to take over from their scalar fallbacks.");
         }
     }
 
-    void noteFailure(String reason) {
-        boolean isFirst;
-        synchronized (this) {
-            isFirst = failed++ == 0;
-        }
-        if (isFirst) {
+    synchronized void noteFailure(String reason) {
+        if (failed++ == 0) {
             log("Some scans will be slower, since vector loops did not take over: " + reason + ".");
         }
     }
