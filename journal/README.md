@@ -1,0 +1,106 @@
+# The journal
+
+One page for each key decision: the problem and how we knew, the options with their numbers, the choice, and our wrong guesses. Pages are history. They keep the figures, names and
+paths of their time, so read them with [the table of old and new names](renames.md). [The documents](../docs/architecture.md) say how things are now.
+
+## Placement and durability
+
+| page | question |
+|---|---|
+| [tiles](tiles.md) | How large should a tile be? |
+| [copy-rule](copy-rule.md) | Where do copies go, and how many must exist before an acknowledgement? |
+| [halos](halos.md) | Are halos stored, or exchanged for each job? |
+| [halo-limits](halo-limits.md) | What stops a mistyped halo, and how is a widening cancelled? |
+| [long-bounds](long-bounds.md) | Where is a monthly step kept? |
+| [sweeping](sweeping.md) | When may a piece leave a disk, and what does a full disk do? |
+| [encodings](encodings.md) | How are values encoded? |
+
+## The catalog
+
+| page | question |
+|---|---|
+| [catalog](catalog.md) | Why Ratis for the order, and a replica of our own for the state? |
+| [catalog-size](catalog-size.md) | Does it hold 3 million ingests? |
+| [founding](founding.md) | What keeps wiped nodes from bootstrapping a second federation? |
+| [deaf-voters](deaf-voters.md) | Why did a site that could not hear hold up elections? |
+| [replaced-seats](replaced-seats.md) | Why did a replaced voter still lag? |
+| [ratis-log](ratis-log.md) | Which faults of Ratis's log do we work round? |
+| [starved-catalog](starved-catalog.md) | How does it keep working when its voters are short of processor time? |
+| [drain-timeout](drain-timeout.md) | What used up a drain's timeout? |
+| [pinned-carriers](pinned-carriers.md) | Why did a node go mute just after its start? |
+
+## Ingest and files
+
+| page | question |
+|---|---|
+| [streaming-ingest](streaming-ingest.md) | Who cuts an ingest: the client or a node? |
+| [verifying-loaders](verifying-loaders.md) | What can a node verify of a bulk loader's pieces? |
+| [late-writes](late-writes.md) | How is an abandoned write kept from overwriting a newer one? |
+| [ingest-speed](ingest-speed.md) | How fast is a grid ingested? |
+| [readers](readers.md) | Which libraries read the files? |
+| [meanings](meanings.md) | Which values, units and positions were misread? |
+| [times-of-observation](times-of-observation.md) | When were a file's cells observed? |
+| [hdf5-attributes](hdf5-attributes.md) | Why were sound NetCDF-4 files called damaged? |
+| [result-files](result-files.md) | How is a result larger than the heap written? |
+
+## Jobs
+
+| page | question |
+|---|---|
+| [executor](executor.md) | Why is the executor ours, and why does it pull? |
+| [exact-sums](exact-sums.md) | How are sums the same in any order? |
+| [quantiles](quantiles.md) | How are exact quantiles found without moving values? |
+| [nearest](nearest.md) | How are partners found by distance? |
+| [scheduling](scheduling.md) | How do small jobs overtake large ones? |
+| [link-priority](link-priority.md) | Who gets a full link? |
+
+## Speed
+
+| page | question |
+|---|---|
+| [scanning](scanning.md), [scan-speed](scan-speed.md), [sparse-scan](sparse-scan.md) | The main job's scan, in three rounds. |
+| [dense-scan](dense-scan.md) | How is a dense field scanned? |
+| [swath-speed](swath-speed.md) | How did swath jobs become cheaper? |
+| [job-path](job-path.md) | Where does a job's time go outside the scan? |
+| [mix](mix.md), [mix-regression](mix-regression.md) | The mixed workload's tail latency, and whether the limits on memory slowed it. |
+| [peers](peers.md) | How fast can xarray, Dask, DuckDB and Spark be made? |
+| [launcher](launcher.md), [short-commands](short-commands.md) | What does a command cost to start? |
+| [node-start](node-start.md), [node-warm-up](node-warm-up.md) | What does a node cost to start, and to warm up? |
+| [vector-module](vector-module.md) | How is the Vector API loaded? |
+
+## Growth
+
+| page | question |
+|---|---|
+| [reshaping](reshaping.md) | How does the tile map change under running jobs and ingests? |
+| [hot-tiles](hot-tiles.md) | Which tiles are split, and how? |
+| [cutting-down](cutting-down.md) | How is a piece cut down to a split tile's leaves? |
+| [rebalancing](rebalancing.md) | How do nodes come and go while little data moves? |
+| [compaction](compaction.md) | What becomes of thousands of small ingests? |
+| [collection](collection.md) | When is replaced or dropped data removed? |
+
+## Limits on what a client can cause
+
+| page | question |
+|---|---|
+| [admission-control](admission-control.md) | What bounds requests and connections? |
+| [amplification](amplification.md) | What about small requests that stored data makes large? |
+| [entry-limits](entry-limits.md) | What bounds one log entry? |
+| [job-memory](job-memory.md), [memory-preemption](memory-preemption.md) | How is a job's memory accounted for, and taken back? |
+| [cutting-memory](cutting-memory.md) | The same, for splitting and compaction. |
+| [parent-budget](parent-budget.md) | What bounds the sum of all memory pools? |
+| [poison-jobs](poison-jobs.md) | What stops a job that kills nodes anyway? |
+| [stored-state](stored-state.md) | What can stored data cost a node later? |
+
+## Testing, and the project itself
+
+| page | question |
+|---|---|
+| [reference](reference.md) | How are answers checked? |
+| [chaos](chaos.md) | How are the promises checked under faults? |
+| [simulation](simulation.md), [simulation-determinism](simulation-determinism.md) | How does the real code run in virtual time, and why did it twice not repeat? |
+| [local-cluster](local-cluster.md) | How does a federation run on one machine? |
+| [real-machines](real-machines.md) | What did faults on real machines show? |
+| [suite-time](suite-time.md) | How does the suite fit in 25 minutes? |
+| [small-machines](small-machines.md), [critical-path](critical-path.md) | Does it pass on four cores, and what does the chaos test wait for there? |
+| [renames](renames.md) | How was the code reshaped, and what were things called before? |
