@@ -16,6 +16,8 @@ All ran that series' command on 32-core EPYC VMs. *Stolen* is the number of core
 | 2, alone | `d1bcddc` with warm verifiers | 78, 88, 110 | 2.4, 0.7, 0.1 | 1.43, 1.28, 1.06 | 1.70, 1.07, 0.95 |
 | 3, in turn | `42d8abd` | 115, 110, 106, 101, 111 | under 0.1 | 1.48, 1.29, 1.20, 1.15, 1.29 | 0.83, 0.85, 0.79, 0.86, 0.87 |
 | | `9b552f9` | **105, 98, 97**, 114, 111 | 0.2, 0.5, 0.5, 0.0, 0.1 | 0.96, 1.09, 1.07, 0.99, 0.93 | **0.97, 0.97, 0.91, 0.89, 0.95** |
+| 4, in turn, another seed | `42d8abd` | 99, 110, 111, 112 | under 0.1 | 0.65, 0.51, 0.48, 0.53 | 0.92, 0.93, 0.82, 0.83 |
+| | `bae3845` | 107, 123, 121, 125 | 0.2, then under 0.1 | 0.48, 0.50, 0.45, 0.54 | 0.91, **1.09, 1.07, 0.96** |
 
 **The host's other load moves throughput far more than the code does.** In series 2, one commit on one VM went from 78 to 110 thousand as the stealing ended. Compare only runs with as much stolen.
 Those show no loss, but they are few. At `224e8c8` and in series 3 it was the newer code that had more stolen, and in series 1 the older; we cannot say whether that is chance.
@@ -41,5 +43,7 @@ No single cause took the difference:
 
 ## Left to do
 
-In series 3 the optimising compiler took a core less, and scans had one more, but a scanning core finished 5.4 to 6.0 thousand jobs an hour, against 5.9 to 6.5. In series 1 the two were alike, and
-series 2's quiet run had 6.5. So the newer nodes start faster, but their scans may run up to 8% slower afterwards. The suspect is `scripts/node.options`, which has not been timed apart.
+In series 3 a scanning core finished up to 8% fewer jobs, and we suspected `scripts/node.options`. Series 4, on a quiet host, has those options and 10% more jobs than the old code, in all four pairs.
+
+The second and third ingests of a run still take 0.1 to 0.15 s longer, and the first 0.4 s less. We take that for the verification of a loader's pieces, which is new work on their path, but have not
+timed it apart in the mix. Jobs now send a tenth of the bytes between sites, so spilling has all but stopped, and we do not know why.

@@ -37,7 +37,7 @@ before this change cannot admit nodes.
 
 ## Options that we left
 
-- **A resident helper**, as Gradle has, would remove nearly all of it. But killing a command would no longer kill the client, and users would have a daemon to manage.
+- **A resident daemon**, as Gradle has, would remove nearly all of it. But killing a command would no longer kill the client, and users would have to manage it.
 - The quick compiler alone saves another 8 to 10% of a small `run` or `ingest`, and would slow large ones.
 - Huge pages cost more (0.98 s), and the serial collector saves nothing that we could measure.
 

@@ -121,6 +121,12 @@ request has up to 16,384, so the 64 MiB that other nodes' requests may take coul
 two pools: 1/12 of the heap, and 1/32 for lists of up to 1,024 tiles. Counting each request 15 times over was the other choice, but would also have multiplied a
 quantile's question, which does not grow. Charging the lanes' budget would have missed the scans that wait for it, which are the many.
 
+## The last attack
+
+A sixth independent check, at `03c73cf`, had the protocol, both tokens and the job limits, and nodes of 1 GiB. It tried floods, slow readers and a lying loader, and two of the fifth
+check's three attacks again at a smaller size. It compared over 2,900 jobs with the reference. It got no wrong answer, lost no data and stopped no node. It left out the attack on the disks'
+reserve, above. It did find that 7 of 15 very large ingests at once ended with `CATALOG_UNAVAILABLE`, where `OVERLOADED` would be truer.
+
 ## What is left
 
 - The quotas on the catalog have [limits](../docs/guarantees.md#the-catalog-and-the-disks-reserve). Only floods of jobs were tried on real nodes, at one site, and none with a reserve of 1 GiB.

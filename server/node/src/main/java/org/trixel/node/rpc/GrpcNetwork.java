@@ -72,7 +72,8 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         this.dialer = dialer;
         this.routes = routes;
         this.rebuilding = new RebuildingPeers(
-                node -> call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()).getRebuilding(),
+                node -> call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance())
+                        .getRebuilding(),
                 dialer.health(),
                 task -> Thread.startVirtualThread(task));
         this.repairRateLimiter = new RepairRateLimiter(() -> repairBytesPerSecond

@@ -82,7 +82,8 @@ class ScatterGatherTest {
     @Test
     void nodesThatAreRebuildingAreSparedWhileOthersCanAnswer() {
         network.rebuilding.addAll(List.of(A1, A2));
-        assertThat(run(Duration.ZERO, (_, items, answers) -> answer(items, items.size(), answers))).isEmpty();
+        assertThat(run(Duration.ZERO, (_, items, answers) -> answer(items, items.size(), answers)))
+                .isEmpty();
         assertThat(asked).containsExactly(B1);
         assertThat(network.incomplete).isEmpty();
     }
@@ -90,8 +91,8 @@ class ScatterGatherTest {
     @Test
     void nodesThatAreRebuildingAreAskedForWhatNoOtherHas() {
         network.rebuilding.addAll(List.of(A1, A2));
-        List<Integer> left =
-                run(Duration.ZERO, (node, items, answers) -> answer(items, node.equals(A2) ? items.size() : 0, answers));
+        List<Integer> left = run(
+                Duration.ZERO, (node, items, answers) -> answer(items, node.equals(A2) ? items.size() : 0, answers));
         assertThat(left).isEmpty();
         assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
         assertThat(network.incomplete).contains(B1, B2).doesNotContain(A2);
