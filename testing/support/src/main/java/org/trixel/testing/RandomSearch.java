@@ -5,8 +5,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
- * How random tests draw their cases. They draw the same ones in every run, unless {@code TRIXEL_TEST_SEED} asks for
- * others, or {@code TRIXEL_TEST_EFFORT} for so many times more.
+ * The seed and the number of tries for all randomised tests. By default every run draws the same cases. The environment
+ * variable {@code TRIXEL_TEST_SEED} chooses other cases, and {@code TRIXEL_TEST_EFFORT} multiplies their number.
  */
 public final class RandomSearch {
     static final int SEED = setting("TRIXEL_TEST_SEED");

@@ -8,7 +8,10 @@ import net.jqwik.api.lifecycle.PropertyExecutionResult;
 import net.jqwik.api.lifecycle.PropertyExecutor;
 import net.jqwik.api.lifecycle.PropertyLifecycleContext;
 
-/** Makes every jqwik property follow {@link RandomSearch}; jqwik has no setting for a default seed. It finds this itself. */
+/**
+ * A jqwik lifecycle hook that gives every property the seed and the effort of {@link RandomSearch}, since jqwik has no
+ * setting for a default seed. jqwik loads it as a service, so no test needs to name it.
+ */
 public final class SeededProperties implements AroundPropertyHook {
     private static final int JQWIK_DEFAULT_TRIES = 1000;
 

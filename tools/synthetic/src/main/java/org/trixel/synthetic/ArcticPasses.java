@@ -2,7 +2,10 @@ package org.trixel.synthetic;
 
 import org.trixel.model.cells.CellPositions;
 
-/** A scanner for sea ice, which is on for the tenth of each lap that is nearest the north pole. */
+/**
+ * The track of a sea-ice scanner: an {@link Orbit} on which the instrument is switched on only for the tenth of each
+ * lap that is nearest the north pole. It makes the polar hot spot of the {@link SkewedArchive}.
+ */
 record ArcticPasses(Orbit orbit) implements ScannerTrack {
     @Override
     public int scans() {

@@ -1,8 +1,9 @@
 package org.trixel.synthetic;
 
 /**
- * A small part of a product, for the reference. A grid has three axes, and values by time, row and column; in a swath,
- * all four arrays have one element a cell.
+ * The cells of a synthetic dataset within a small region and period, as plain arrays. They are the input from which the
+ * Python reference implementation recomputes part of an answer. A grid has three axes, and values by time, row and
+ * column; in a swath, all four arrays have one element a cell.
  */
 public record Cutout(
         String dataset,

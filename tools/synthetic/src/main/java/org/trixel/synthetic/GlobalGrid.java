@@ -5,7 +5,10 @@ import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.model.dataset.RectilinearGrid;
 
-/** An evenly spaced grid over the whole sphere, in microdegrees. */
+/**
+ * An evenly spaced grid of latitudes and longitudes over the whole sphere. The {@code step} is in microdegrees, and so
+ * is the {@code inset} of the first cell's centre from the south pole and the antimeridian.
+ */
 public record GlobalGrid(int step, int rows, int columns, int inset) {
     /** With edges on the poles and the antimeridian, like a satellite product's. */
     static GlobalGrid ofCells(int step) {

@@ -3,8 +3,9 @@ package org.trixel.synthetic;
 import org.trixel.mesh.Microdegrees;
 
 /**
- * A texture that moves and changes, at the price of two array reads a cell. Copies of it, turned at random, fade in and
- * out in turn while the wind carries them; two are alive at any time, and their sum always has a variance of 1.
+ * Animates a static {@link Texture} by cross-fading, at the price of two array reads a cell. Copies of the texture,
+ * each rotated at random, fade in and out in turn while the wind carries them. Two are alive at any time, and their sum
+ * always has a variance of 1.
  *
  * @param lifeHours how long each copy lasts; even
  */

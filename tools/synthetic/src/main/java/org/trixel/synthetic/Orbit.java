@@ -8,8 +8,8 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.time.Calendar;
 
 /**
- * Where a scanner on a sun-synchronous polar orbiter looks: 705 km up, inclined by 98.2 degrees, with a swath of
- * 2,330 km. Every lap traces the same figure, further west, so one lap is worked out and the others are turned copies.
+ * The track of a scanner on a sun-synchronous polar orbiter: 705 km up, inclined by 98.2 degrees, with a swath of 2,330
+ * km. Every lap traces the same figure, further west, so one lap is computed and the others are rotated copies.
  */
 final class Orbit implements ScannerTrack {
     static final int GRANULES_A_LAP = 20;

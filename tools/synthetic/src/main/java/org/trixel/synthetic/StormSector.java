@@ -5,7 +5,10 @@ import org.trixel.mesh.Microdegrees;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.time.Calendar;
 
-/** A square of 800 km that follows a season's hurricanes, one after another, and is scanned every 20 minutes. */
+/**
+ * The track of a scanner that follows a season's hurricanes, one after another: a square of 800 km round the eye,
+ * scanned every 20 minutes.
+ */
 record StormSector(long seasonStart, double pixelKilometres) implements ScannerTrack {
     static final long STORM_MILLIS = 4 * Calendar.DAY_MILLIS;
 

@@ -24,7 +24,9 @@ import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** Brightness temperatures from a scanner on some {@link ScannerTrack}, in granules of about five minutes. */
+/**
+ * A synthetic swath dataset: brightness temperatures along a {@link ScannerTrack}, in granules of about five minutes.
+ */
 public final class SwathProduct implements SyntheticProduct {
     private static final GlobalGrid SCENE_GRID = GlobalGrid.ofCells(250_000);
     private static final int SCENE_DRIFT_MILLIS_A_MICRODEGREE = 12;

@@ -6,7 +6,10 @@ import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.time.TimeRange;
 
-/** A synthetic dataset with one variable. Any part of it can be made alone, and is the same on every machine. */
+/**
+ * A synthetic dataset with one variable, which supplies sources of cells for an ingest and cutouts for checking
+ * answers. Any part of it can be made alone, and is the same on every machine.
+ */
 public sealed interface SyntheticProduct permits GridProduct, SwathProduct {
     Dataset dataset();
 

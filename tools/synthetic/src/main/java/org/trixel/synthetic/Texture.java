@@ -3,7 +3,10 @@ package org.trixel.synthetic;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Microdegrees;
 
-/** A still, swirling pattern on the sphere, with a mean of 0 and a standard deviation of 1. */
+/**
+ * A static pattern of swirling fractal noise, computed once on a global grid, with a mean of 0 and a standard deviation
+ * of 1.
+ */
 final class Texture {
     private static final float SWIRL = 0.55f;
 

@@ -12,7 +12,10 @@ import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 
-/** Sums up an open file. It reads the positions and times, but no values. */
+/**
+ * Builds the {@link Inspection} of an open file for {@link FileReaders#inspect}. It reads positions and times, in order
+ * to count dropped cells and to find the first and last time, but it reads no variable's values.
+ */
 final class FileInspector {
     private final FileSource source;
     private final Schema schema;

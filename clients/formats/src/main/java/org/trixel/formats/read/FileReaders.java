@@ -8,10 +8,11 @@ import org.trixel.model.cells.CellSource;
 import org.trixel.model.error.TrixelException;
 
 /**
- * Opens files for ingest. Every failure is a {@link TrixelException} that names the file and the remedy.
+ * The entry point for reading scientists' files: opens a NetCDF, HDF5, Zarr or GRIB2 file as a {@link CellSource}, from
+ * which an ingest reads cells. Every failure is a {@link TrixelException} that names the file and the remedy.
  *
- * <p>Each format's package shows a file as {@link ArrayFile arrays with attributes}, and the package {@code cf} alone
- * says what they mean. {@code docs/datasets.md} gives the rules.
+ * <p>Each format's package presents a file as {@link ArrayFile arrays with attributes}, and only the package {@code cf}
+ * interprets them. {@code docs/datasets.md} gives the rules.
  */
 public final class FileReaders {
     /** The keys that {@code options} may have. */

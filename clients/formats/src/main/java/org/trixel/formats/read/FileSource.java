@@ -16,7 +16,10 @@ import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 
-/** An open file. */
+/**
+ * The {@link CellSource} that {@link FileReaders} returns. It joins a file's raw arrays with their interpretation as
+ * cells ({@link CfFile}), and runs every read through the {@link ReadErrorTranslator}. Not thread-safe.
+ */
 record FileSource(ReadErrorTranslator readErrorTranslator, ArrayFile arrays, CfFile cells) implements CellSource {
 
     static FileSource open(Path path, ReadOptions options, List<String> variables, long cacheBytes) {

@@ -13,7 +13,11 @@ import org.trixel.formats.read.hdf5.Hdf5File;
 import org.trixel.formats.read.netcdf3.Netcdf3File;
 import org.trixel.formats.read.zarr.ZarrStore;
 
-/** Tells a file's format by its content, never by its name. */
+/**
+ * Detects a file's format from its magic bytes, never from its name, and opens it with that format's reader. A folder
+ * is taken to be a Zarr store. Formats that are recognised but not read, such as HDF4 and TIFF, are refused with the
+ * command that converts them.
+ */
 final class FormatDetector {
     private static final int HEAD_BYTES = 256;
     private static final String HDF4 = "\016\003\023\001";

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * How a file would be understood. It holds only strings, numbers and lists, so it serves as JSON as it is.
+ * A dry run's report of how an ingest would understand a file: its geometry, its times, the variables that would be
+ * stored, and the reason for each that would not. It holds only strings, numbers and lists, and is printed as JSON as
+ * it is, so the names of its components are part of the command line's output.
  *
  * @param geometry {@code rectilinear}, {@code curvilinear} or {@code swath}
  * @param latitude the variable that gives it, and likewise {@code longitude} and {@code time} (empty if timeless)

@@ -13,7 +13,10 @@ import org.trixel.formats.read.cf.AbsentVariable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** Turns whatever goes wrong in reading a file into a {@link TrixelException} that names it. */
+/**
+ * The error boundary of the readers. It turns any failure in reading a file, whether a reader's own refusal or a
+ * library's exception, into a {@link TrixelException} that names the file and a remedy.
+ */
 record ReadErrorTranslator(Path file) {
 
     interface Reading<T> {

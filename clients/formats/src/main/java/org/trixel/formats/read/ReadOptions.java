@@ -10,7 +10,10 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.Durations;
 
-/** The options of {@link FileReaders}, checked. */
+/**
+ * The user's options for reading a file, parsed and validated from the strings that {@link FileReaders} is given. They
+ * are hints about coordinates and, for GRIB, the length of accumulation to read.
+ */
 record ReadOptions(CoordinateHints hints, Optional<Duration> accumulation) {
 
     static ReadOptions of(Map<String, String> options) {

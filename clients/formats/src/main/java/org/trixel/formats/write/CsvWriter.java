@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import org.trixel.model.result.ResultLayout;
 
 /**
- * Writes a header, then a line for each group: its coordinates and its values. Numbers have the fewest digits that
- * read back as the same float64, and missing is {@code NaN}.
+ * Writes a result as CSV: a header, then a line for each group with its coordinates and its values. Numbers have the
+ * fewest digits that read back as the same float64, and missing is {@code NaN}.
  */
 final class CsvWriter implements TableWriter {
     /** Turning numbers into text is the slow part, so tasks of this many values share it among the cores. */

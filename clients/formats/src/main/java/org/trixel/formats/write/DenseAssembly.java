@@ -16,7 +16,11 @@ import java.util.TreeMap;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 
-/** Writes a block at once if it is next in order. A block that comes early waits in a file of its own. */
+/**
+ * A reorder buffer for a result whose axes are all known in advance, which is any result not grouped by trixel. A block
+ * that is next in row-major order is written at once. A block that comes early waits in a scratch file of its own, so
+ * the heap holds only one block at a time. Groups that arrive twice are written once.
+ */
 final class DenseAssembly implements ResultAssembly {
     private final Path scratch;
     private final int entries;

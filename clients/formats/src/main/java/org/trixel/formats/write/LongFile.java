@@ -12,7 +12,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A list of longs that may outgrow the heap: it is added to, then sealed, then read. */
+/**
+ * A list of longs in a scratch file, for data that may outgrow the heap. Values are appended; then {@link #seal} maps
+ * the file into memory, after which they can be read by index.
+ */
 final class LongFile implements Closeable {
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 

@@ -17,8 +17,9 @@ import ucar.nc2.NetcdfFileWriter;
 import ucar.nc2.Variable;
 
 /**
- * Has the library write all of a NetCDF-3 file but the entries' values, for which it leaves room. The entries are its
- * last variables. NetCDF-3 has no 64-bit integers, so counts and fine trixel ids are float64.
+ * Has netCDF-Java write a result file's header and coordinates, leaving room for the values of the job's
+ * {@code compute} entries, which {@link NetcdfWriter} fills in. The entries are the file's last variables. NetCDF-3 has
+ * no 64-bit integers, so counts and fine trixel ids are float64.
  */
 final class NetcdfSkeleton {
     private final NetcdfFileWriter file;

@@ -12,11 +12,13 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * Writes NetCDF-3 with 64-bit offsets, the one kind that needs no C library. The library copies values a byte at a
- * time, so it writes only the {@link NetcdfSkeleton}, and the entries' values are put into the room that it leaves.
+ * Writes a result as NetCDF-3 with 64-bit offsets, the one kind of NetCDF that needs no C library. netCDF-Java copies
+ * values a byte at a time, so it writes only the {@link NetcdfSkeleton}, and this class puts the entries' values
+ * straight into the room that it leaves.
  *
  * <p>That room is the end of the file, with one entry after another. But a variable may not pass 4 GiB, so a large
- * result is stored as records: for each index along the first dimension, its coordinate and then its part of each entry.
+ * result is stored as records: for each index along the first dimension, its coordinate and then its part of each
+ * entry.
  */
 final class NetcdfWriter implements TableWriter {
     /** Not every reader takes the 4 GiB that the format allows. */

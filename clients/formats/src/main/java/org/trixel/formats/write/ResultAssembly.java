@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.util.List;
 import org.trixel.model.result.ResultBlock;
 
-/** Puts blocks that come in any order, and perhaps twice, into the order that a {@link TableWriter} needs. */
+/**
+ * Puts the blocks of a job's result into the row-major order that a {@link TableWriter} needs. Blocks arrive in any
+ * order, because mergers finish their chunks independently, and may arrive twice after a retry.
+ */
 interface ResultAssembly extends Closeable {
     void add(ResultBlock block) throws IOException;
 

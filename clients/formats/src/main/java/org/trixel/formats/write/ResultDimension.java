@@ -8,7 +8,8 @@ import org.trixel.model.result.ResultAxis;
 import org.trixel.model.time.Calendar;
 
 /**
- * An axis as every format writes it. Its values are asked for one by one, since trixel ids may not fit in memory.
+ * A dimension of a result file, with its coordinate values and CF attributes, in the form that all three writers use.
+ * The values are fetched one at a time, since the ids of a result's trixels may not fit in memory.
  *
  * @param values of its coordinate variable; a double holds each exactly
  * @param labels the same for people, and for CSV

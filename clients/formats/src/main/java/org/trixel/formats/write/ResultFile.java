@@ -14,8 +14,11 @@ import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 
 /**
- * Writes a result of any size in bounded memory, as NetCDF, Zarr or CSV. The file appears when {@link #finish} returns;
- * until then, and after {@link #close} without it, whatever was at the path stays as it was.
+ * The {@link ResultSink} that saves a job's result as NetCDF, Zarr or CSV. The client hands it blocks as they arrive
+ * from the coordinator, and it writes a result of any size in bounded memory.
+ *
+ * <p>The file appears atomically when {@link #finish} returns. Until then, and after {@link #close} without it, any
+ * earlier file at the path stays as it was. Not thread-safe.
  */
 public final class ResultFile implements ResultSink, AutoCloseable {
     private final Path path;

@@ -6,7 +6,10 @@ import java.util.Locale;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** The kinds of result file. */
+/**
+ * The formats in which a result can be saved, chosen by the ending of the file's name. Each opens its own
+ * {@link TableWriter}.
+ */
 enum ResultFormat {
     NETCDF,
     ZARR,

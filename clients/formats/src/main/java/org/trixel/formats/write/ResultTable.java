@@ -10,7 +10,10 @@ import java.util.stream.Stream;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultLayout;
 
-/** A result whose dimensions are all known, described as CF asks. */
+/**
+ * The description of a result that a {@link TableWriter} starts from: its dimensions, all of known length, its
+ * {@code compute} entries, and their CF attributes.
+ */
 record ResultTable(ResultLayout layout, List<ResultDimension> dimensions) {
     private static final Set<String> DURATIONS =
             Set.of("days", "hours", "minutes", "seconds", "milliseconds", "microseconds", "nanoseconds");

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Regroups appended values into <i>slabs</i>: rectangles of one shape that follow each other in row-major order, which
- * is what array libraries take. The last slab along a dimension may be short.
+ * Buffers a row-major stream of values into <i>slabs</i>: n-dimensional boxes of one shape, which are the units in
+ * which the NetCDF and Zarr libraries write. The last slab along a dimension may be short.
  */
 final class SlabWriter {
     private static final int VALUES_IN_MEMORY = 1 << 22;

@@ -21,8 +21,9 @@ import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 
 /**
- * Assembles a result by trixel, whose axis is known only when all blocks have come. Until then they lie on disk as
- * <i>runs</i>: groups of one period, ascending by id, each an id and then its values. Merging the runs gives the axis.
+ * An external merge sort for a result grouped by trixel, whose axis of trixel ids is known only when all blocks have
+ * arrived. Until then the blocks are kept on disk as sorted <i>runs</i>: the groups of one period in ascending order of
+ * id, each an id and then its values. Merging the runs gives the axis, and a second pass writes the values.
  */
 final class SparseAssembly implements ResultAssembly {
     private static final int VALUES_AT_ONCE = 1 << 20;

@@ -18,7 +18,11 @@ import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** A hidden folder beside a result's destination, on the same disk, where the result is built and then moved from. */
+/**
+ * Makes a result file appear atomically, by write-then-rename. The result is built in a hidden folder beside its
+ * destination, and so on the same disk; then it is synced and moved into place. The folder is removed on closing, or by
+ * a shutdown hook if the program is stopped first.
+ */
 final class StagingFolder implements Closeable {
     private final Path destination;
     private final ResultFormat format;

@@ -3,7 +3,10 @@ package org.trixel.formats.write;
 import java.io.Closeable;
 import java.io.IOException;
 
-/** Writes the groups of a {@link ResultTable} in one format. They come in row-major order, each once. */
+/**
+ * Encodes the values of a {@link ResultTable} in one file format. The caller supplies each group exactly once, in
+ * row-major order.
+ */
 interface TableWriter extends Closeable {
     /** Takes {@code values[entry][group]}, for the groups from {@code from} on. It does not keep the arrays. */
     void append(double[][] values, int from) throws IOException;

@@ -29,7 +29,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.model.result.ResultLayout;
 
-/** Writes a Zarr version 3 store, with a zstd-compressed chunk for each slab. */
+/**
+ * Writes a result as a Zarr version 3 store, with one zstd-compressed chunk for each slab of the {@link SlabWriter}. A
+ * few chunks are compressed and written in the background at a time.
+ */
 final class ZarrWriter implements TableWriter {
     private static final String METADATA = "zarr.json";
     private static final int ZSTD_LEVEL = 1;

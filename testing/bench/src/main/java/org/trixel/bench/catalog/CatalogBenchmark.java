@@ -15,8 +15,8 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /**
- * The catalog of a large archive, without any of its cells: how large it is, how fast jobs are planned on it, and what
- * it costs a new node.
+ * Measures the catalog of a large archive, which it builds from metadata alone, without any cells: the catalog's size
+ * on disk, the time to plan jobs on it, and the time and heap that a new node needs to catch up.
  *
  * @param folder for the state and the nodes
  * @param keepsState whether to leave the state there, and to use one that is there already

@@ -42,8 +42,9 @@ import org.trixel.protocol.v1.TileSetProto;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /**
- * Plays decades of an archive into a catalog, through its ordinary commands. To spare checking 180 receipts for each
- * ingest, it does so for a federation of one node. The rows are those of any federation in which no node stood in.
+ * Fills a catalog with decades of ingests, splits and jobs, through its ordinary commands. It does so for a federation
+ * of one node, to spare checking 180 receipts for each ingest. The resulting rows are those of any federation that has
+ * no hinted copies.
  */
 final class CatalogHistory implements AutoCloseable {
     private static final Duration NO_WAIT = Duration.ZERO;

@@ -5,7 +5,9 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import org.trixel.bench.run.Percentiles;
 
-/** What {@link CatalogBenchmark} measured. */
+/**
+ * The measurements of {@link CatalogBenchmark}. The names of its components are the keys of the command's JSON output.
+ */
 public record CatalogReport(State state, List<PlanTimes> planning, NewNode newNode) {
     public record State(long ingests, long splits, long diskBytes, double openSeconds) {}
 

@@ -18,7 +18,10 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** A dataset that got one step or granule at a time, each in an ingest of its own, up to the archive's end. */
+/**
+ * The history of one imaginary dataset in the catalog benchmark: one time step or granule at a time, each in an ingest
+ * of its own, up to the archive's end. It gives each ingest's times and tiles, but no cells.
+ */
 record DatasetFeed(Dataset dataset, long stepMillis, long ingests) {
     static final long END = Calendar.STANDARD.parse("2025-01-01");
     static final Tiling TILING = Tiling.DEFAULT;

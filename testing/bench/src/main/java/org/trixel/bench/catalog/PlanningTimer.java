@@ -23,8 +23,9 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
- * Times all that the coordinator and the mergers do with a job before they ask for scans, but for the log write: parsing,
- * binding, the estimate, and listing each chunk's leaves with their holders.
+ * Times the planning of jobs: everything that the coordinator and the mergers do before they ask for scans, except the
+ * write to the catalog's log. That is parsing, binding, the cost estimate, and listing each chunk's leaves with their
+ * holders.
  */
 final class PlanningTimer {
     private static final Duration NO_WAIT = Duration.ZERO;

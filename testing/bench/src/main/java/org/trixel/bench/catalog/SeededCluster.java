@@ -34,8 +34,9 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.NodeStatus;
 
 /**
- * A federation of 180 nodes, of which a bare majority of the voters run, as real processes. Their disks look as if they
- * had made a given state themselves, and purged their logs since.
+ * A local federation of 180 nodes whose catalog starts from a prepared state. Only a bare majority of the voters run,
+ * as real processes. Their disks look as if they had reached that state themselves and then purged their Raft logs, so
+ * a new node must copy the whole state.
  */
 final class SeededCluster implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofMinutes(20);

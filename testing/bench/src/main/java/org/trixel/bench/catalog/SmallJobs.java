@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Random;
 import org.trixel.model.time.Calendar;
 
-/** The mix's small jobs, at places and dates drawn evenly, so that caches help as little as possible. */
+/**
+ * Draws the small jobs whose planning the catalog benchmark times. They resemble the mixed workload's, but their places
+ * and dates are uniformly distributed, so that caches help as little as possible.
+ */
 record SmallJobs(List<DatasetFeed> feeds, Random random) {
     enum Kind {
         /** 10 degrees square, for 10 hours to 40 days: 1e5 to 1e7 cells, in up to 960 ingests of each dataset. */

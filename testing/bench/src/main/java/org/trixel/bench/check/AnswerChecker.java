@@ -25,8 +25,9 @@ import org.trixel.synthetic.Cutout;
 import org.trixel.synthetic.SyntheticProduct;
 
 /**
- * Checks answers once the timing is over: every job's count of cells, and some jobs' sampled groups, bit for bit. For
- * those it makes just the cells that the groups need, and has the reference compute them.
+ * Checks a benchmark's answers once the timing is over. Every job's count of scanned cells is checked. For a sample of
+ * the jobs, some groups of the result are also compared bit for bit: the checker regenerates just the synthetic cells
+ * that those groups need, and has the Python reference implementation compute them.
  */
 public final class AnswerChecker {
     /** The reference's time grows with the square of a group's steps. */

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What checking found.
+ * The outcome of an {@link AnswerChecker}'s run.
  *
  * @param jobsCounted had their {@code cells_scanned} checked
  * @param jobsCompared had {@code groupsCompared} groups in all compared with the reference

@@ -18,7 +18,10 @@ import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.time.Calendar;
 
-/** The groups of a result that a narrowed job has too. They are found by their coordinates, as a user would. */
+/**
+ * A few groups of a job's result that are kept for checking, with the narrowed job that computes only those groups. The
+ * groups are found in the result by their coordinates, as a user would find them.
+ */
 final class CheckWindow {
     private final BenchQuery query;
     private final List<String> columns = new ArrayList<>();

@@ -8,7 +8,10 @@ import org.trixel.mesh.Box;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Microdegrees;
 
-/** Chooses the groups of a job that the reference is to compute. Each window is the job itself, narrowed to them. */
+/**
+ * Chooses which groups of a job the reference implementation is to recompute, favouring the edges of tiles and of the
+ * region. Each choice, or window, is expressed as the job itself, narrowed to a few degrees and one period.
+ */
 final class CheckWindows {
     private static final int DEGREE = Microdegrees.PER_DEGREE;
     private static final int SIDE_DEGREES = 3;

@@ -7,7 +7,10 @@ import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 
-/** Keeps a few groups of a result for checking, and lets the rest pass. It costs next to nothing. */
+/**
+ * A {@link ResultSink} that keeps a few groups of a result for later checking and discards the rest, so that it costs
+ * next to nothing while a job is timed.
+ */
 public final class ResultSample implements ResultSink {
     private final List<CheckWindow> windows;
 

@@ -5,7 +5,10 @@ import org.trixel.synthetic.ArchiveSpec;
 import org.trixel.synthetic.SyntheticArchive;
 import picocli.CommandLine.Option;
 
-/** The synthetic data. Every step on one federation must be given the same. */
+/**
+ * The options that describe the synthetic archive. Every step of a benchmark on one federation must be given the same
+ * values.
+ */
 final class ArchiveOptions {
     @Option(names = "--days", paramLabel = "N", description = "Of hourly grids (default: 8).")
     int days = 8;

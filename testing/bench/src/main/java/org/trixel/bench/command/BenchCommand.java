@@ -39,6 +39,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
+/**
+ * {@code trixel bench}: loads the synthetic archive, times the main job alone, runs the mixed workload, and checks the
+ * answers. The other benchmarks are its subcommands.
+ */
 @Command(
         name = "bench",
         sortOptions = false,

@@ -12,7 +12,7 @@ import org.trixel.bench.run.MainJob;
 import org.trixel.bench.run.MixReport;
 import org.trixel.cli.terminal.HumanFormat;
 
-/** The benchmark's reports, for people. */
+/** Formats the reports of {@code trixel bench} as text for the terminal. */
 final class BenchReportText {
     private static final int MAX_PROBLEMS_SHOWN = 5;
 

@@ -9,6 +9,7 @@ import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
+/** {@code trixel bench catalog}: runs the {@link CatalogBenchmark}. */
 @Command(
         name = "catalog",
         description = "Fills a catalog with an archive's metadata, then times planning and a new node's start.")

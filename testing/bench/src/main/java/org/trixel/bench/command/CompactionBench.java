@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/** {@code trixel bench compaction}: runs the {@link HourlyYear} on a temporary local federation. */
 @Command(
         name = "compaction",
         sortOptions = false,

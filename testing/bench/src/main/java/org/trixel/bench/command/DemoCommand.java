@@ -34,6 +34,10 @@ import org.trixel.synthetic.SyntheticArchive;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
+/**
+ * {@code trixel demo}: starts a local federation of 15 nodes, loads synthetic rain and cloud at two sites, runs the
+ * main job at the third, checks the answer and draws it as a map.
+ */
 @Command(name = "demo", description = ExternalCommand.DEMO_SUMMARY)
 public final class DemoCommand extends StagedCommand {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);

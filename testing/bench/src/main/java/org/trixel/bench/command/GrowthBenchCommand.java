@@ -28,6 +28,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/**
+ * {@code trixel bench growth}: loads a temporary local federation, runs the {@link GrowthBenchmark} on it, and checks
+ * the answers.
+ */
 @Command(
         name = "growth",
         sortOptions = false,

@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/** {@code trixel bench skew}: runs the {@link SkewRun}, and prints its figures with splitting off and on. */
 @Command(
         name = "skew",
         sortOptions = false,

@@ -6,7 +6,10 @@ import org.trixel.cli.command.AnsweringCommand;
 import org.trixel.cli.terminal.ProgressLine;
 import picocli.CommandLine.IExitCodeGenerator;
 
-/** A long command that goes through stages, and exits with 1 if it met a wrong answer or a failure. */
+/**
+ * The base of the benchmark and demo commands. It shows a progress line for each stage, and exits with status 1 if the
+ * run met a wrong answer or a failure.
+ */
 abstract class StagedCommand extends AnsweringCommand implements IExitCodeGenerator {
     private boolean wentWell;
 

@@ -35,6 +35,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/**
+ * {@code trixel bench tail}: runs the phases of the {@link TailBenchmark}, logs every request, and checks the answers.
+ */
 @Command(
         name = "tail",
         sortOptions = false,

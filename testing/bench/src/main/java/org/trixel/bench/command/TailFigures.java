@@ -11,7 +11,7 @@ import org.trixel.bench.tail.PhaseReport;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.synthetic.ArchiveSpec;
 
-/** What {@code bench tail} found. */
+/** The output of {@code trixel bench tail}: a report for each phase, the failures, and the verdict on the answers. */
 record TailFigures(
         int cores, ArchiveSpec archive, List<PhaseReport> phases, List<String> failures, CheckVerdict check) {
     private static final List<String> HEADER = List.of(

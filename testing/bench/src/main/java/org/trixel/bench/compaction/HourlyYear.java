@@ -20,7 +20,10 @@ import org.trixel.synthetic.ArchiveSpec;
 import org.trixel.synthetic.GridProduct;
 import org.trixel.synthetic.SyntheticArchive;
 
-/** Loads the same rain twice, in one ingest and hour by hour, and compares scans of the two before and after compaction. */
+/**
+ * Measures what compaction gains. It loads the same rain twice, in one ingest and hour by hour, and compares the scan
+ * times and sizes of the two datasets before and after compaction.
+ */
 public final class HourlyYear {
     private static final int INGESTS_AT_ONCE = 8;
     private static final Duration POLL = Duration.ofMillis(500);

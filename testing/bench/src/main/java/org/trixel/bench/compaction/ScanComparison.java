@@ -21,8 +21,8 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.synthetic.GridProduct;
 
 /**
- * Times a job on two datasets that hold the same cells. They take turns, so that a busy machine slows both alike,
- * and a third as many runs go before to warm up.
+ * Times the same job on two datasets that hold the same cells, and checks that the answers agree. The runs alternate
+ * between the datasets, so that a busy machine slows both alike. A third as many untimed runs come first, as a warm-up.
  */
 public record ScanComparison(TrixelClient client, GridProduct bulk, GridProduct hourly, int repeats) {
     /** A series takes so little time that it needs more runs, to warm up and to be steady. */

@@ -26,7 +26,10 @@ import org.trixel.synthetic.ArchiveSpec;
 import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.synthetic.SyntheticProduct;
 
-/** Times snapshots, jobs and small ingests on links that a bulk ingest at the first site, or a refill, saturates. */
+/**
+ * Measures the latency of job submissions, jobs and small ingests while the links between sites are saturated, by a
+ * bulk ingest at the first site or by the re-replication of a wiped site.
+ */
 public final class LinkBenchmark {
     private static final long HOUR_MILLIS = 3_600_000;
     private static final int LOADERS = 2;

@@ -12,7 +12,10 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.TaskGroup;
 
-/** Repeats some requests side by side for a while, and prints their times and what the links carried. */
+/**
+ * One phase of the {@link LinkBenchmark}. It repeats several requests concurrently for a fixed time, then prints their
+ * latencies and the throughput of each link.
+ */
 final class LinkPhase {
     private static final Duration PAUSE = Duration.ofMillis(50);
 

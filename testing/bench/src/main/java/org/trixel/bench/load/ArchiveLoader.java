@@ -20,7 +20,9 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.synthetic.SyntheticProduct;
 
-/** Puts products into a federation by the ordinary ingest path, a day an ingest. */
+/**
+ * Loads synthetic datasets into a federation by the ordinary ingest path, one day to an ingest, and reports the speed.
+ */
 public final class ArchiveLoader {
     /** What an ingest's batches may need. */
     private static final long HEAP_AN_INGEST = 800L << 20;

@@ -17,7 +17,10 @@ import org.trixel.synthetic.ArchiveSpec;
 import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.synthetic.SyntheticProduct;
 
-/** What verifying a loader's pieces costs a coordinator, beside checking their checksums and bounds alone. One day of each field. */
+/**
+ * Measures the processor time that a coordinator spends on verifying a bulk loader's pieces, against that of checking
+ * only their checksums and bounds. It uses one day of each synthetic dataset.
+ */
 public final class VerifyBenchmark {
     private static final int RUNS = 15;
 

@@ -18,7 +18,10 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 
-/** A granule whose one variable is each cell's own index, as a float32. The file has all latitudes, longitudes and times, as longs. */
+/**
+ * Reads the points that {@code compare.py} wrote as a swath's granule, whose one variable is each cell's own index as a
+ * float32. The file holds all the latitudes, then the longitudes, then the times, as longs.
+ */
 record PointFile(String name, LongBuffer numbers) implements CellSource {
     static final Schema SCHEMA = new Schema(
             new Geometry.Swath(),

@@ -12,8 +12,9 @@ import org.trixel.synthetic.GridProduct;
 import org.trixel.synthetic.SyntheticArchive;
 
 /**
- * Hands the synthetic grids to {@code testing/bench/peers}: {@code Export SEED DEGREES DATASET DAY} writes that day to standard
- * output, as little-endian floats by hour, row and column.
+ * Exports the synthetic grids for the scripts in {@code testing/bench/peers}, so that the other systems get the same
+ * data. {@code GridExport SEED DEGREES DATASET DAY} writes that day to standard output, as little-endian floats by
+ * hour, row and column.
  */
 public final class GridExport {
     private GridExport() {}

@@ -11,7 +11,10 @@ import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 
-/** A whole result by time, latitude and longitude, put together in memory as the peers' are. */
+/**
+ * A {@link ResultSink} that collects a whole result in memory, by time, latitude and longitude, as the systems that
+ * Trixel is compared with do.
+ */
 final class HeldResult implements ResultSink {
     private double[][] entries = {};
 

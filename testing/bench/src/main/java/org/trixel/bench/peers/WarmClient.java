@@ -18,8 +18,9 @@ import org.trixel.formats.read.FileReaders;
 import org.trixel.node.process.Logging;
 
 /**
- * A client that stays up between requests, as the peers' processes do. It reads a JSON request a line, and answers
- * each with a line that says how long it took.
+ * A long-lived client for the comparison with other systems, whose processes also stay up, so that no timing includes
+ * the start of a JVM. It reads one JSON request a line from standard input, and answers each with a line that says how
+ * long it took.
  */
 public final class WarmClient {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);

@@ -10,7 +10,8 @@ import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.synthetic.SyntheticProduct;
 
 /**
- * A masked aggregate: the one shape that all of the benchmark's jobs have.
+ * A job of the benchmarks. All have one shape, a masked aggregate: the mean and the count of a driving dataset's
+ * variable, over the cells where a condition on one joined dataset holds.
  *
  * @param time whole hours
  * @param region on whole degrees, if the job makes a map

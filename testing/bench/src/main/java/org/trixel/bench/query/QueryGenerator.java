@@ -11,7 +11,10 @@ import org.trixel.synthetic.SwathProduct;
 import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.synthetic.SyntheticProduct;
 
-/** Draws the jobs of the mix. Popular places and recent dates come most often, and no threshold comes twice. */
+/**
+ * Draws the jobs of the mixed workload at random. Places and dates follow Zipf's law, so popular places and recent
+ * dates come most often. Each job has a random threshold, so no two jobs are the same.
+ */
 public final class QueryGenerator {
     private static final int PLACES = 1000;
     private static final int DEGREE = Microdegrees.PER_DEGREE;

@@ -2,7 +2,10 @@ package org.trixel.bench.query;
 
 import java.util.Locale;
 
-/** What a job of the benchmark is for. */
+/**
+ * The kinds of job that the benchmarks report separately. The order matters: those from {@link #REGIONAL_MAP} on are
+ * small jobs.
+ */
 public enum QueryKind {
     MAIN,
     DAILY_MAP,

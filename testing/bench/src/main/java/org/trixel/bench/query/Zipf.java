@@ -3,7 +3,10 @@ package org.trixel.bench.query;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 
-/** Ranks from 0, each as likely as the inverse of its place: Zipf's law with exponent 1. */
+/**
+ * Draws ranks from Zipf's distribution with exponent 1: rank r, counted from 0, has a probability proportional to 1 /
+ * (r + 1).
+ */
 final class Zipf {
     private final double[] cumulative;
 

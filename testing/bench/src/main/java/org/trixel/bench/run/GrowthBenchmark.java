@@ -28,7 +28,10 @@ import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.synthetic.SyntheticArchive;
 
-/** Grows a local federation by a tenth under a steady stream of small jobs. One use only. */
+/**
+ * Measures rebalancing. It adds a tenth more nodes to a local federation under a steady stream of small jobs, and
+ * reports the bytes that moved and the jobs' latency before, during and after. An instance can be run only once.
+ */
 public final class GrowthBenchmark {
     private static final Duration POLL = Duration.ofMillis(500);
     private static final int USERS = 500;

@@ -14,7 +14,10 @@ import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
 import org.trixel.synthetic.SyntheticArchive;
 
-/** Times the main job alone, from its submission to the last byte of its result. */
+/**
+ * Times the <i>main job</i> (mean rain under a clear sky, for each degree and day) on an otherwise idle federation,
+ * from its submission to the last byte of its result.
+ */
 public final class MainJob {
     private static final int WARM_UPS = 3;
     private static final int WINDOWS = 4;

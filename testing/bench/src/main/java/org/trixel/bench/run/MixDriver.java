@@ -29,8 +29,9 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.synthetic.SyntheticArchive;
 
 /**
- * Drives the mix: a closed loop of large jobs, small jobs that arrive at random whether or not the last have finished,
- * and a steady ingest. Its threads only wait, but for the ingest's. One use only.
+ * The load generator of the mixed workload, or <i>mix</i>: a closed loop of large jobs, an open loop of small jobs that
+ * arrive as a Poisson process, and a steady ingest. Its threads only wait, except those that generate the ingest's
+ * cells. An instance can be run only once.
  */
 public final class MixDriver {
     private static final int USERS = 500;

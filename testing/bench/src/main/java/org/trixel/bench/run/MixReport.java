@@ -9,7 +9,7 @@ import org.trixel.bench.query.BenchQuery;
 import org.trixel.synthetic.SyntheticArchive;
 
 /**
- * What one driver measured in the mix's timed part.
+ * The latencies and throughput that one {@link MixDriver} measured in the timed part of its run.
  *
  * @param start and {@code end} of the timed part, in seconds since 1970
  * @param small waits from when each job was due

@@ -10,7 +10,8 @@ import org.trixel.bench.setup.DriverPart;
 import org.trixel.synthetic.SyntheticArchive;
 
 /**
- * The mix, scaled from its full size on 180 cores.
+ * The parameters of the mixed workload. Job sizes and rates are defined for a federation of 180 cores, and are scaled
+ * in proportion to {@code cores}.
  *
  * @param largeJobs in flight at all times, over all parts
  * @param smallLoad multiplies the rate of small jobs

@@ -3,7 +3,9 @@ package org.trixel.bench.run;
 import java.util.Collection;
 import java.util.List;
 
-/** Of some waits, in seconds. Each is one of them, by nearest rank; all are 0 if there were none. */
+/**
+ * The median, 99th percentile and maximum of some latencies, in seconds, by nearest rank. All are 0 if there were none.
+ */
 public record Percentiles(int count, double p50, double p99, double max) {
     public static Percentiles of(Collection<Double> seconds) {
         List<Double> sorted = seconds.stream().sorted().toList();

@@ -17,7 +17,8 @@ import org.trixel.bench.query.QueryKind;
 import org.trixel.client.JobReport;
 
 /**
- * One job or ingest of the mix, once it is over.
+ * The record of one finished job or ingest in a benchmark. Its latency counts from when it was due, which avoids
+ * coordinated omission.
  *
  * @param start when it was due, however late it was sent
  * @param error empty unless it failed

@@ -11,8 +11,8 @@ import org.trixel.client.TrixelClient;
 import org.trixel.protocol.security.ClientTokens;
 
 /**
- * Clients spread evenly over a federation's nodes, and so over its sites. Each starts at its own node, and fails over
- * to those listed after it.
+ * The clients of a benchmark's simulated users, spread evenly over a federation's nodes and so over its sites. Each
+ * starts at its own node, and fails over to those listed after it.
  */
 public final class ClientPool implements AutoCloseable {
     /** Each has a thread and a connection of its own. */

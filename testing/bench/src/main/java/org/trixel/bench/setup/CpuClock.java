@@ -2,7 +2,7 @@ package org.trixel.bench.setup;
 
 import java.time.Duration;
 
-/** The processor time that this process has used since the clock was made. */
+/** A stopwatch of processor time: the time that all threads of this process have used since the clock was made. */
 public final class CpuClock {
     private final Duration start = total();
 

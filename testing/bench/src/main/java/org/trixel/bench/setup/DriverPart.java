@@ -3,7 +3,10 @@ package org.trixel.bench.setup;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** One of several drivers that share the work, counted from 1. */
+/**
+ * One driver process's share of a benchmark's load, where several machines generate it: part {@code number} of
+ * {@code count}, counted from 1.
+ */
 public record DriverPart(int number, int count) {
     public static final DriverPart WHOLE = new DriverPart(1, 1);
 

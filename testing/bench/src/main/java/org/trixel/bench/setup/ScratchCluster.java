@@ -8,7 +8,10 @@ import java.nio.file.Path;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 
-/** A local federation in a new folder. Closing stops it and removes the folder, unless it is to be kept. */
+/**
+ * A temporary local federation in a new folder. Closing stops it and removes the folder, unless {@link #keep} was
+ * called.
+ */
 public final class ScratchCluster implements AutoCloseable {
     private final Path folder;
     private final LocalCluster cluster;

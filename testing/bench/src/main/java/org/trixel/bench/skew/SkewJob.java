@@ -9,7 +9,10 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.synthetic.SkewedArchive;
 import org.trixel.synthetic.SyntheticProduct;
 
-/** A daily map of one scanner's pixels, wherever the nearest of another's is warm. */
+/**
+ * A named job of the skew benchmark: a daily map of one scanner's pixels, wherever the nearest pixel of a second
+ * scanner is warm.
+ */
 record SkewJob(String name, BenchQuery query) {
     private static final Box ARCTIC = new Box(66_000_000, 90_000_000, -180_000_000, 180_000_000);
 

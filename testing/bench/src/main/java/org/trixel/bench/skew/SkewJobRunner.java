@@ -21,7 +21,10 @@ import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 import org.trixel.protocol.v1.Traffic;
 
-/** Runs jobs, and compares every answer, whole and bit for bit, with the first that the same job gave. Thread-safe. */
+/**
+ * Runs the skew benchmark's jobs, and compares every answer, whole and bit for bit, with the first that the same job
+ * gave. That shows that splitting changes no answer. Thread-safe.
+ */
 final class SkewJobRunner {
     private static final int WINDOWS = 4;
 

@@ -32,7 +32,10 @@ import org.trixel.protocol.v1.TileSelectionProto;
 import org.trixel.synthetic.SkewedArchive;
 import org.trixel.synthetic.SyntheticProduct;
 
-/** Loads a skewed archive with splitting off and measures; turns it on while jobs run; and measures again. */
+/**
+ * Measures what the automatic splitting of hot tiles gains. It loads a {@link SkewedArchive} with splitting off and
+ * measures, turns splitting on while jobs run, and measures again once the tile map has settled.
+ */
 public final class SkewRun {
     private static final int SITES = 3;
     private static final int MAX_TILES = 10_000;

@@ -12,7 +12,10 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 
-/** Times a write to the catalog's log through each node in turn, until closed. To describe a dataset takes one. */
+/**
+ * Measures the latency of writes to the catalog's log in the background, through each node in turn, until it is closed.
+ * The probe is a request to describe a dataset, which takes one such write.
+ */
 final class CatalogProbe implements AutoCloseable {
     static final String KIND = "catalog_write";
     private static final Duration GAP = Duration.ofMillis(400);

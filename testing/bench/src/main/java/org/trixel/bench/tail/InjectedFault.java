@@ -15,7 +15,10 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.NodeStatus;
 
-/** What a phase does to local nodes. Closing puts it right. */
+/**
+ * The fault that a {@link TailPhase} injects into local nodes: a small page cache, or a frozen or killed node. Closing
+ * undoes it.
+ */
 interface InjectedFault extends AutoCloseable {
     InjectedFault NONE = () -> {};
     String CACHED_PART = "0.25";

@@ -11,7 +11,10 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.TaskGroup;
 
-/** Watches what the processes of local nodes use. Memory and reads are known on Linux only, and are 0 elsewhere. */
+/**
+ * Samples the memory, disk reads and processor time of local nodes' processes during a phase. Memory and reads are
+ * known on Linux only, and are 0 elsewhere.
+ */
 public final class NodeWatch implements AutoCloseable {
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
     private static final Duration AFTER_CANCELLING = Duration.ofMillis(500);

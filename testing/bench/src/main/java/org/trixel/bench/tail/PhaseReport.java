@@ -10,7 +10,8 @@ import org.trixel.bench.run.TimedRequest;
 import org.trixel.model.error.ErrorCode;
 
 /**
- * What one phase measured. Its waits are those of everything that was in flight during the timed part.
+ * The measurements of one {@link TailPhase}. Its latencies cover every request that was in flight during the timed
+ * part.
  *
  * @param spilledJobs large ones that had bytes sent between sites
  * @param nodes null unless the nodes are on this machine

@@ -17,7 +17,10 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.synthetic.SyntheticArchive;
 
-/** Runs the mix in one {@link TailPhase} after another, on an archive that is loaded. */
+/**
+ * Measures tail latency by running the mixed workload under the conditions of one {@link TailPhase} after another. The
+ * synthetic archive must already be loaded.
+ */
 public final class TailBenchmark {
     /** More than a node runs and queues for one user. */
     private static final int FLOOD_JOBS = 400;

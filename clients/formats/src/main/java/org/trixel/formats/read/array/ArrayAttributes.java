@@ -9,7 +9,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An array's attributes. Formats differ in the types that they give them, so the reader says which it expects.
+ * The attributes of an array or a group. Formats store the same attribute with different types, a number as text for
+ * example, so the caller asks for the type that it expects and the value is converted.
  *
  * @param values lists of strings and numbers; an unsigned 64-bit number may be given as a long with the same bits
  */

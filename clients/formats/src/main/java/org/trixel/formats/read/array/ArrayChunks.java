@@ -3,7 +3,11 @@ package org.trixel.formats.read.array;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** An array's numbers, in equal boxes that are each read whole. This is all that a format has to provide. */
+/**
+ * Access to an array's stored numbers by chunk: a box of fixed shape that is read and decompressed whole, as in HDF5
+ * and Zarr. It is the only interface that a format must implement to supply numbers; {@link ArrayReader} builds reads
+ * of any box on top of it.
+ */
 public interface ArrayChunks {
     /** The lengths of every chunk, even of those that overhang the array's edge. */
     int[] shape();

@@ -2,7 +2,11 @@ package org.trixel.formats.read.array;
 
 import java.util.List;
 
-/** @param id tells apart dimensions of one name in different groups */
+/**
+ * One dimension of a {@link FileArray}. Two arrays share a dimension if these records are equal.
+ *
+ * @param id tells apart dimensions of one name in different groups
+ */
 public record ArrayDimension(String id, String name, int length) {
     private static final String UNNAMED = "";
 

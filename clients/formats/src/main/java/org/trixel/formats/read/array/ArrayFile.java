@@ -7,7 +7,8 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * A file of any format, seen as named arrays with attributes. Nothing here knows what the attributes mean.
+ * An open file of any format, seen as named arrays with attributes. Each format's reader produces one, and
+ * {@code CfFile} interprets it; nothing here knows what the attributes mean.
  *
  * @param groupAttributes by each group's path, as {@link FileArray#group} gives it, so the global ones are under a
  *     slash. They may be read only when asked for.

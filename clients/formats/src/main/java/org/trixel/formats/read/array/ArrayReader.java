@@ -5,7 +5,8 @@ import java.io.IOException;
 import java.util.Arrays;
 
 /**
- * Reads boxes of an array through a {@link ChunkCache}.
+ * Reads any box (a hyperslab, in HDF5's term) of an array, by copying from the chunks that it overlaps. Decoded chunks
+ * are kept in a {@link ChunkCache} until the rest of them has been read.
  *
  * <p>If chunks span many time steps, one step touches far more than the cache holds, and whole chunks would be evicted
  * before their second use. So only a <i>part</i> of each is kept: as many steps as let one step's parts all fit.

@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.FloatArrayPool;
 
 /**
- * Chunks, or parts of them, that have been decoded but not wholly read. Ingest reads each number once, so an entry
- * leaves as soon as it has been read out; beyond that the least recently used goes first. Not thread-safe.
+ * A cache of decompressed chunks, or parts of chunks, shared by the arrays of one open file. An ingest reads each
+ * number once, so an entry is dropped as soon as all its numbers have been read; when the cache is full, the least
+ * recently used entry is evicted. It also holds the file's reusable buffers. Not thread-safe.
  */
 public final class ChunkCache {
     /** Covers the key and the map's entry, which matter where chunks are tiny. */

@@ -13,7 +13,10 @@ import java.util.zip.DataFormatException;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.Inflater;
 
-/** The compressors that HDF5 and Zarr share. None gives more than {@code limit} bytes, whatever its input claims. */
+/**
+ * The decompressors and the byte shuffle that HDF5's filters and Zarr's codecs have in common. No decompressor returns
+ * more than {@code limit} bytes, whatever its input claims, so a corrupt chunk cannot exhaust the heap.
+ */
 public final class ChunkCompression {
     private static final int BLOSC_HEADER_BYTES = 16;
 

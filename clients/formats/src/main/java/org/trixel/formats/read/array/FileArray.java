@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * One variable of a file.
+ * One array of a file (a NetCDF variable, an HDF5 dataset or a Zarr array) with its dimensions, attributes and content.
+ * An array that cannot be read has {@link Opaque} content, which carries the reason, so that the file's other arrays
+ * stay usable.
  *
  * @param group the path of its group, with a slash at each end; only a slash for the root
  */

@@ -6,7 +6,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
-/** Reads parts of a file, and refuses any that lies past its end: it is never padded with zeros. */
+/**
+ * Bounds-checked positional reads of a file. A read past the end is refused as a truncated file, and never padded with
+ * zeros.
+ */
 public final class FileBytes implements Closeable {
     /** The JDK reads through a native buffer as large as the request, which should stay in the processor's cache. */
     private static final int SLICE_BYTES = 128 << 10;

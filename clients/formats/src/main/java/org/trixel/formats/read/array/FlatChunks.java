@@ -3,7 +3,10 @@ package org.trixel.formats.read.array;
 import java.io.IOException;
 import java.util.Arrays;
 
-/** An array stored plainly in row-major order, cut into chunks that suit one read each. */
+/**
+ * Presents an array that is stored uncompressed in row-major order, as in NetCDF-3 and contiguous HDF5 datasets, as
+ * chunks. The file has no chunks, so they are chosen here, with a size that suits one read.
+ */
 public final class FlatChunks implements ArrayChunks {
     private static final int CHUNK_BYTES = 256 << 10;
 

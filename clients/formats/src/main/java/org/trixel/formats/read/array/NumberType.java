@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;
 
-/** How one number is stored. */
+/** The type of an array's stored numbers, before any unpacking: an integer or an IEEE float of some width. */
 public enum NumberType {
     INT8(1),
     UINT8(1),

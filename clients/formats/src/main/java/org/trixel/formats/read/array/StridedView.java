@@ -5,8 +5,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Numbers laid out in a byte array. Copying between two layouts cuts, transposes, flips (a negative stride) and
- * repeats (a stride of 0).
+ * An n-dimensional view of numbers in a byte array, given by an offset and a stride for each dimension, as in numpy.
+ * Copying from one view to another can slice, transpose, flip (a negative stride) and broadcast (a stride of 0).
  *
  * @param strides in bytes, as is {@code offset}
  */

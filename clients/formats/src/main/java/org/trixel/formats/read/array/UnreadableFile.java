@@ -2,7 +2,10 @@ package org.trixel.formats.read.array;
 
 import com.google.errorprone.annotations.FormatMethod;
 
-/** Why a file, or one variable of it, cannot be read correctly. The file's name is added where this is caught. */
+/**
+ * Thrown when a file, or one variable of it, cannot be read correctly. The message gives the reason and the remedy, and
+ * is written to follow "Cannot read FILE: ", which {@code ReadErrorTranslator} puts before it.
+ */
 public final class UnreadableFile extends RuntimeException {
     @FormatMethod
     public UnreadableFile(String format, Object... arguments) {

@@ -16,7 +16,11 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** Tells which variables are sums over time, and over how long. */
+/**
+ * Recognises variables that are sums over time, such as accumulated rainfall, and finds the length of time that each
+ * step sums. The dataset's schema records that length, so that hourly and six-hourly totals are never mixed in one
+ * series.
+ */
 final class Accumulations {
     private static final Pattern AMOUNT =
             Pattern.compile("(?i)(precipitation|rainfall|snowfall)_amount|_wrt_time|accumulat");

@@ -14,7 +14,10 @@ import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
 
-/** Looks up a file's arrays as CF and users name them. */
+/**
+ * An index of a file's arrays by path. It resolves the references that CF attributes such as {@code coordinates} and
+ * {@code bounds} make to other arrays, searching from the nearest group upwards, and also the names that a user types.
+ */
 final class ArrayDirectory {
     private final Map<String, FileArray> byPath = new LinkedHashMap<>();
     private final Set<String> bounds = new HashSet<>();

@@ -7,7 +7,9 @@ import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.model.dataset.GridAxes;
 
 /**
- * Some dimensions laid out as rows and columns, in the order in which they are handed out.
+ * Maps a file's dimensions onto the rows and columns in which an ingest reads cells. It can flatten several dimensions
+ * into rows, and reorder the rows and columns of a rectilinear grid into the dataset's order. {@link PlaneReader} reads
+ * an array through it.
  *
  * @param rowDimensions row-major; with none, there is one row
  * @param fileRows for each row, its index in the file; empty to keep the file's order

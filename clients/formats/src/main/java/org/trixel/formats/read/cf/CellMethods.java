@@ -8,7 +8,10 @@ import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
 
-/** Reads what a variable's {@code cell_methods} say of time. */
+/**
+ * Parses a variable's CF {@code cell_methods} attribute for the methods, such as mean or sum, that were applied over
+ * time.
+ */
 final class CellMethods {
     /** One entry: its names, its method, and a climatology's "within". */
     private static final Pattern ENTRY = Pattern.compile("((?:\\w++:\\s*+)++)(\\w++)(\\s+within)?");

@@ -25,7 +25,15 @@ import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 
-/** The cells of a file's arrays, as the CF conventions place them. Not thread-safe. */
+/**
+ * Interprets an {@link ArrayFile} by the CF conventions, as a dataset's schema, units (time steps or a granule) and
+ * cells. The constructor does all the interpreting, and refuses a file whose meaning is in doubt; values are read
+ * later, in bands of rows, as the ingest asks for them. Not thread-safe.
+ *
+ * <p>In order: {@link ProductAttributes} restates other conventions as CF, {@link ProjectedPositions} adds positions to
+ * projected grids, {@link VariableSelection} chooses variables that share their coordinates, {@link FileUnits} reads
+ * the time steps, and {@link FileGeometry} tells a grid from a swath.
+ */
 public final class CfFile {
     private final ArrayDirectory directory;
     private final VariableSelection selection;

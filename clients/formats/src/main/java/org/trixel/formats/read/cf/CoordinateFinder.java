@@ -14,7 +14,10 @@ import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
-/** Finds each variable's latitude, longitude and time, from the user's hints or else as CF says. */
+/**
+ * Finds the arrays that give a variable's latitude, longitude and time, and returns them as a {@link CoordinateFrame}.
+ * The user's hints come first, and then CF's rules. If two candidates fit equally well, the variable is refused.
+ */
 final class CoordinateFinder {
     private static final int MAX_DATE_FIELDS = 7;
 

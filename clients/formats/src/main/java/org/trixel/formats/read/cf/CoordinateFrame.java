@@ -8,7 +8,9 @@ import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
 
 /**
- * The coordinates that place a variable's values in space and time.
+ * The coordinate arrays that place a variable's values in space and time. Their dimensions decide the geometry: the
+ * variable is a swath if time runs along a dimension of the positions. Any other dimension of the variable, such as
+ * pressure level, is called a <i>further</i> dimension.
  *
  * @param ignoredDimensions without a clock, the time dimensions of length 1: the step is dated by attributes, or is
  *     declared timeless

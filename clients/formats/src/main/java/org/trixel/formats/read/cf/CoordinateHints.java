@@ -4,7 +4,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What the user says of position and time, where the file does not say.
+ * The user's options that name a file's coordinates, or say how to read its times. They take precedence over the file's
+ * attributes.
  *
  * @param time none; one variable with CF's units; such a reference time and the offsets from it; or date fields from
  *     the year down

@@ -4,7 +4,10 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import org.trixel.formats.read.array.FileArray;
 
-/** What a coordinate can stand for, and how CF tells. */
+/**
+ * The three coordinates that a cell needs, each with the tests of units, standard name and name by which an array is
+ * recognised as that coordinate.
+ */
 enum CoordinateRole {
     LATITUDE("degrees?[_ ]?n(orth)?", "lat|latitude"),
     LONGITUDE("degrees?[_ ]?e(ast)?", "lon|long|longitude"),

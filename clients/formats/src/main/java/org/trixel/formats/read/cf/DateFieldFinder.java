@@ -9,7 +9,10 @@ import java.util.stream.Collectors;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** Finds times that are split over one group's variables, as in GPM's {@code ScanTime} and ocean colour's swaths. */
+/**
+ * Finds times that are stored as separate arrays of year, month, day and so on in one group, as in GPM's
+ * {@code ScanTime} and in ocean colour's swaths. It is used where a file has no CF time coordinate for its cells.
+ */
 final class DateFieldFinder {
     private static final List<String> TO_THE_SECOND =
             List.of("year", "month", "day|dayofmonth", "hour", "minute", "second");

@@ -3,7 +3,9 @@ package org.trixel.formats.read.cf;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
-/** Dates as attributes hold them: ISO 8601, with or without its separators, and in UTC unless they say otherwise. */
+/**
+ * Parses the dates found in attributes: ISO 8601, with or without its separators, and in UTC unless they give a zone.
+ */
 final class DateText {
     private static final String DATE = "(\\d{4}-\\d\\d?-\\d\\d?|\\d{8})";
     private static final Pattern DATE_ALONE = Pattern.compile(DATE + " ?(?:Z|UTC)?");

@@ -7,7 +7,11 @@ import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
 
-/** Says what the values of a further dimension stand for, since equal numbers may be other levels or other members. */
+/**
+ * Describes what the values along a further dimension, such as level or ensemble member, stand for. The schema keeps
+ * the description and compares it with later files', since equal numbers may mean other levels (hPa or metres) or other
+ * members.
+ */
 final class DimensionMeanings {
     private DimensionMeanings() {}
 

@@ -6,7 +6,10 @@ import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** The calendars of CF, and how a time counted in each becomes one of a dataset's {@link Calendar}. */
+/**
+ * The CF calendars that a file may use, each with the conversion of its times to the {@link Calendar} that a dataset
+ * keeps.
+ */
 enum FileCalendar {
     /** Julian until 4 October 1582, and Gregorian from the next day, 15 October. */
     STANDARD(Calendar.STANDARD),

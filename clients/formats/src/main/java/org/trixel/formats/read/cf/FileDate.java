@@ -11,8 +11,9 @@ import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /**
- * Dates variables that have no time coordinate, from the file's attributes. They pass as timeless only if nothing in the
- * file looks like a time of observation: a timeless unit turns up in every period, and the next file replaces it.
+ * Finds the time of variables that have no time coordinate, from attributes such as {@code time_coverage_start}. The
+ * variables are accepted as timeless only if nothing in the file looks like a time of observation. A mistake there
+ * would be costly: a timeless unit matches in every period, and the next file replaces it.
  *
  * @param groups the attributes of each group
  */

@@ -17,7 +17,10 @@ import org.trixel.model.cells.PositionDigest;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.GridAxes;
 
-/** A file's geometry, and the order in which its cells are handed out. */
+/**
+ * A file's geometry (a rectilinear grid, a curvilinear grid or a swath), worked out from its coordinates, and the
+ * layout in rows and columns in which an ingest reads its cells.
+ */
 record FileGeometry(Geometry geometry, ArrayPlane plane) {
     /** A row, and an axis, must fit in memory many times over. */
     private static final int MAX_ROW = 1 << 22;

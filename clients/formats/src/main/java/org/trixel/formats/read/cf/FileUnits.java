@@ -15,7 +15,10 @@ import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.TimeRange;
 
-/** A file's units: a grid's time steps, or a swath's one granule. */
+/**
+ * The units of ingest that a file holds: a grid's time steps, with their bounds if it has any, or a swath's one
+ * granule. These are not units of measurement.
+ */
 record FileUnits(Schema.Timing timing, List<IngestUnit> units) {
     private static final int MAX_STEPS = 1 << 21;
 

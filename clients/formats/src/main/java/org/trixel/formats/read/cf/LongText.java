@@ -4,7 +4,10 @@ import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 
-/** Bounds the text of a file that is kept in the catalog, to be compared with that of later files. */
+/**
+ * Abbreviates text from a file, such as a list of labels, that a dataset's schema keeps in the catalog to compare with
+ * later files. This bounds the size of the schema.
+ */
 final class LongText {
     private static final int MAX_LENGTH = 200;
 

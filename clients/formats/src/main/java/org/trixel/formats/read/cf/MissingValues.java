@@ -9,7 +9,11 @@ import java.util.List;
 import java.util.Optional;
 import org.trixel.formats.read.array.NumberType;
 
-/** Which stored numbers mean "no value": the marks, and those outside a range. All are cast to the stored type. */
+/**
+ * The test for stored numbers that mean "no value": those equal to a mark ({@code _FillValue} or
+ * {@code missing_value}), and those outside the valid range. Marks and bounds are first cast to the stored type.
+ * {@link ValueDecoder} turns such numbers into NaN.
+ */
 sealed interface MissingValues {
 
     /** The range is finite, so that infinities and NaN fall outside it. */

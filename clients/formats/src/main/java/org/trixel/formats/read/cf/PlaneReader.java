@@ -12,7 +12,11 @@ import org.trixel.formats.read.array.StridedView;
 import org.trixel.model.cells.FloatArrayPool;
 import org.trixel.model.cells.LayerValues;
 
-/** Reads an array as bands of a {@link ArrayPlane}, whatever the order of its dimensions, repeating it along any it lacks. */
+/**
+ * Reads one array as decoded values, in bands of rows of an {@link ArrayPlane}. It transposes an array whose dimensions
+ * come in another order, and broadcasts it along any dimension that it lacks. Variables and coordinates are both read
+ * through it.
+ */
 final class PlaneReader {
     private final List<ArrayDimension> dimensions;
     private final ArrayPlane plane;

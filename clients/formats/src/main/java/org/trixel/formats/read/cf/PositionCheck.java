@@ -10,7 +10,10 @@ import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** Refuses what looks like the cells' latitude or longitude but is not: a platform's position, or a map's axis. */
+/**
+ * Refuses arrays that look like the cells' latitude and longitude but are not: the position of the satellite or radar
+ * itself, the axes of a map projection or of a rotated pole, or angles in the wrong units.
+ */
 final class PositionCheck {
     private static final Pattern PLATFORM = Pattern.compile(
             "(?i)(^|[^a-z])((sub)?sat(ellite)?|spacecraft|sc|platform|sub_?point|ssp|nadir)([^a-z]|$|lat|lon)");

@@ -14,7 +14,10 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.error.TrixelException;
 
-/** Reads the positions of a curvilinear grid or a swath, and a swath's times. */
+/**
+ * Reads each cell's position in a curvilinear grid or a swath, in microdegrees, and each cell's time in a swath. A cell
+ * without a valid position or time is marked as dropped.
+ */
 final class PositionReader {
     private static final int BAND_CELLS = 1 << 19;
 

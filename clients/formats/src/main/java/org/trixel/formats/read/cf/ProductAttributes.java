@@ -19,8 +19,9 @@ import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.grib.AccumulatedUnits;
 
 /**
- * Restates in CF's attributes what other conventions say of units, missing values and packing. An array whose
- * attributes mean different things in different products is made {@link FileArray.Opaque}, with the remedy.
+ * Translates the attributes of other conventions (HDF4, MODIS, GPM, ODIM and others) for units, missing values and
+ * packing into CF's, so that the rest of this package need know only CF. An array whose attributes mean different
+ * things in different products is made {@link FileArray.Opaque}, with the remedy.
  *
  * <p>Foreign names are compared by their letters alone, in lower case: {@code MissingValue} is {@code missingvalue}.
  */

@@ -17,7 +17,10 @@ import org.trixel.formats.read.projection.GridMapping;
 import org.trixel.formats.read.projection.ProjectedChunks;
 import org.trixel.model.cells.LayerValues;
 
-/** Gives arrays of latitude and longitude to the variables that have only a CF grid mapping and its two axes. */
+/**
+ * Adds virtual arrays of latitude and longitude to a file whose variables have only a CF grid mapping and its two axes.
+ * The arrays are computed when they are read, and the rest of this package then sees an ordinary curvilinear grid.
+ */
 final class ProjectedPositions {
     private static final int MAX_AXIS_LENGTH = 1 << 22;
 

@@ -16,7 +16,11 @@ import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
-/** Tells means from instants, and daily means from monthly ones, where a grid's file leaves no doubt. */
+/**
+ * Finds a grid variable's {@link TimeSampling}: whether its values are instants or a statistic such as a mean, and over
+ * what period. It reports only what the file states beyond doubt. The schema keeps this, so that daily and monthly
+ * means are not mixed in one dataset.
+ */
 final class SamplingFinder {
     private static final String POINT = "point";
     private static final Set<String> STATISTICS =

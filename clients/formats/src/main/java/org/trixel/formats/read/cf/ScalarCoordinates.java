@@ -15,8 +15,9 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable.ScalarCoordinate;
 
 /**
- * Finds the single values that say what a variable is of, such as its level or ensemble member. Those that only say
- * when or in which file it was made differ within one series, and are left out.
+ * Finds a variable's scalar coordinates: the single values, such as its level or ensemble member, that identify its
+ * series. The schema keeps them, so that a file of another level or member is refused. Scalars that only say when, or
+ * in which file, the variable was made vary within one series, and are left out.
  */
 final class ScalarCoordinates {
     private static final Pattern MEMBER = words("realization|member|ens|ensemble|perturbation");

@@ -10,7 +10,10 @@ import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.model.dataset.Experiment;
 
-/** Finds the attributes that do a scalar coordinate's work, by naming an ensemble member, a level or a statistic. */
+/**
+ * Finds the attributes that identify a variable's series as a scalar coordinate would, by naming its ensemble member,
+ * model, level or statistic. It also reads the name of a climate model's experiment.
+ */
 final class SeriesAttributes {
     /** Where CMIP6, CORDEX, CMIP5 and forecasts name an ensemble member. */
     private static final List<String> MEMBER = List.of(

@@ -8,7 +8,10 @@ import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.time.Calendar;
 
-/** The variables that give times, and how. */
+/**
+ * The arrays that give a file's times, with the rule that combines their values into milliseconds since 1970. There is
+ * one implementation for each way in which files store time.
+ */
 sealed interface TimeCoordinates {
     List<FileArray> arrays();
 

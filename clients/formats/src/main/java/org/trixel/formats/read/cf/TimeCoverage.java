@@ -12,7 +12,8 @@ import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
 /**
- * The period of observation that a set of attributes gives.
+ * The period of observation that a file's attributes state, such as ACDD's {@code time_coverage_start} and
+ * {@code time_coverage_end}. {@link FileDate} uses it to date a file that has no time coordinate.
  *
  * @param period empty for an instant
  * @param source the attributes' names, for people

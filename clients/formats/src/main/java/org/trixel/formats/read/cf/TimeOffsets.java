@@ -10,8 +10,9 @@ import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /**
- * Finds the cells' own times where the time that CF points to is only a reference: that of a granule, as in GHRSST and
- * TROPOMI, or the start of a forecast.
+ * Finds the array of offsets that must be added to a file's CF time where that time is only a reference: each cell's
+ * delay after the start of its granule, as in GHRSST and TROPOMI, or a forecast's lead time. If the file leaves the
+ * matter in doubt it is refused, with the options that settle it.
  */
 final class TimeOffsets {
     private static final Set<String> NAMES = Set.of("sstdtime", "dtime", "deltatime", "timeoffset");

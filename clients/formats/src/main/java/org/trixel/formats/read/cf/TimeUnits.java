@@ -8,7 +8,10 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.time.Calendar;
 
-/** CF's "hours since 1900-01-01", in a calendar. */
+/**
+ * A parsed CF unit of time, such as "hours since 1900-01-01", in some calendar. It converts a stored time to
+ * milliseconds since 1970.
+ */
 record TimeUnits(double unitMillis, long epoch, FileCalendar calendar, boolean countsLeapSeconds) {
     /** Stands for a time that is missing. */
     static final long NONE = Long.MIN_VALUE;

@@ -5,7 +5,11 @@ import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.model.cells.LayerValues;
 
-/** One end of a valid range is tested on the unpacked value if it is a float and the numbers are packed integers. */
+/**
+ * A variable's valid range, from {@code valid_range} or from {@code valid_min} and {@code valid_max}. A bound normally
+ * applies to the stored numbers, but a float bound on packed integers applies to the unpacked values. So a variable has
+ * two ranges, {@link #ofStored} and {@link #ofUnpacked}, and each bound belongs to one of them.
+ */
 record ValidRange(Optional<Number> least, Optional<Number> greatest) {
 
     static ValidRange ofStored(ArrayAttributes attributes, NumberType type) {

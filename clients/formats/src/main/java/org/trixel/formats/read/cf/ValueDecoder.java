@@ -15,7 +15,11 @@ import org.trixel.model.cells.FloatArrayPool;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
 
-/** The one place that interprets fill values, valid ranges, {@code _Unsigned} and packing. */
+/**
+ * Decodes an array's stored bytes into {@link LayerValues}, with NaN for missing values. It is the one place that
+ * interprets fill values, valid ranges, {@code _Unsigned} and packing. Packed numbers are not multiplied out: they keep
+ * their scale and offset beside them.
+ */
 final class ValueDecoder {
     private static final double NETCDF_DEFAULT_FILL = 9.9692099683868690e+36;
 

@@ -15,7 +15,8 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * The variables to read from a file, which all share one {@link CoordinateFrame}.
+ * The variables to read from a file, which all share one {@link CoordinateFrame}. They are either the variables that
+ * the user named or, by default, the largest set that share their coordinates.
  *
  * @param leftOut the reason for each other variable, by its path; coordinates are not listed
  */

@@ -2,7 +2,10 @@ package org.trixel.formats.read.grib;
 
 import java.util.regex.Pattern;
 
-/** GRIB's tables give a parameter's units at an instant. The accumulation of a rate or flux is its integral over time. */
+/**
+ * Corrects the units of an accumulated GRIB parameter. GRIB's tables give the units at an instant, but the accumulation
+ * of a rate or flux is its integral over time: {@code W m-2} becomes {@code J m-2}.
+ */
 public final class AccumulatedUnits {
     /** As WMO and as ecCodes write it. */
     private static final Pattern PER_SECOND = Pattern.compile("( s(\\*\\*)?-1|/s)$");

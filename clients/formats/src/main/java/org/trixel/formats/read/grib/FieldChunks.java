@@ -14,7 +14,8 @@ import org.trixel.model.time.Calendar;
 import ucar.unidata.io.RandomAccessFile;
 
 /**
- * A variable whose chunks are GRIB fields. A time, member or level that has no field is missing.
+ * Presents the GRIB fields of one variable as the chunks of an array, one field to a chunk. A time, member or level
+ * that has no field reads as missing.
  *
  * @param fields by their index along the dimensions before the grid's two
  */

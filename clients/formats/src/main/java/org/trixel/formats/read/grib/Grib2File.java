@@ -28,7 +28,10 @@ import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
 import ucar.unidata.io.RandomAccessFile;
 
-/** GRIB2, shown as the CF arrays that its fields make up. Nothing is written beside the file. */
+/**
+ * Opens a GRIB2 file as an {@link ArrayFile}. Fields of the same name are stacked into one array by time, ensemble
+ * member and level, and are given CF coordinates. Unlike other GRIB readers, it writes no index beside the file.
+ */
 public final class Grib2File {
     private final RandomAccessFile input;
     private final Optional<Duration> accumulation;

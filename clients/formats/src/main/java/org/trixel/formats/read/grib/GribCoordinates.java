@@ -14,7 +14,10 @@ import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.model.time.TimeRange;
 
-/** Makes the coordinate variables that GRIB implies. Variables with equal coordinates share them. */
+/**
+ * Builds the CF coordinate arrays (time, level, member, latitude and longitude) that GRIB only implies in its fields'
+ * headers. Variables with equal coordinates share one array.
+ */
 final class GribCoordinates {
     private static final String TIME_UNITS = "milliseconds since 1970-01-01";
     private static final ArrayDimension ENDS = ArrayDimension.named("ends", 2);

@@ -15,7 +15,10 @@ import ucar.nc2.grib.grib2.Grib2SectionIdentification;
 import ucar.nc2.grib.grib2.Grib2SectionProductDefinition;
 import ucar.nc2.grib.grib2.table.WmoCodeTable;
 
-/** One quantity at one time and level, over a whole grid. The numbers in this class are those of WMO's tables. */
+/**
+ * One GRIB2 field: the values of one quantity at one time and level over a whole grid, with the sections that describe
+ * it. The numeric codes in this class are those of WMO's tables.
+ */
 record GribField(
         int discipline,
         Grib2SectionIdentification identification,

@@ -7,8 +7,9 @@ import org.trixel.formats.read.array.UnreadableFile;
 import ucar.unidata.util.GaussianLatitudes;
 
 /**
- * A regular or Gaussian grid of latitudes and longitudes. Its corners are taken from the section itself, since the
- * library rounds them to float32, which is tens of microdegrees.
+ * A GRIB2 grid definition section that describes a regular or Gaussian grid of latitudes and longitudes. The corners
+ * are read from the section's bytes, since netCDF-Java rounds them to float32, which is an error of tens of
+ * microdegrees.
  */
 record GribGrid(ByteBuffer section) {
     private static final int REGULAR = 0;

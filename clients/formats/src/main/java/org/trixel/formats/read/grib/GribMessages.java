@@ -21,8 +21,8 @@ import ucar.nc2.grib.grib2.Grib2SectionProductDefinition;
 import ucar.unidata.io.RandomAccessFile;
 
 /**
- * Hands each section of a GRIB2 file to netCDF-Java's reader for it. The library's own scanner is not used, because it
- * skips a damaged or truncated message and goes on.
+ * Scans a GRIB2 file's messages and lists their fields, handing each section to netCDF-Java's parser for it. The
+ * library's own scanner is not used, because it silently skips a corrupt or truncated message.
  */
 final class GribMessages {
     private static final int INDICATOR_BYTES = 16;

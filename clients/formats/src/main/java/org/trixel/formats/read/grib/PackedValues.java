@@ -14,8 +14,9 @@ import ucar.nc2.grib.grib2.Grib2SectionDataRepresentation;
 import ucar.unidata.io.RandomAccessFile;
 
 /**
- * A field's values, bit for bit as cfgrib gives them: scaled in float64, and then rounded to float32. The library
- * would scale in float32, so it is asked only for the packed integers. Packings that it gets wrong are refused.
+ * Unpacks a GRIB2 field's values, bit for bit as cfgrib does: scaled in float64, and then rounded to float32.
+ * netCDF-Java would scale in float32, so it is asked only for the packed integers. Packings that it decodes wrongly are
+ * refused.
  */
 record PackedValues(
         int points, Grib2SectionDataRepresentation packing, Grib2SectionBitMap bitmap, Grib2SectionData data) {

@@ -26,9 +26,10 @@ import java.util.stream.IntStream;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /**
- * Lists a dataset's written chunks with jHDF's index readers. Some indices number the chunks in place of naming them.
- * HDF5 numbers them across the dataset's greatest possible shape, with the unlimited dimension first; jHDF assumes the
- * present shape, so it is told of the other.
+ * Reads an HDF5 dataset's chunk index with jHDF, and returns where each written chunk lies in the file. Some kinds of
+ * index identify a chunk by a serial number and not by its coordinates. HDF5 counts those numbers across the dataset's
+ * maximum shape, with the unlimited dimension first; jHDF assumes the present shape, so it is given the maximum one
+ * instead.
  */
 record ChunkIndex(HdfBackingStorage structure, ChunkedDatasetBase dataset, int chunkBytes) {
 

@@ -26,7 +26,10 @@ import java.util.Map;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** Reads the attributes of datasets and groups. jHDF decodes each; {@link AttributeHeap} says why it does not list them. */
+/**
+ * Reads the attributes of HDF5 datasets and groups. jHDF decodes each attribute, but they are listed here, because of
+ * the faults in the library that {@link AttributeHeap} describes.
+ */
 record Hdf5Attributes(HdfBackingStorage storage) {
     /** For each of a dataset's dimensions, this is given as the address of its first scale, or -1. */
     static final String DIMENSION_LIST = "DIMENSION_LIST";

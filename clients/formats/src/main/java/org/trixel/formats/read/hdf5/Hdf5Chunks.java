@@ -13,8 +13,8 @@ import org.trixel.formats.read.array.ArrayChunks;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /**
- * A chunked HDF5 dataset. jHDF's own reads are not used: they give zeros for unwritten chunks, apply filters that a
- * chunk skipped, and verify no checksum.
+ * Reads and decodes the chunks of a chunked HDF5 dataset. jHDF's own reads are not used: they give zeros for unwritten
+ * chunks, apply filters that a chunk skipped, and verify no checksum.
  */
 final class Hdf5Chunks implements ArrayChunks {
     private final Hdf5Storage storage;

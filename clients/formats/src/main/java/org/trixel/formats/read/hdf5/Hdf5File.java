@@ -25,7 +25,10 @@ import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** HDF5, and NetCDF-4, which is HDF5 with named dimensions. jHDF reads the structure. Links are not followed. */
+/**
+ * Opens an HDF5 file as an {@link ArrayFile}. This covers NetCDF-4, which is HDF5 with named dimensions. The jHDF
+ * library parses the file's structure. Links are not followed.
+ */
 public final class Hdf5File {
     private static final byte[] SIGNATURE = {(byte) 0x89, 'H', 'D', 'F', '\r', '\n', 0x1a, '\n'};
     private static final String BARE_DIMENSION = "This is a netCDF dimension but not a netCDF variable";

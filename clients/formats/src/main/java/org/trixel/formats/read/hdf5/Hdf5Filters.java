@@ -15,7 +15,10 @@ import java.util.List;
 import org.trixel.formats.read.array.ChunkCompression;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** Undoes the filters of a dataset's chunks. The numbers are those of the HDF Group's register. */
+/**
+ * Runs an HDF5 dataset's filter pipeline (shuffle, compression, checksum) backwards, to decode a chunk. The filters'
+ * ids are those of the HDF Group's register.
+ */
 final class Hdf5Filters {
     private static final int FLETCHER32 = 3;
     private static final int CHECKSUM_BYTES = 4;

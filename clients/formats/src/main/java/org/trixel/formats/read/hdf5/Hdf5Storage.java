@@ -31,7 +31,10 @@ import org.trixel.formats.read.array.FlatChunks;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** Finds the numbers of HDF5 datasets, which are kept in the header, in one piece, or in chunks. */
+/**
+ * Gives access to the content of HDF5 datasets in each of the three storage layouts: compact (within the object
+ * header), contiguous and chunked.
+ */
 record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
 
     FileArray.Content contentOf(Dataset dataset) {

@@ -13,9 +13,10 @@ import java.util.stream.IntStream;
 import org.trixel.formats.read.array.FileBytes;
 
 /**
- * Shows version 5 of the data layout message, which HDF5 2.0 writes for compressed datasets of its latest format, as
- * version 4, the last that jHDF accepts. The two have the same fields; version 5 only widens a chunk's size in the
- * index, whose header states that width. This class can go once jHDF accepts version 5.
+ * A workaround for jHDF, which rejects version 5 of the data layout message. HDF5 2.0 writes that version for
+ * compressed datasets of its latest format. This class patches object headers in memory, as they are read, to say
+ * version 4. The two have the same fields; version 5 only widens a chunk's size in the index, whose header states that
+ * width. This class can go once jHDF accepts version 5.
  */
 final class NewLayouts {
     private static final byte[] SIGNATURE = "OHDR\2".getBytes(StandardCharsets.US_ASCII);

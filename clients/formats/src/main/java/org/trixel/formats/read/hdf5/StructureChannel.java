@@ -8,8 +8,8 @@ import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /**
- * The file as jHDF sees it while reading headers and indices. Reads are rationed, since a damaged file can lead the
- * library in circles, and headers are shown as {@link NewLayouts} rewrites them.
+ * The channel through which jHDF reads a file's headers and indices. It limits the total bytes read, since a corrupt
+ * file can lead the library in circles, and it applies the patches of {@link NewLayouts}.
  */
 final class StructureChannel implements SeekableByteChannel {
     private static final int MIN_COST_BYTES = 1024;

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /**
- * Skips through a header to see that every name and attribute lies within the file. The library allocates whatever a
- * length says before it reads, so one wrong byte could otherwise cost gigabytes.
+ * Checks, before netCDF-Java parses a NetCDF-3 header, that every name and attribute in it lies within the file. The
+ * library allocates whatever a length says before it reads, so one wrong byte could otherwise cost gigabytes.
  */
 final class HeaderBounds {
     /** By NetCDF's type number. */

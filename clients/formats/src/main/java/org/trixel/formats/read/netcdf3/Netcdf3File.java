@@ -32,8 +32,9 @@ import ucar.nc2.iosp.netcdf3.N3raf;
 import ucar.unidata.io.RandomAccessFile;
 
 /**
- * Classic and 64-bit-offset NetCDF. netCDF-Java reads the header and says where each variable lies. The numbers are
- * read in bulk from there, by the same code as for other formats; the library would pad a truncated file with zeros.
+ * Opens a classic or 64-bit-offset NetCDF file as an {@link ArrayFile}. netCDF-Java reads the header and says where
+ * each variable lies. The numbers are read in bulk from there, by the same code as for other formats; the library would
+ * pad a truncated file with zeros.
  */
 public final class Netcdf3File {
     private static final int MAX_STRING_BYTES = 1 << 16;

@@ -23,8 +23,9 @@ import ucar.unidata.geoloc.projection.proj4.StereographicAzimuthalProjection;
 import ucar.unidata.geoloc.projection.sat.GEOSTransform;
 
 /**
- * A CF grid mapping, handed to netCDF-Java's projections. Only those that agree with PROJ to well within a microdegree
- * are used. The library's own reading of the attributes is not, since it assumes an Earth where the file gives none.
+ * Turns the attributes of a CF grid mapping into an {@link InverseProjection}, by way of netCDF-Java's projections.
+ * Only projections that agree with PROJ to well within a microdegree are accepted. The library's own parser of the
+ * attributes is not used, since it assumes a figure of the Earth where the file gives none.
  */
 public final class GridMapping {
     private static final double METRES_IN_KM = 1000;

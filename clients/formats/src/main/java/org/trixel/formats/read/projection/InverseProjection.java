@@ -1,6 +1,6 @@
 package org.trixel.formats.read.projection;
 
-/** From a point of a map to its place on the Earth. */
+/** Converts a point in a map projection's coordinates to its latitude and longitude. */
 public interface InverseProjection {
     /** In degrees, and NaN for a point that is not on the Earth. */
     record Position(double latitude, double longitude) {}

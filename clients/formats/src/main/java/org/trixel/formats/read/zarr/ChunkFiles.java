@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** The files in which an array's chunks, or its shards, are kept. */
+/** Finds and opens the file of a Zarr array's chunk, or shard, from its index. This is Zarr's chunk key encoding. */
 record ChunkFiles(Path folder, String prefix, String separator) {
 
     ChunkFiles {

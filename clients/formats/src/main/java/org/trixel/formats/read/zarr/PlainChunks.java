@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.formats.read.array.ArrayChunks;
 import org.trixel.formats.read.array.FileBytes;
 
-/** One file for each chunk. */
+/** Reads the chunks of a Zarr array that is not sharded, and so has one file for each chunk. */
 record PlainChunks(ChunkFiles files, ZarrCodecs codecs, byte[] fill) implements ArrayChunks {
     @Override
     public int[] shape() {

@@ -8,7 +8,10 @@ import org.trixel.formats.read.array.ArrayChunks;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** Many chunks in each file, with an index of their offsets and lengths at one end. */
+/**
+ * Reads the chunks of a sharded Zarr array. Each file, or shard, holds many chunks, with an index of their offsets and
+ * lengths at its start or its end. The index of the shard that was read last is cached.
+ */
 final class ShardedChunks implements ArrayChunks {
     private static final long UNWRITTEN = -1;
 

@@ -11,7 +11,7 @@ import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 
-/** {@code .zarray} and {@code .zattrs}. */
+/** The metadata of an array of Zarr version 2, from its files {@code .zarray} and {@code .zattrs}. */
 record Version2Array(Path folder, JsonNode metadata, JsonNode attributes) implements ZarrArray {
 
     @Override

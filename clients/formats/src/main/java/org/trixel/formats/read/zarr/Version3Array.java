@@ -13,7 +13,7 @@ import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** An array's {@code zarr.json}. */
+/** The metadata of an array of Zarr version 3, from its file {@code zarr.json}. */
 record Version3Array(Path folder, JsonNode metadata) implements ZarrArray {
 
     @Override

@@ -13,7 +13,10 @@ import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** One array's metadata. The two versions say the same things in different words. */
+/**
+ * The metadata of one Zarr array, behind an interface that hides the differences between versions 2 and 3.
+ * {@link #describe} turns it into a {@link FileArray}.
+ */
 sealed interface ZarrArray permits Version2Array, Version3Array {
     JsonNode metadata();
 

@@ -14,7 +14,10 @@ import org.trixel.formats.read.array.ChunkCompression;
 import org.trixel.formats.read.array.StridedView;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** How a chunk was encoded, in the order in which that was done. */
+/**
+ * A Zarr array's codec pipeline. Codecs are added in the order in which the writer applied them, and {@link #decode}
+ * undoes them in reverse.
+ */
 final class ZarrCodecs {
     private static final int CHECKSUM_BYTES = 4;
 

@@ -17,7 +17,10 @@ import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** A Zarr store of version 2 or 3 in a folder. */
+/**
+ * Opens a Zarr store of version 2 or 3, in a local folder, as an {@link ArrayFile}, by walking its groups. If the store
+ * has consolidated metadata, a copy that lacks any of the metadata files listed there is refused.
+ */
 public final class ZarrStore {
     private static final int DEEPEST_GROUP = 16;
     private static final ObjectMapper JSON = JsonMapper.builder()

@@ -14,7 +14,7 @@ import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** Reads a single string or a row of them, such as the names of ensemble members. */
+/** Reads a Zarr array of strings that has at most one dimension, such as the names of ensemble members. */
 record ZarrStrings(ZarrArray array, Encoding encoding, int rank, int count) {
     private static final int MAX_COUNT = 1 << 16;
 

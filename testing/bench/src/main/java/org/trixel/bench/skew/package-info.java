@@ -1,0 +1,5 @@
+/**
+ * {@code trixel bench skew}: measures what splitting hot tiles gains on unevenly spread data. Start at
+ * {@code SkewBenchmark}.
+ */
+package org.trixel.bench.skew;
