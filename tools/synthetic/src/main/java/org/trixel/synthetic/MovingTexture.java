@@ -20,7 +20,7 @@ record MovingTexture(Texture texture, int seed, int lifeHours) {
             float[] source = texture.row(turn < 0 ? texture.grid().rows() - 1 - row : row);
             int drift = (int) (windDegreesAnHour(row) * (age - half) * source.length / 360);
             int start = Math.floorMod((long) turn + rowRange.firstColumn() - drift, source.length);
-            add(out, weight * fade, source, start, rowRange.turned());
+            add(out, weight * fade, source, start, rowRange.rotated());
         }
     }
 

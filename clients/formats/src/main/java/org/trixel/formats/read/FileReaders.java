@@ -32,7 +32,7 @@ public final class FileReaders {
     /** Says how {@link #open} would understand a file if no variables were named. */
     public static Inspection inspect(Path file, Map<String, String> options) {
         try (var source = FileSource.open(file, ReadOptions.of(options), List.of(), CACHE_BYTES)) {
-            return source.readErrorTranslator().run(new FileInspector(source)::inspect);
+            return source.errors().run(new FileInspector(source)::inspect);
         }
     }
 }

@@ -20,7 +20,7 @@ import org.trixel.model.dataset.Schema;
  * The {@link CellSource} that {@link FileReaders} returns. It joins a file's raw arrays with their interpretation as
  * cells ({@link CfFile}), and runs every read through the {@link ReadErrorTranslator}. Not thread-safe.
  */
-record FileSource(ReadErrorTranslator readErrorTranslator, ArrayFile arrays, CfFile cells) implements CellSource {
+record FileSource(ReadErrorTranslator errors, ArrayFile arrays, CfFile cells) implements CellSource {
 
     static FileSource open(Path path, ReadOptions options, List<String> variables, long cacheBytes) {
         var readErrorTranslator = new ReadErrorTranslator(path);
@@ -41,7 +41,7 @@ record FileSource(ReadErrorTranslator readErrorTranslator, ArrayFile arrays, CfF
 
     @Override
     public String name() {
-        return readErrorTranslator.file().toString();
+        return errors.file().toString();
     }
 
     @Override
@@ -73,7 +73,7 @@ record FileSource(ReadErrorTranslator readErrorTranslator, ArrayFile arrays, CfF
     public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
         Objects.checkIndex(unit, units().size());
         Objects.checkFromIndexSize(firstRow, rowCount, rows());
-        return readErrorTranslator.run(() -> cells.read(unit, layer, firstRow, rowCount));
+        return errors.run(() -> cells.read(unit, layer, firstRow, rowCount));
     }
 
     @Override
@@ -90,12 +90,12 @@ record FileSource(ReadErrorTranslator readErrorTranslator, ArrayFile arrays, CfF
     public CellPositions positions(int firstRow, int rowCount) {
         checkState(!(schema().geometry() instanceof RectilinearGrid), "A rectilinear grid's positions are its axes");
         Objects.checkFromIndexSize(firstRow, rowCount, rows());
-        return readErrorTranslator.run(() -> cells.positions(firstRow, rowCount));
+        return errors.run(() -> cells.positions(firstRow, rowCount));
     }
 
     @Override
     public void close() {
-        readErrorTranslator.run(() -> {
+        errors.run(() -> {
             arrays.close();
             return this;
         });

@@ -31,8 +31,8 @@ final class SparseAssembly implements ResultAssembly {
     private final ResultLayout layout;
     private final Opener opener;
     private final int stride;
-    private final LongFile groups;
-    private final LongFile ids;
+    private final DiskLongList groups;
+    private final DiskLongList ids;
     private final SortedMap<Integer, List<Run>> runsByPeriod = new TreeMap<>();
 
     /** The part of {@link #groups} that a run has, from {@code at} on. */
@@ -54,8 +54,8 @@ final class SparseAssembly implements ResultAssembly {
         this.layout = layout;
         this.opener = opener;
         this.stride = 1 + layout.entries().size();
-        this.groups = new LongFile(scratch.resolve("groups"));
-        this.ids = new LongFile(scratch.resolve("ids"));
+        this.groups = new DiskLongList(scratch.resolve("groups"));
+        this.ids = new DiskLongList(scratch.resolve("ids"));
     }
 
     @Override

@@ -39,7 +39,7 @@ import org.trixel.protocol.v1.NodeStatus;
  * a new node must copy the whole state.
  */
 final class SeededCluster implements AutoCloseable {
-    private static final Duration PATIENCE = Duration.ofMinutes(20);
+    private static final Duration TIMEOUT = Duration.ofMinutes(20);
     private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total +\\d+ +(\\d+)");
 
     private final Path folder;
@@ -88,7 +88,7 @@ final class SeededCluster implements AutoCloseable {
         LocalNode node = nodeOf(member);
         awaitReady(node);
         double following = sinceLaunch.elapsed().toMillis() / 1e3;
-        try (TrixelClient client = cluster.client(List.of(node), PATIENCE)) {
+        try (TrixelClient client = cluster.client(List.of(node), TIMEOUT)) {
             NodeStatus status = await(
                     node,
                     () -> client.status().getNodesList().stream()
@@ -127,13 +127,13 @@ final class SeededCluster implements AutoCloseable {
     }
 
     private void awaitReady(LocalNode node) {
-        try (TrixelClient client = cluster.client(List.of(node), PATIENCE)) {
+        try (TrixelClient client = cluster.client(List.of(node), TIMEOUT)) {
             await(node, () -> Optional.of(client.isReady()).filter(isReady -> isReady));
         }
     }
 
     private <T> T await(LocalNode node, Supplier<Optional<T>> outcome) {
-        IdleTimeout idleTimeout = new IdleTimeout(PATIENCE);
+        IdleTimeout idleTimeout = new IdleTimeout(TIMEOUT);
         while (true) {
             checkState(cluster.isRunning(node), "Node %s has stopped; it may have run out of heap", node.name());
             checkState(!idleTimeout.isOver(), "Gave up waiting for node %s", node.name());

@@ -49,8 +49,8 @@ import picocli.CommandLine.Parameters;
         subcommands = {
             TailCommand.class,
             SkewCommand.class,
-            CompactionBench.class,
-            CatalogCommand.class,
+            CompactionBenchCommand.class,
+            CatalogBenchCommand.class,
             GrowthBenchCommand.class
         },
         description = {
@@ -215,8 +215,8 @@ public final class BenchCommand extends StagedCommand {
                 new MixDriver(archive, new MixSpec(cores, largeJobs, 1, warmUp, duration, share, !noIngests), clients);
         MixReport report =
                 stage("Running the mix for %d s".formatted(warmUp.plus(duration).toSeconds()), mix::run);
-        TimedRequest.writeLog(mix.attempts(), output.resolve("jobs-" + share.number() + ".csv"));
-        mix.attempts().forEach(timedRequest -> timedRequest.answer().ifPresent(answers::add));
+        TimedRequest.writeLog(mix.requests(), output.resolve("jobs-" + share.number() + ".csv"));
+        mix.requests().forEach(timedRequest -> timedRequest.answer().ifPresent(answers::add));
         return report;
     }
 }

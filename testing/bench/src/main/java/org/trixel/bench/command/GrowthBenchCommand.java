@@ -120,8 +120,8 @@ final class GrowthBenchCommand extends StagedCommand {
             growth = new GrowthBenchmark(scratch.cluster(), archive, clients);
             report = stage("Running small jobs, and growing", () -> growth.run(rate, warmUp, duration));
         }
-        TimedRequest.writeLog(growth.attempts(), output.resolve("growth-jobs.csv"));
-        List<JobAnswer> answers = growth.attempts().stream()
+        TimedRequest.writeLog(growth.requests(), output.resolve("growth-jobs.csv"));
+        List<JobAnswer> answers = growth.requests().stream()
                 .flatMap(timedRequest -> timedRequest.answer().stream())
                 .toList();
         Figures figures =

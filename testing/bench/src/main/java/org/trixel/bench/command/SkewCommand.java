@@ -13,7 +13,7 @@ import org.trixel.bench.setup.ScratchCluster;
 import org.trixel.bench.skew.SkewReport;
 import org.trixel.bench.skew.SkewReport.State;
 import org.trixel.bench.skew.SkewReport.Timing;
-import org.trixel.bench.skew.SkewRun;
+import org.trixel.bench.skew.SkewBenchmark;
 import org.trixel.cli.federation.ClusterOptions;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.cli.terminal.ProgressLine;
@@ -24,7 +24,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code trixel bench skew}: runs the {@link SkewRun}, and prints its figures with splitting off and on. */
+/** {@code trixel bench skew}: runs the {@link SkewBenchmark}, and prints its figures with splitting off and on. */
 @Command(
         name = "skew",
         sortOptions = false,
@@ -74,7 +74,7 @@ public final class SkewCommand extends StagedCommand {
         SkewReport report;
         try (ClientPool clients = new ClientPool(environment, timeout);
                 var line = new ProgressLine(terminal(), "Starting")) {
-            report = new SkewRun(seed, scale, repeats, clients, line::show).run(output);
+            report = new SkewBenchmark(seed, scale, repeats, clients, line::show).run(output);
         }
         terminal().answer(report, () -> describe(report));
         return report.wentWell();

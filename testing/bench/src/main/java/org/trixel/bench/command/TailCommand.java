@@ -144,7 +144,7 @@ final class TailCommand extends StagedCommand {
 
     private void writeLogs(List<PhaseReport.Full> done) throws IOException {
         TimedRequest.writeLog(
-                done.stream().flatMap(phase -> phase.attempts().stream()).toList(), output.resolve("tail.csv"));
+                done.stream().flatMap(phase -> phase.requests().stream()).toList(), output.resolve("tail.csv"));
         Stream<String> rows = done.stream()
                 .map(PhaseReport.Full::report)
                 .map(report -> String.format(

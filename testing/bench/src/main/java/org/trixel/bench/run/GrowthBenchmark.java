@@ -61,7 +61,7 @@ public final class GrowthBenchmark {
     private final ClientPool clients;
     private final QueryGenerator queryGenerator;
     private final SplittableRandom random;
-    private final Queue<TimedRequest> attempts = new ConcurrentLinkedQueue<>();
+    private final Queue<TimedRequest> requests = new ConcurrentLinkedQueue<>();
     private volatile boolean isOver;
 
     public GrowthBenchmark(LocalCluster cluster, SyntheticArchive archive, ClientPool clients) {
@@ -114,14 +114,14 @@ public final class GrowthBenchmark {
                         job.start().isAfter(began.minus(quiet)) && job.end().isBefore(began)),
                 waits(job -> !job.end().isBefore(began) && !job.start().isAfter(ended)),
                 waits(job -> job.start().isAfter(ended)),
-                attempts.stream()
+                requests.stream()
                         .filter(TimedRequest::failed)
                         .map(TimedRequest::error)
                         .toList());
     }
 
-    public List<TimedRequest> attempts() {
-        return List.copyOf(attempts);
+    public List<TimedRequest> requests() {
+        return List.copyOf(requests);
     }
 
     private FederationStatus awaitRest() {
@@ -145,7 +145,7 @@ public final class GrowthBenchmark {
                 ResultSample sample = new ResultSample(query, 1, random);
                 TrixelClient client = clients.of(random.nextInt(USERS));
                 InterruptibleWaits.sleep(Duration.between(Instant.now(), due));
-                jobs.start(() -> attempts.add(attempt(query, sample, client, due)));
+                jobs.start(() -> requests.add(attempt(query, sample, client, due)));
             }
             jobs.awaitAll();
         }
@@ -170,7 +170,7 @@ public final class GrowthBenchmark {
 
     private Percentiles waits(Predicate<TimedRequest> chosen) {
         return Percentiles.of(
-                attempts.stream().filter(chosen).map(TimedRequest::seconds).toList());
+                requests.stream().filter(chosen).map(TimedRequest::seconds).toList());
     }
 
     private static long sum(FederationStatus status, ToLongFunction<NodeStatus> figure) {

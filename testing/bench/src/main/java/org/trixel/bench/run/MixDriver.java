@@ -42,7 +42,7 @@ public final class MixDriver {
     private final MixSpec spec;
     private final ClientPool clients;
     private final QueryGenerator queryGenerator;
-    private final Queue<TimedRequest> attempts = new ConcurrentLinkedQueue<>();
+    private final Queue<TimedRequest> requests = new ConcurrentLinkedQueue<>();
     /** Counts unfinished jobs too, as far as the federation says that they have come. */
     private final LongAdder largeCells = new LongAdder();
 
@@ -90,12 +90,12 @@ public final class MixDriver {
                 isOver = true;
             }
         }
-        return MixReport.of(attempts(), timed, spec, archive);
+        return MixReport.of(requests(), timed, spec, archive);
     }
 
     /** Those of the warm-up too. */
-    public List<TimedRequest> attempts() {
-        return List.copyOf(attempts);
+    public List<TimedRequest> requests() {
+        return List.copyOf(requests);
     }
 
     private MixReport.Timed watch(Instant start, Instant end, Runnable atStart) {
@@ -149,7 +149,7 @@ public final class MixDriver {
         try {
             JobReport report = clients.of(user).run(new JobText(query.text()), OptionalLong.empty(), sample, progress);
             Optional<JobAnswer> answer = Optional.of(new JobAnswer(query, report, sample));
-            attempts.add(new TimedRequest(kind, due, Instant.now(), report.cellsScanned(), answer, ""));
+            requests.add(new TimedRequest(kind, due, Instant.now(), report.cellsScanned(), answer, ""));
             return true;
         } catch (TrixelException e) {
             recordFailure(kind, due, e);
@@ -177,7 +177,7 @@ public final class MixDriver {
                     archive.products(),
                     product -> cells.add(ArchiveLoader.ingest(product, product.files(times), clients.of(hour))
                             .cells()));
-            attempts.add(new TimedRequest(TimedRequest.INGEST, due, Instant.now(), cells.sum(), Optional.empty(), ""));
+            requests.add(new TimedRequest(TimedRequest.INGEST, due, Instant.now(), cells.sum(), Optional.empty(), ""));
         } catch (TrixelException e) {
             recordFailure(TimedRequest.INGEST, due, e);
         }
@@ -185,7 +185,7 @@ public final class MixDriver {
 
     private void recordFailure(String kind, Instant due, TrixelException e) {
         if (!isOver) {
-            attempts.add(
+            requests.add(
                     new TimedRequest(kind, due, Instant.now(), 0, Optional.empty(), e.code() + ": " + e.getMessage()));
         }
     }

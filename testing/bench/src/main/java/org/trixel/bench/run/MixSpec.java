@@ -39,26 +39,26 @@ public record MixSpec(
         List<String> lines = new ArrayList<>();
         double days = archive.spec().days();
         double rainADay = 24 * archive.rain().cellsAnHour();
-        if (days * rainADay < largeSizes().most()) {
+        if (days * rainADay < largeSizes().max()) {
             lines.add(format(
                     "Large jobs should have %.1e to %.1e cells, which takes --days %.0f. They were cut to the archive's"
                             + " %.1e, so their mean size is %.1e instead of %.1e.",
-                    largeSizes().least(),
-                    largeSizes().most(),
-                    Math.ceil(largeSizes().most() / rainADay),
+                    largeSizes().min(),
+                    largeSizes().max(),
+                    Math.ceil(largeSizes().max() / rainADay),
                     days * rainADay,
                     largeSizes().meanUpTo(days * rainADay),
-                    largeSizes().meanUpTo(largeSizes().most())));
+                    largeSizes().meanUpTo(largeSizes().max())));
         }
         double swathADay = 24 * archive.imager().cellsAnHour();
-        if (archive.spec().swathDays() * swathADay < JobSizes.SMALL.most()) {
+        if (archive.spec().swathDays() * swathADay < JobSizes.SMALL.max()) {
             lines.add(format(
                     "Swath jobs should have up to %.0e cells, which takes --swath-days %.0f. They were cut to %.1e.",
-                    JobSizes.SMALL.most(),
-                    Math.ceil(JobSizes.SMALL.most() / swathADay),
+                    JobSizes.SMALL.max(),
+                    Math.ceil(JobSizes.SMALL.max() / swathADay),
                     archive.spec().swathDays() * swathADay));
         }
-        if (days * rainADay < JobSizes.SMALL.most()) {
+        if (days * rainADay < JobSizes.SMALL.max()) {
             lines.add(format("Regional maps and series were cut to the archive's %.1e cells.", days * rainADay));
         }
         if (days < 365) {

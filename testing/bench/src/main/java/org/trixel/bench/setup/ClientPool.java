@@ -16,7 +16,7 @@ import org.trixel.protocol.security.ClientTokens;
  */
 public final class ClientPool implements AutoCloseable {
     /** Each has a thread and a connection of its own. */
-    private static final int MOST = 60;
+    private static final int MAX_CLIENTS = 60;
 
     private final List<TrixelClient> clients = new ArrayList<>();
     private final IntFunction<String> nameOf;
@@ -36,7 +36,7 @@ public final class ClientPool implements AutoCloseable {
         this.urls = urls;
         this.tokens = tokens;
         this.nameOf = nameOf;
-        int count = Math.min(MOST, urls.size());
+        int count = Math.min(MAX_CLIENTS, urls.size());
         for (int client = 0; client < count; client++) {
             List<String> rotated = new ArrayList<>(urls);
             Collections.rotate(rotated, -client * urls.size() / count);

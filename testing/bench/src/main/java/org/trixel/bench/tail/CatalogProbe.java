@@ -20,7 +20,7 @@ final class CatalogProbe implements AutoCloseable {
     static final String KIND = "catalog_write";
     private static final Duration GAP = Duration.ofMillis(400);
 
-    private final Queue<TimedRequest> attempts = new ConcurrentLinkedQueue<>();
+    private final Queue<TimedRequest> requests = new ConcurrentLinkedQueue<>();
     private final TaskGroup thread = new TaskGroup(1);
     private volatile boolean isOver;
 
@@ -45,14 +45,14 @@ final class CatalogProbe implements AutoCloseable {
         } catch (TrixelException e) {
             error = e.code() + ": " + e.getMessage();
         }
-        attempts.add(new TimedRequest(KIND, start, Instant.now(), 0, Optional.empty(), error));
+        requests.add(new TimedRequest(KIND, start, Instant.now(), 0, Optional.empty(), error));
     }
 
     /** Waits for the writes under way. */
     List<TimedRequest> finish() {
         isOver = true;
         thread.awaitAll();
-        return List.copyOf(attempts);
+        return List.copyOf(requests);
     }
 
     @Override

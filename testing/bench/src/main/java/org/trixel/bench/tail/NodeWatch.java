@@ -16,7 +16,7 @@ import org.trixel.protocol.rpc.TaskGroup;
  * known on Linux only, and are 0 elsewhere.
  */
 public final class NodeWatch implements AutoCloseable {
-    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
     private static final Duration AFTER_CANCELLING = Duration.ofMillis(500);
 
     /**
@@ -39,7 +39,7 @@ public final class NodeWatch implements AutoCloseable {
             while (true) {
                 nodes.forEach(
                         node -> peakResident.accumulateAndGet(1024 * figure(node, "status", "RssAnon"), Math::max));
-                InterruptibleWaits.sleep(BETWEEN_LOOKS);
+                InterruptibleWaits.sleep(POLL_INTERVAL);
             }
         });
     }

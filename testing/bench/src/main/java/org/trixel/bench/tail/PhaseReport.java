@@ -38,11 +38,11 @@ public record PhaseReport(
     }
 
     /** A phase with its jobs, ingests and catalog writes, those of the warm-up too. */
-    public record Full(PhaseReport report, List<TimedRequest> attempts) {
+    public record Full(PhaseReport report, List<TimedRequest> requests) {
         /** Spilled answers are checked apart, so that some of them are surely compared. */
         public List<JobAnswer> answers(boolean spilled) {
-            return attempts.stream()
-                    .filter(timedRequest -> spilled == isSpilled(timedRequest))
+            return requests.stream()
+                    .filter(timedRequest -> spilled == isOffloaded(timedRequest))
                     .flatMap(timedRequest -> timedRequest.answer().stream())
                     .toList();
         }
@@ -66,13 +66,13 @@ public record PhaseReport(
                 waits(timed, TimedRequest::isSmallJob),
                 waits(timed, TimedRequest::isLargeJob),
                 waits(timed, timedRequest -> timedRequest.kind().equals(CatalogProbe.KIND)),
-                timed.stream().filter(PhaseReport::isSpilled).count(),
+                timed.stream().filter(PhaseReport::isOffloaded).count(),
                 flood,
                 nodes,
                 failures);
     }
 
-    private static boolean isSpilled(TimedRequest timedRequest) {
+    private static boolean isOffloaded(TimedRequest timedRequest) {
         return timedRequest.isLargeJob() && timedRequest.crossSiteBytes() > 0;
     }
 

@@ -70,7 +70,7 @@ public final class TailBenchmark {
             MixReport report = driver.run(++rounds, injectedFault::strike);
             PhaseReport.Flood flood = flooder == null ? null : flooder.finish(report);
             NodeWatch.Usage usage = watch == null ? null : watch.finish();
-            List<TimedRequest> timed = new ArrayList<>(driver.attempts());
+            List<TimedRequest> timed = new ArrayList<>(driver.requests());
             timed.addAll(probe.finish());
             List<TimedRequest> all = new ArrayList<>(timed);
             all.addAll(flooder == null ? List.of() : flooder.unrefused());
@@ -115,11 +115,11 @@ public final class TailBenchmark {
                     report.get().cellsPerSecondPerCore()
                             / Math.max(1, others.cellsPerSecondPerCore())
                             * mix.largeJobs(),
-                    jobs.attempts().size() - unrefused().size());
+                    jobs.requests().size() - unrefused().size());
         }
 
         List<TimedRequest> unrefused() {
-            return jobs.attempts().stream()
+            return jobs.requests().stream()
                     .filter(timedRequest -> !PhaseReport.Flood.isRefusal(timedRequest))
                     .toList();
         }

@@ -67,7 +67,7 @@ public final class CatalogLog {
     }
 
     /** For reading only. */
-    public IngestRegistry custody() {
+    public IngestRegistry ingests() {
         return truth.ingests((_, _) -> {
             throw new UnsupportedOperationException();
         });

@@ -28,7 +28,7 @@ import org.trixel.simulation.world.Host;
 final class SimulatedCatalog extends LoggedCatalog {
     private static final Duration RESEND = Duration.ofSeconds(1);
     private static final Duration FOR_EVER = Duration.ofDays(1);
-    private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
     private final Machine machine;
     private final Host host;
@@ -56,7 +56,7 @@ final class SimulatedCatalog extends LoggedCatalog {
             InterruptibleWaits.sleep(host.world().dice().millis(1, 100));
             for (Entry entry : entries) {
                 while (machine.isLagging() || !log.reaches(host)) {
-                    InterruptibleWaits.sleep(LOOK_AGAIN);
+                    InterruptibleWaits.sleep(POLL_INTERVAL);
                 }
                 replica.apply(entry);
                 if (host.world().dice().chance(0.1)) {
@@ -89,7 +89,7 @@ final class SimulatedCatalog extends LoggedCatalog {
                 machine.renewIncarnation();
             }
             while (ready) {
-                InterruptibleWaits.sleep(LOOK_AGAIN);
+                InterruptibleWaits.sleep(POLL_INTERVAL);
                 ready = replica.isRegistered(start);
             }
         }

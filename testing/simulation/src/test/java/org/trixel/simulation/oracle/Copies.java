@@ -51,9 +51,9 @@ record Copies(Cluster cluster) {
                 : catalog().tileMap().holds(machine.member(), tile);
     }
 
-    List<Tile> lentTo(Machine machine, StoredBatch batch) {
+    List<Tile> hintedTilesAt(Machine machine, StoredBatch batch) {
         return cluster.log()
-                .custody()
+                .ingests()
                 .hintedTiles(
                         machine.member(),
                         new IngestState.Committed(batch.serial()),
@@ -75,7 +75,7 @@ record Copies(Cluster cluster) {
     void checkRule(String moment, Part part, BiPredicate<Machine, PieceKey> has) {
         List<Member> copies = cluster.members().stream()
                 .filter(machine -> (isHolder(machine, part.leaf()) && has.test(machine, part.key()))
-                        || lentTo(machine, part.batch()).stream()
+                        || hintedTilesAt(machine, part.batch()).stream()
                                 .anyMatch(lent -> lent.contains(part.leaf())
                                         && has.test(
                                                 machine,

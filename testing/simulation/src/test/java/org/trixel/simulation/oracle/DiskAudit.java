@@ -88,7 +88,7 @@ public final class DiskAudit {
     private Stream<HintedCopy> hintedCopiesOf(StoredBatch batch) {
         return cluster.machines().stream()
                 .flatMap(machine ->
-                        copies.lentTo(machine, batch).stream().map(tile -> new HintedCopy(machine, batch, tile)));
+                        copies.hintedTilesAt(machine, batch).stream().map(tile -> new HintedCopy(machine, batch, tile)));
     }
 
     private void checkNew(String moment, StoredBatch batch) {
@@ -103,7 +103,7 @@ public final class DiskAudit {
     }
 
     private boolean hasEnded(HintedCopy hintedCopy) {
-        return !copies.lentTo(hintedCopy.handoffNode(), hintedCopy.batch()).contains(hintedCopy.tile());
+        return !copies.hintedTilesAt(hintedCopy.handoffNode(), hintedCopy.batch()).contains(hintedCopy.tile());
     }
 
     /** Once a handoff node is released, the holders must meet the rule by themselves. */

@@ -41,7 +41,7 @@ final class Roster {
         InterruptibleWaits.sleep(dice.millis(1, 4000));
         switch (dice.between(0, 5)) {
             case 0 -> addASite();
-            case 1 -> weigh(join(dice.pick(cluster.initialMembers().sites())));
+            case 1 -> changeWeight(join(dice.pick(cluster.initialMembers().sites())));
             case 2 -> retire(join(dice.pick(cluster.initialMembers().sites())));
             case 3 -> replaceDead(dice.pick(nemesis.doomed()));
             default -> replace(dice.pick(cluster.machines()));
@@ -56,17 +56,17 @@ final class Roster {
 
     private Machine join(String site) {
         Machine newcomer = cluster.addMachine(site);
-        until("join", () -> roll().members().contains(newcomer.member()), () -> {});
+        until("join", () -> federation().members().contains(newcomer.member()), () -> {});
         world.count("node joined");
         InterruptibleWaits.sleep(dice.millis(1, 6000));
         return newcomer;
     }
 
-    private void weigh(Machine node) {
+    private void changeWeight(Machine node) {
         double weight = dice.pick(List.of(0.5, 2.0));
         until(
                 "weighing",
-                () -> roll().weight(node.member()) == weight,
+                () -> federation().weight(node.member()) == weight,
                 () -> ask("weighing", node, members -> members.setWeight(namesOf(node), weight)));
     }
 
@@ -99,7 +99,7 @@ final class Roster {
     private void remove(Machine node) {
         until(
                 "removal",
-                () -> roll().hasLeft(node.member()),
+                () -> federation().hasLeft(node.member()),
                 () -> ask("removal", node, members -> {
                     members.drain(namesOf(node), ProgressListener.NONE);
                     members.remove(namesOf(node));
@@ -124,7 +124,7 @@ final class Roster {
         }
     }
 
-    private Federation roll() {
+    private Federation federation() {
         return cluster.log().view().federation();
     }
 

@@ -28,7 +28,7 @@ final class Accumulations {
     private Accumulations() {}
 
     /** The commonest length, since a month's last dekad, say, is not typical. Refuses steps of unlike lengths. */
-    static Optional<Accumulation> lengthOf(VariableSelection selection, FileUnits fileUnits, Calendar calendar) {
+    static Optional<Accumulation> lengthOf(VariableSelection selection, FileIngestUnits fileUnits, Calendar calendar) {
         if (fileUnits.timing() != Schema.Timing.BOUNDED
                 || selection.variables().stream().noneMatch(variable -> isSum(variable, selection.frame()))) {
             return Optional.empty();
@@ -57,7 +57,7 @@ final class Accumulations {
     /** cfgrib drops the intervals, and most forecasts' accumulations are running totals from their start. */
     static void checkNotRunningTotals(FileArray variable, CoordinateFrame frame, ArrayDirectory directory) {
         if (variable.attributes().text("GRIB_stepType").equals("accum")
-                && !(frame.clock().orElse(null) instanceof TimeCoordinates.Elapsed time
+                && !(frame.time().orElse(null) instanceof TimeCoordinates.Elapsed time
                         && time.array().attributes().has("bounds"))
                 && directory
                         .axesOf(variable)

@@ -21,7 +21,7 @@ record ArrayPlane(
 
     /** Neighbouring indices, rising or (with a step of -1) falling. */
     record Run(int first, int count, int step) {
-        int least() {
+        int lowest() {
             return step > 0 ? first : first - count + 1;
         }
 

@@ -31,7 +31,7 @@ import org.trixel.model.time.Calendar;
  * later, in bands of rows, as the ingest asks for them. Not thread-safe.
  *
  * <p>In order: {@link ProductAttributes} restates other conventions as CF, {@link ProjectedPositions} adds positions to
- * projected grids, {@link VariableSelection} chooses variables that share their coordinates, {@link FileUnits} reads
+ * projected grids, {@link VariableSelection} chooses variables that share their coordinates, {@link FileIngestUnits} reads
  * the time steps, and {@link FileGeometry} tells a grid from a swath.
  */
 public final class CfFile {
@@ -40,7 +40,7 @@ public final class CfFile {
     private final CoordinateFrame frame;
     private final ChunkCache cache;
     private final FileGeometry fileGeometry;
-    private final FileUnits fileUnits;
+    private final FileIngestUnits fileUnits;
     private final Experiment experiment;
     private final String timeSource;
     private final Schema schema;
@@ -59,20 +59,20 @@ public final class CfFile {
                 ? VariableSelection.ofAllUsable(directory, finder)
                 : VariableSelection.of(variables, directory, finder);
         frame = selection.frame();
-        Optional<TimeCoverage> coverage = frame.clock().isPresent() || hints.timeless()
+        Optional<TimeCoverage> coverage = frame.time().isPresent() || hints.timeless()
                 ? Optional.empty()
                 : new FileDate(directory, file.groupAttributes().get()).coverageOf(selection);
-        FileUnits dated =
-                coverage.isPresent() ? FileUnits.of(coverage.get()) : FileUnits.of(frame, granule, directory, cache);
+        FileIngestUnits dated =
+                coverage.isPresent() ? FileIngestUnits.of(coverage.get()) : FileIngestUnits.of(frame, granule, directory, cache);
         ArrayAttributes global = file.globalAttributes();
         OptionalLong granuleTime = GranuleTime.of(frame, dated, global, hints);
-        fileUnits = granuleTime.isPresent() ? FileUnits.ofGranule(granule) : dated;
+        fileUnits = granuleTime.isPresent() ? FileIngestUnits.ofGranule(granule) : dated;
         experiment = fileUnits.areTimeSteps() ? SeriesAttributes.experimentOf(global) : Experiment.UNKNOWN;
         timeSource = coverage.map(TimeCoverage::source).orElse(frame.timeNames());
         fileGeometry = FileGeometry.of(frame, fileUnits, cache);
         positions = new PositionReader(frame, granuleTime, fileGeometry.plane(), cache);
 
-        Calendar calendar = frame.clock().map(TimeCoordinates::calendar).orElse(Calendar.STANDARD);
+        Calendar calendar = frame.time().map(TimeCoordinates::calendar).orElse(Calendar.STANDARD);
         var scalars = new ScalarCoordinates(global, directory, frame, fileUnits, cache);
         Function<FileArray, TimeSampling> samplingOf = fileUnits.areTimeSteps()
                 ? new SamplingFinder(global, frame, fileUnits, calendar)::of

@@ -104,7 +104,7 @@ final class CoordinateFinder {
         if (hinted.get(CoordinateRole.LATITUDE).isEmpty()) {
             positionCheck.checkLikely(variable, places);
         }
-        Optional<TimeCoordinates> clock = hints.timeless() ? Optional.empty() : clock(variable, places);
+        Optional<TimeCoordinates> clock = hints.timeless() ? Optional.empty() : timeOf(variable, places);
         var frame = new CoordinateFrame(
                 places.latitude(), places.longitude(), clock, clock.isEmpty() ? singleSteps : List.of());
         for (ArrayDimension further : frame.furtherDimensionsOf(variable)) {
@@ -139,11 +139,11 @@ final class CoordinateFinder {
                 .orElse(found);
     }
 
-    private Optional<TimeCoordinates> clock(FileArray variable, CoordinateFrame places) {
+    private Optional<TimeCoordinates> timeOf(FileArray variable, CoordinateFrame places) {
         List<FileArray> given = hinted(CoordinateRole.TIME, variable);
         if (given.size() == 2) {
             return Optional.of(TimeCoordinates.AfterReference.of(
-                    TimeScale.clockOf(given.getFirst(), places, hints.countsLeapSeconds()), given.getLast()));
+                    LeapSecondDetector.timeCoordinateOf(given.getFirst(), places, hints.countsLeapSeconds()), given.getLast()));
         }
         if (given.size() > 2) {
             return Optional.of(new TimeCoordinates.DateFields(given));
@@ -159,8 +159,8 @@ final class CoordinateFinder {
         Optional<FileArray> time = given.stream().findFirst().or(() -> best(CoordinateRole.TIME, variable, preference));
         Optional<TimeCoordinates> clock = time.or(() -> hdfEosTime(variable, places))
                 .map(array ->
-                        offsets.refine(TimeScale.clockOf(array, places, hints.countsLeapSeconds()), variable, places))
-                .or(() -> dateFields.clockOf(variable, places));
+                        offsets.refine(LeapSecondDetector.timeCoordinateOf(array, places, hints.countsLeapSeconds()), variable, places))
+                .or(() -> dateFields.timeOf(variable, places));
         if (clock.isEmpty()) {
             checkTimeless(variable);
         }
@@ -170,7 +170,7 @@ final class CoordinateFinder {
     private Optional<FileArray> hdfEosTime(FileArray variable, CoordinateFrame places) {
         return directory
                 .seenFrom(places.latitude(), "Time")
-                .filter(time -> TimeScale.isHdfEosTime(time) && spans(variable, time));
+                .filter(time -> LeapSecondDetector.isHdfEosTime(time) && spans(variable, time));
     }
 
     private boolean isTime(ArrayDimension dimension) {
@@ -255,7 +255,7 @@ final class CoordinateFinder {
             throw new UnreadableFile(
                     "it has %d time steps. Leave out --timeless, or cut the file to one step", further.length());
         }
-        if (frame.clock().isEmpty() && further.name().equalsIgnoreCase("time")) {
+        if (frame.time().isEmpty() && further.name().equalsIgnoreCase("time")) {
             throw new UnreadableFile("no variable gives its times. If one does, name it with the option 'time'");
         }
         boolean isConfusable = Stream.concat(frame.positionDimensions().stream(), frame.timeDimensions().stream())

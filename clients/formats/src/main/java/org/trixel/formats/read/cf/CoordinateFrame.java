@@ -18,7 +18,7 @@ import org.trixel.formats.read.array.FileArray;
 record CoordinateFrame(
         FileArray latitude,
         FileArray longitude,
-        Optional<TimeCoordinates> clock,
+        Optional<TimeCoordinates> time,
         List<ArrayDimension> ignoredDimensions) {
 
     CoordinateFrame(FileArray latitude, FileArray longitude, Optional<TimeCoordinates> clock) {
@@ -30,7 +30,7 @@ record CoordinateFrame(
     }
 
     List<ArrayDimension> timeDimensions() {
-        return clock.map(TimeCoordinates::dimensions).orElse(List.of());
+        return time.map(TimeCoordinates::dimensions).orElse(List.of());
     }
 
     boolean isSwath() {
@@ -65,12 +65,12 @@ record CoordinateFrame(
     }
 
     String timeNames() {
-        return clock.map(time -> ArrayDirectory.list(time.arrays())).orElse("");
+        return time.map(time -> ArrayDirectory.list(time.arrays())).orElse("");
     }
 
     /** The same for equal frames only. */
     String describe() {
-        return "%s, %s and %s".formatted(latitude.path(), longitude.path(), clock.isEmpty() ? "no time" : timeNames());
+        return "%s, %s and %s".formatted(latitude.path(), longitude.path(), time.isEmpty() ? "no time" : timeNames());
     }
 
     private static List<ArrayDimension> union(List<ArrayDimension> first, List<ArrayDimension> second) {

@@ -19,19 +19,19 @@ final class DateFieldFinder {
     private static final String MILLISECOND = "milli.*|msec";
     private static final List<String> ORDINAL = List.of("year", "day|dayofyear", "msec");
 
-    private final List<TimeCoordinates> clocks;
+    private final List<TimeCoordinates> candidates;
 
     DateFieldFinder(ArrayDirectory directory) {
-        clocks = directory.all().stream().collect(Collectors.groupingBy(FileArray::group)).values().stream()
-                .flatMap(group -> clockIn(group).stream())
+        candidates = directory.all().stream().collect(Collectors.groupingBy(FileArray::group)).values().stream()
+                .flatMap(group -> timeIn(group).stream())
                 .toList();
     }
 
     /** Of several swaths in one file, each has its own, in the group nearest to its latitudes. */
-    Optional<TimeCoordinates> clockOf(FileArray variable, CoordinateFrame places) {
+    Optional<TimeCoordinates> timeOf(FileArray variable, CoordinateFrame places) {
         Comparator<TimeCoordinates> nearest = Comparator.comparing(timeCoordinates ->
                 -ArrayDirectory.sharedDepth(timeCoordinates.arrays().getFirst(), places.latitude()));
-        List<TimeCoordinates> fitting = clocks.stream()
+        List<TimeCoordinates> fitting = candidates.stream()
                 .filter(timeCoordinates -> variable.dimensions().containsAll(timeCoordinates.dimensions()))
                 .sorted(nearest)
                 .toList();
@@ -45,7 +45,7 @@ final class DateFieldFinder {
     }
 
     /** A date alone is not taken: its time of day may be in a variable of some other name. */
-    private static Optional<TimeCoordinates> clockIn(List<FileArray> group) {
+    private static Optional<TimeCoordinates> timeIn(List<FileArray> group) {
         List<FileArray> fields = fieldsIn(group, TO_THE_SECOND);
         if (fields.size() == TO_THE_SECOND.size()) {
             named(group, MILLISECOND).ifPresent(fields::add);

@@ -25,7 +25,7 @@ record FileGeometry(Geometry geometry, ArrayPlane plane) {
     /** A row, and an axis, must fit in memory many times over. */
     private static final int MAX_ROW = 1 << 22;
 
-    static FileGeometry of(CoordinateFrame frame, FileUnits fileUnits, ChunkCache cache) throws IOException {
+    static FileGeometry of(CoordinateFrame frame, FileIngestUnits fileUnits, ChunkCache cache) throws IOException {
         ArrayPlane plane = inFileOrder(frame.cellDimensions());
         if (fileUnits.isGranule()) {
             return new FileGeometry(new Geometry.Swath(), plane);

@@ -14,14 +14,14 @@ final class GranuleTime {
     private GranuleTime() {}
 
     /** Empty for a grid, and for a swath whose cells have times of their own. */
-    static OptionalLong of(CoordinateFrame frame, FileUnits fileUnits, ArrayAttributes global, CoordinateHints hints) {
+    static OptionalLong of(CoordinateFrame frame, FileIngestUnits fileUnits, ArrayAttributes global, CoordinateHints hints) {
         if (frame.isSwath()) {
             return OptionalLong.empty();
         }
         boolean isTimed = fileUnits.timing() != Schema.Timing.TIMELESS;
         if (hints.swath()) {
             checkPossible(frame, fileUnits, isTimed);
-        } else if (!isTimed || frame.clock().isPresent() || frame.hasAxes() || !isDeclaredSwath(frame, global)) {
+        } else if (!isTimed || frame.time().isPresent() || frame.hasAxes() || !isDeclaredSwath(frame, global)) {
             return OptionalLong.empty();
         }
         return OptionalLong.of(((IngestUnit.Step) fileUnits.units().getFirst()).time());
@@ -33,7 +33,7 @@ final class GranuleTime {
                         .anyMatch(name -> global.text(name).matches("(?i)swath|trajectory(profile)?"));
     }
 
-    private static void checkPossible(CoordinateFrame frame, FileUnits fileUnits, boolean isTimed) {
+    private static void checkPossible(CoordinateFrame frame, FileIngestUnits fileUnits, boolean isTimed) {
         if (frame.hasAxes() || fileUnits.units().size() > 1) {
             throw new UnreadableFile(
                     "it is a grid, since it has axes of latitude and longitude or several time steps. Leave out --swath");

@@ -17,7 +17,7 @@ import org.trixel.formats.read.array.NumberType;
 sealed interface MissingValues {
 
     /** The range is finite, so that infinities and NaN fall outside it. */
-    record Floats(double[] marks, double least, double greatest) implements MissingValues {
+    record Floats(double[] marks, double min, double max) implements MissingValues {
         private static final int RUN = 2048;
         /** Added to the bits of a magnitude, this makes only those of NaN negative. */
         private static final int NAN_OVERFLOWS = Integer.MAX_VALUE - Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
@@ -57,7 +57,7 @@ sealed interface MissingValues {
                     return false;
                 }
             }
-            return least <= -magnitude && magnitude <= greatest;
+            return min <= -magnitude && magnitude <= max;
         }
 
         /** Of those that are not NaN already. Unlike the test for each number, this runs on vectors. */
@@ -70,8 +70,8 @@ sealed interface MissingValues {
         }
 
         private void blank(float[] values, int from, int to) {
-            float low = (float) Math.max(least, -Float.MAX_VALUE);
-            float high = (float) Math.min(greatest, Float.MAX_VALUE);
+            float low = (float) Math.max(min, -Float.MAX_VALUE);
+            float high = (float) Math.min(max, Float.MAX_VALUE);
             // One pass serves the usual case of one mark.
             for (int pass = 0; pass < Math.max(1, marks.length); pass++) {
                 float mark = marks.length == 0 ? Float.NaN : (float) marks[pass];
@@ -89,7 +89,7 @@ sealed interface MissingValues {
                 double mark = marks.length == 0 ? Double.NaN : marks[pass];
                 for (int i = 0; i < values.length; i++) {
                     double value = values[i];
-                    if (!(value >= least && value <= greatest) || value == mark) {
+                    if (!(value >= min && value <= max) || value == mark) {
                         values[i] = Double.NaN;
                     }
                 }
@@ -111,7 +111,7 @@ sealed interface MissingValues {
      *
      * @param flip makes the signed order of 64-bit numbers their unsigned one, where they are unsigned
      */
-    record Integers(long[] marks, long least, long greatest, long flip) implements MissingValues {
+    record Integers(long[] marks, long min, long max, long flip) implements MissingValues {
         static Integers of(NumberType type, List<Number> marks, Optional<Number> least, Optional<Number> greatest) {
             long flip = type == NumberType.UINT64 ? Long.MIN_VALUE : 0;
             return new Integers(
@@ -135,12 +135,12 @@ sealed interface MissingValues {
                     return true;
                 }
             }
-            return (number ^ flip) < least || (number ^ flip) > greatest;
+            return (number ^ flip) < min || (number ^ flip) > max;
         }
 
         /** The same rule, for integers small enough to be floats exactly. */
         Floats asFloats() {
-            return new Floats(Arrays.stream(marks).asDoubleStream().toArray(), (double) least, (double) greatest);
+            return new Floats(Arrays.stream(marks).asDoubleStream().toArray(), (double) min, (double) max);
         }
 
         private static Optional<Long> cast(NumberType type, Number number) {

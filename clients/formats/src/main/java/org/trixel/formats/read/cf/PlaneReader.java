@@ -63,7 +63,7 @@ final class PlaneReader {
         byte[] band = new byte[0];
         for (int row = firstRow; row < end; ) {
             ArrayPlane.Run rows = plane.rowRun(row, end);
-            ArrayPlane.locate(rows.least(), plane.rowDimensions(), place);
+            ArrayPlane.locate(rows.lowest(), plane.rowDimensions(), place);
             StridedView box = readBox(place, rows.count());
             if (rows.count() == rowCount && isInOrder(box, rows, rowBytes)) {
                 return decoder.decode(box.bytes(), spares);
@@ -101,7 +101,7 @@ final class PlaneReader {
     private void arrange(StridedView box, ArrayPlane.Run rows, StridedView band) {
         int column = 0;
         for (ArrayPlane.Run columns : plane.columnRuns()) {
-            int start = box.from(new int[] {rows.first() - rows.least(), columns.first()})
+            int start = box.from(new int[] {rows.first() - rows.lowest(), columns.first()})
                     .offset();
             int[] strides = {rows.step() * box.strides()[0], columns.step() * box.strides()[1]};
             new StridedView(box.bytes(), start, strides)

@@ -24,8 +24,8 @@ final class PositionReader {
     private final ArrayPlane plane;
     private final PlaneReader latitudes;
     private final PlaneReader longitudes;
-    private final Optional<TimeCoordinates> clock;
-    private final List<PlaneReader> clockReaders;
+    private final Optional<TimeCoordinates> timeCoordinates;
+    private final List<PlaneReader> timeReaders;
     private final OptionalLong granuleTime;
 
     /** @param granuleTime that of every cell, if this is a swath whose frame has no times for them */
@@ -34,8 +34,8 @@ final class PositionReader {
         this.plane = plane;
         latitudes = new PlaneReader(frame.latitude(), plane, cache);
         longitudes = new PlaneReader(frame.longitude(), plane, cache);
-        clock = frame.clock().filter(_ -> frame.isSwath());
-        clockReaders = clock.stream()
+        timeCoordinates = frame.time().filter(_ -> frame.isSwath());
+        timeReaders = timeCoordinates.stream()
                 .flatMap(time -> time.arrays().stream())
                 .map(array -> new PlaneReader(array, plane, cache))
                 .toList();
@@ -45,7 +45,7 @@ final class PositionReader {
         LayerValues north = latitudes.read(Map.of(), firstRow, rowCount);
         LayerValues east = longitudes.read(Map.of(), firstRow, rowCount);
         var positions = new CellPositions(new int[north.length()], new int[north.length()], times(firstRow, rowCount));
-        boolean isTimed = clock.isPresent() || granuleTime.isPresent();
+        boolean isTimed = timeCoordinates.isPresent() || granuleTime.isPresent();
         for (int cell = 0; cell < north.length(); cell++) {
             double latitude = north.value(cell);
             double longitude = east.value(cell);
@@ -83,13 +83,13 @@ final class PositionReader {
             Arrays.fill(times, granuleTime.getAsLong());
             return times;
         }
-        if (clock.isEmpty()) {
+        if (timeCoordinates.isEmpty()) {
             return new long[0];
         }
         var columns = new ArrayList<LayerValues>();
-        for (PlaneReader reader : clockReaders) {
+        for (PlaneReader reader : timeReaders) {
             columns.add(reader.read(Map.of(), firstRow, rowCount));
         }
-        return clock.get().times(columns);
+        return timeCoordinates.get().times(columns);
     }
 }

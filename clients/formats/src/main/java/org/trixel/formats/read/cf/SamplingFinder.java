@@ -50,7 +50,7 @@ final class SamplingFinder {
     private final Optional<UsualPeriod> stated;
 
     /** @param fileUnits a grid's */
-    SamplingFinder(ArrayAttributes global, CoordinateFrame frame, FileUnits fileUnits, Calendar calendar) {
+    SamplingFinder(ArrayAttributes global, CoordinateFrame frame, FileIngestUnits fileUnits, Calendar calendar) {
         this.frame = frame;
         // A model's first step often has empty bounds.
         List<TimeRange> bounds = fileUnits.units().stream()
@@ -74,7 +74,7 @@ final class SamplingFinder {
             return new TimeSampling(POINT, "");
         }
         // Bounds alone may only say when a value holds; a period in the attributes is that of a composite.
-        boolean isOverBounds = !statistics.isEmpty() || frame.clock().isEmpty();
+        boolean isOverBounds = !statistics.isEmpty() || frame.time().isEmpty();
         // A sum's bounds are held to the dataset's accumulation instead. They beat a frequency that a tool left stale.
         String period = ofBounds.filter(_ -> isOverBounds && !Accumulations.isSum(variable, frame))
                 .or(() -> stated)

@@ -41,7 +41,7 @@ final class ScalarCoordinates {
             ArrayAttributes global,
             ArrayDirectory directory,
             CoordinateFrame frame,
-            FileUnits fileUnits,
+            FileIngestUnits fileUnits,
             ChunkCache cache) {
         this.directory = directory;
         this.frame = frame;
@@ -94,7 +94,7 @@ final class ScalarCoordinates {
 
     /** A granule lists all manner of things about itself, so there only the known kinds count. */
     private boolean countsIfListed(FileArray scalar) {
-        boolean isPartOfTime = frame.clock().stream()
+        boolean isPartOfTime = frame.time().stream()
                 .anyMatch(timeCoordinates -> timeCoordinates.arrays().contains(scalar));
         return !isPartOfTime && !isOfOneFile(scalar) && (!isSwath || isMember(scalar) || isLevel(scalar));
     }

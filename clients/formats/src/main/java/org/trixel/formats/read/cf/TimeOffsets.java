@@ -102,7 +102,7 @@ final class TimeOffsets {
         if (isSingle && known.size() == 1) {
             FileArray offsets = known.getFirst();
             return TimeUnits.resembles(offsets.attributes().text("units"))
-                    ? TimeScale.clockOf(offsets, places, hints.countsLeapSeconds())
+                    ? LeapSecondDetector.timeCoordinateOf(offsets, places, hints.countsLeapSeconds())
                     : TimeCoordinates.AfterReference.of(reference, offsets);
         }
         if (!hints.time().isEmpty()) {
@@ -114,7 +114,7 @@ final class TimeOffsets {
             return reference;
         }
         Optional<TimeCoordinates> fields = dateFields
-                .clockOf(variable, places)
+                .timeOf(variable, places)
                 .filter(timeCoordinates ->
                         finer.contains(timeCoordinates.arrays().getFirst()));
         if (fields.isPresent()) {

@@ -17,7 +17,7 @@ record TimeUnits(double unitMillis, long epoch, FileCalendar calendar, boolean c
     static final long NONE = Long.MIN_VALUE;
 
     /** About 300,000 years. Anything further from its epoch is a fill value that the file did not declare. */
-    private static final double FURTHEST_MILLIS = 1e16;
+    private static final double MAX_OFFSET_MILLIS = 1e16;
 
     private static final Pattern UNITS = Pattern.compile("(?i)(\\w+) +(?:since|after|from|ref|@) +([-+]?\\d.*)");
     private static final Pattern DATE =
@@ -91,7 +91,7 @@ record TimeUnits(double unitMillis, long epoch, FileCalendar calendar, boolean c
     long timeOf(double value) {
         double millis = Math.rint(value * unitMillis);
         // The least 64-bit integer is how numpy, and so xarray, writes "not a time".
-        if (!(Math.abs(millis) < FURTHEST_MILLIS) || value == (double) Long.MIN_VALUE) {
+        if (!(Math.abs(millis) < MAX_OFFSET_MILLIS) || value == (double) Long.MIN_VALUE) {
             return NONE;
         }
         return countsLeapSeconds ? LeapSeconds.after(epoch, (long) millis) : calendar.convert(epoch + (long) millis);

@@ -10,7 +10,7 @@ import org.trixel.model.cells.LayerValues;
  * applies to the stored numbers, but a float bound on packed integers applies to the unpacked values. So a variable has
  * two ranges, {@link #ofStored} and {@link #ofUnpacked}, and each bound belongs to one of them.
  */
-record ValidRange(Optional<Number> least, Optional<Number> greatest) {
+record ValidRange(Optional<Number> min, Optional<Number> max) {
 
     static ValidRange ofStored(ArrayAttributes attributes, NumberType type) {
         return of(attributes, type, false);
@@ -22,11 +22,11 @@ record ValidRange(Optional<Number> least, Optional<Number> greatest) {
 
     /** Makes the values that lie outside missing. */
     void blank(LayerValues values) {
-        if (least.isEmpty() && greatest.isEmpty()) {
+        if (min.isEmpty() && max.isEmpty()) {
             return;
         }
-        double low = least.map(Number::doubleValue).orElse(Double.NEGATIVE_INFINITY);
-        double high = greatest.map(Number::doubleValue).orElse(Double.POSITIVE_INFINITY);
+        double low = min.map(Number::doubleValue).orElse(Double.NEGATIVE_INFINITY);
+        double high = max.map(Number::doubleValue).orElse(Double.POSITIVE_INFINITY);
         for (int i = 0; i < values.length(); i++) {
             double value = values.value(i);
             if (value < low || value > high) {

@@ -48,8 +48,8 @@ final class ValueDecoder {
         marks.addAll(attributes.numbers("missing_value"));
         ValidRange range = ValidRange.ofStored(attributes, type);
         missing = type.isFloat()
-                ? MissingValues.Floats.of(type, marks, range.least(), range.greatest())
-                : MissingValues.Integers.of(type, marks, range.least(), range.greatest());
+                ? MissingValues.Floats.of(type, marks, range.min(), range.max())
+                : MissingValues.Integers.of(type, marks, range.min(), range.max());
         storedOffset = single(array, STORED_OFFSET, 0);
         unpackedRange = ValidRange.ofUnpacked(attributes, type);
     }

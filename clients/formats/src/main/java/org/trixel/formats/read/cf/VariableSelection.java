@@ -137,7 +137,7 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
                     "it has no variable that can be used%s", leftOut.isEmpty() ? "" : ". " + summary(leftOut));
         }
         Comparator<VariableSelection> order = Comparator.<VariableSelection, Boolean>comparing(
-                        rival -> rival.frame.clock().isEmpty())
+                        rival -> rival.frame.time().isEmpty())
                 .thenComparing(rival -> -rival.variables.size());
         List<VariableSelection> sorted = rivals.stream().sorted(order).toList();
         if (sorted.size() > 1 && order.compare(sorted.get(0), sorted.get(1)) == 0) {

@@ -24,7 +24,7 @@ record GribField(
         Grib2SectionIdentification identification,
         GribGrid grid,
         Grib2SectionProductDefinition definition,
-        PackedValues values) {
+        GribPackedValues values) {
 
     /** At an instant or over an interval, alone or as a member of an ensemble. */
     private static final Set<Integer> PLAIN_TEMPLATES = Set.of(0, 1, 8, 11);

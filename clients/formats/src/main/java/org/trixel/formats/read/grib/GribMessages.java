@@ -117,7 +117,7 @@ final class GribMessages {
             } else if (bitmap.getBitMapIndicator() == EARLIER_BITMAP) {
                 bitmap = Objects.requireNonNull(lastBitmap, "a field refers to a bitmap that is not there");
             }
-            var values = new PackedValues(grid.getNumberPoints(), packing, bitmap, data);
+            var values = new GribPackedValues(grid.getNumberPoints(), packing, bitmap, data);
             fields.add(new GribField(
                     discipline, identification, new GribGrid(ByteBuffer.wrap(grid.getRawBytes())), definition, values));
         }

@@ -9,19 +9,19 @@ import org.trixel.formats.read.array.UnreadableFile;
 
 /**
  * The channel through which jHDF reads a file's headers and indices. It limits the total bytes read, since a corrupt
- * file can lead the library in circles, and it applies the patches of {@link NewLayouts}.
+ * file can lead the library in circles, and it applies the patches of {@link LayoutVersionPatcher}.
  */
 final class StructureChannel implements SeekableByteChannel {
     private static final int MIN_COST_BYTES = 1024;
 
     private final FileBytes file;
-    private final NewLayouts layouts;
+    private final LayoutVersionPatcher layouts;
     private long allowanceBytes;
     private long position;
 
     StructureChannel(FileBytes file) {
         this.file = file;
-        layouts = new NewLayouts(file);
+        layouts = new LayoutVersionPatcher(file);
         allowanceBytes = (64L << 20) + 512 * file.size();
     }
 

@@ -17,7 +17,7 @@ import org.trixel.formats.read.array.UnreadableFile;
  * The metadata of one Zarr array, behind an interface that hides the differences between versions 2 and 3.
  * {@link #describe} turns it into a {@link FileArray}.
  */
-sealed interface ZarrArray permits Version2Array, Version3Array {
+sealed interface ZarrArray permits ZarrV2Array, ZarrV3Array {
     JsonNode metadata();
 
     JsonNode dimensionNames();

@@ -22,7 +22,7 @@ import org.trixel.formats.read.array.UnreadableFile;
  * has consolidated metadata, a copy that lacks any of the metadata files listed there is refused.
  */
 public final class ZarrStore {
-    private static final int DEEPEST_GROUP = 16;
+    private static final int MAX_GROUP_DEPTH = 16;
     private static final ObjectMapper JSON = JsonMapper.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
@@ -49,7 +49,7 @@ public final class ZarrStore {
     }
 
     private void addGroup(Path folder, String group, int depth) throws IOException {
-        if (depth > DEEPEST_GROUP) {
+        if (depth > MAX_GROUP_DEPTH) {
             throw UnreadableFile.damaged("its groups have no end");
         }
         groups.put(
@@ -65,8 +65,8 @@ public final class ZarrStore {
                 addGroup(child, group + child.getFileName() + "/", depth + 1);
             } else if (Files.exists(child.resolve(isVersion3 ? "zarr.json" : ".zarray"))) {
                 ZarrArray array = isVersion3
-                        ? new Version3Array(child, json(child, "zarr.json"))
-                        : new Version2Array(child, json(child, ".zarray"), json(child, ".zattrs"));
+                        ? new ZarrV3Array(child, json(child, "zarr.json"))
+                        : new ZarrV2Array(child, json(child, ".zarray"), json(child, ".zattrs"));
                 arrays.add(array.describe(group, child.getFileName().toString()));
             }
         }

@@ -18,7 +18,7 @@ import ucar.unidata.io.RandomAccessFile;
  * netCDF-Java would scale in float32, so it is asked only for the packed integers. Packings that it decodes wrongly are
  * refused.
  */
-record PackedValues(
+record GribPackedValues(
         int points, Grib2SectionDataRepresentation packing, Grib2SectionBitMap bitmap, Grib2SectionData data) {
     private static final int SIMPLE = 0;
     private static final int COMPLEX = 2;

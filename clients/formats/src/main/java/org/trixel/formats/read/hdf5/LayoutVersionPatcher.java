@@ -18,7 +18,7 @@ import org.trixel.formats.read.array.FileBytes;
  * version 4. The two have the same fields; version 5 only widens a chunk's size in the index, whose header states that
  * width. This class can go once jHDF accepts version 5.
  */
-final class NewLayouts {
+final class LayoutVersionPatcher {
     private static final byte[] SIGNATURE = "OHDR\2".getBytes(StandardCharsets.US_ASCII);
     private static final int LAYOUT_MESSAGE = 8;
     private static final int CHECKSUM_BYTES = 4;
@@ -29,7 +29,7 @@ final class NewLayouts {
     private final FileBytes file;
     private final NavigableMap<Long, Byte> changes = new TreeMap<>();
 
-    NewLayouts(FileBytes file) {
+    LayoutVersionPatcher(FileBytes file) {
         this.file = file;
     }
 

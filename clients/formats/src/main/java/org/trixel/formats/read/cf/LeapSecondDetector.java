@@ -12,15 +12,15 @@ import org.trixel.model.time.Calendar;
  * Decides whether a time variable counts leap seconds. CF's times do not, but many missions write the same units for a
  * count that does, which by now differs by 10 seconds from 1993 and by 18 from 1980.
  */
-final class TimeScale {
+final class LeapSecondDetector {
     private static final String TAI93_UNITS = "seconds since 1993-01-01";
     private static final TimeUnits TAI93 = TimeUnits.parse(TAI93_UNITS, "");
     private static final long GPS_EPOCH = Calendar.STANDARD.startOf(1980, 1, 6);
 
-    private TimeScale() {}
+    private LeapSecondDetector() {}
 
     /** @param countsLeapSeconds what the user says, if anything */
-    static TimeCoordinates.Elapsed clockOf(
+    static TimeCoordinates.Elapsed timeCoordinateOf(
             FileArray time, CoordinateFrame places, Optional<Boolean> countsLeapSeconds) {
         String given = time.attributes().text("units");
         TimeUnits units = isHdfEosTime(time) && !TimeUnits.resembles(given)

@@ -36,14 +36,14 @@ import org.trixel.synthetic.SyntheticProduct;
  * Measures what the automatic splitting of hot tiles gains. It loads a {@link SkewedArchive} with splitting off and
  * measures, turns splitting on while jobs run, and measures again once the tile map has settled.
  */
-public final class SkewRun {
+public final class SkewBenchmark {
     private static final int SITES = 3;
     private static final int MAX_TILES = 10_000;
     private static final Duration INTERVAL = Duration.ofSeconds(2);
     /** The map has settled when it has not changed for this long, with jobs running. */
     private static final Duration SETTLED = INTERVAL.multipliedBy(8);
 
-    private static final Duration MAX_SPLIT = Duration.ofMinutes(15);
+    private static final Duration MAX_SPLIT_WAIT = Duration.ofMinutes(15);
 
     /** The default floors are for archives some hundred times as dense as this one at a scale of 1. */
     private static final long FLOOR_BYTES = 1_000_000;
@@ -60,7 +60,7 @@ public final class SkewRun {
     private final SkewJobRunner runner = new SkewJobRunner();
 
     /** @param stages is told what is being done */
-    public SkewRun(int seed, double scale, int repeats, ClientPool clients, Consumer<String> stages) {
+    public SkewBenchmark(int seed, double scale, int repeats, ClientPool clients, Consumer<String> stages) {
         this.archive = new SkewedArchive(seed, scale);
         this.scale = scale;
         this.repeats = repeats;
@@ -158,7 +158,7 @@ public final class SkewRun {
             MapReply now = map(1);
             if (now.getIndex() != last.getIndex()) {
                 quiet.progressed();
-            } else if (quiet.waited().compareTo(MAX_SPLIT) > 0) {
+            } else if (quiet.waited().compareTo(MAX_SPLIT_WAIT) > 0) {
                 throw new TrixelException(
                         ErrorCode.DATA_UNAVAILABLE, "Splits stay pending. See `trixel status` and `trixel map`.");
             }

@@ -12,7 +12,7 @@ import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 
 /** The metadata of an array of Zarr version 2, from its files {@code .zarray} and {@code .zattrs}. */
-record Version2Array(Path folder, JsonNode metadata, JsonNode attributes) implements ZarrArray {
+record ZarrV2Array(Path folder, JsonNode metadata, JsonNode attributes) implements ZarrArray {
 
     @Override
     public JsonNode dimensionNames() {

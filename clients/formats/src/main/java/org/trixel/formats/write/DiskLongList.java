@@ -16,7 +16,7 @@ import java.nio.file.Path;
  * A list of longs in a scratch file, for data that may outgrow the heap. Values are appended; then {@link #seal} maps
  * the file into memory, after which they can be read by index.
  */
-final class LongFile implements Closeable {
+final class DiskLongList implements Closeable {
     private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG.withOrder(ByteOrder.BIG_ENDIAN);
 
     private final Path path;
@@ -25,7 +25,7 @@ final class LongFile implements Closeable {
     private MemorySegment mapped = MemorySegment.NULL;
     private long size;
 
-    LongFile(Path path) throws IOException {
+    DiskLongList(Path path) throws IOException {
         this.path = path;
         this.out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(path), 1 << 16));
     }

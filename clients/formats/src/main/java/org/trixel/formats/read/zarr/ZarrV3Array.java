@@ -14,7 +14,7 @@ import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /** The metadata of an array of Zarr version 3, from its file {@code zarr.json}. */
-record Version3Array(Path folder, JsonNode metadata) implements ZarrArray {
+record ZarrV3Array(Path folder, JsonNode metadata) implements ZarrArray {
 
     @Override
     public JsonNode dimensionNames() {

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "catalog",
         description = "Fills a catalog with an archive's metadata, then times planning and a new node's start.")
-final class CatalogCommand extends StagedCommand {
+final class CatalogBenchCommand extends StagedCommand {
     /** With fewer, the whole log would still be kept, and the new node would copy no state. */
     private static final long MIN_INGESTS = 20_000;
 

@@ -19,29 +19,29 @@ import org.trixel.model.time.TimeRange;
  * The units of ingest that a file holds: a grid's time steps, with their bounds if it has any, or a swath's one
  * granule. These are not units of measurement.
  */
-record FileUnits(Schema.Timing timing, List<IngestUnit> units) {
+record FileIngestUnits(Schema.Timing timing, List<IngestUnit> units) {
     private static final int MAX_STEPS = 1 << 21;
 
     /** The one step of a file that is dated by its attributes. */
-    static FileUnits of(TimeCoverage coverage) {
-        return new FileUnits(
+    static FileIngestUnits of(TimeCoverage coverage) {
+        return new FileIngestUnits(
                 coverage.period().length() == 0 ? Schema.Timing.INSTANTS : Schema.Timing.BOUNDED,
                 List.of(new IngestUnit.Step(coverage.time(), coverage.period())));
     }
 
-    static FileUnits ofGranule(String name) {
-        return new FileUnits(Schema.Timing.INSTANTS, List.of(new IngestUnit.Granule(name)));
+    static FileIngestUnits ofGranule(String name) {
+        return new FileIngestUnits(Schema.Timing.INSTANTS, List.of(new IngestUnit.Granule(name)));
     }
 
-    static FileUnits of(CoordinateFrame frame, String granule, ArrayDirectory directory, ChunkCache cache)
+    static FileIngestUnits of(CoordinateFrame frame, String granule, ArrayDirectory directory, ChunkCache cache)
             throws IOException {
         if (frame.isSwath()) {
             return ofGranule(granule);
         }
-        if (frame.clock().isEmpty()) {
-            return new FileUnits(Schema.Timing.TIMELESS, List.of(IngestUnit.Step.TIMELESS));
+        if (frame.time().isEmpty()) {
+            return new FileIngestUnits(Schema.Timing.TIMELESS, List.of(IngestUnit.Step.TIMELESS));
         }
-        TimeCoordinates timeCoordinates = frame.clock().get();
+        TimeCoordinates timeCoordinates = frame.time().get();
         double count = timeCoordinates.dimensions().stream()
                 .mapToDouble(ArrayDimension::length)
                 .reduce(1, (a, b) -> a * b);
@@ -54,14 +54,14 @@ record FileUnits(Schema.Timing timing, List<IngestUnit> units) {
                         elapsed.array(), elapsed.array().attributes().text("bounds"))
                 : Optional.empty();
         if (bounds.isEmpty()) {
-            return new FileUnits(
+            return new FileIngestUnits(
                     Schema.Timing.INSTANTS,
                     Arrays.stream(times)
                             .<IngestUnit>mapToObj(IngestUnit.Step::at)
                             .toList());
         }
         long[] ends = ends((TimeCoordinates.Elapsed) timeCoordinates, bounds.get(), cache);
-        return new FileUnits(
+        return new FileIngestUnits(
                 Schema.Timing.BOUNDED,
                 IntStream.range(0, times.length)
                         .<IngestUnit>mapToObj(step ->

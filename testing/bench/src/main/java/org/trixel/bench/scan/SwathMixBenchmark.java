@@ -16,12 +16,12 @@ import org.trixel.synthetic.SyntheticArchive;
  * Times the mix's own swath jobs on one thread, one after the other, so that join maps are found as often as its popular
  * places and days allow. The properties {@code days}, {@code jobs} and {@code seed} change the set-up.
  */
-public final class SwathTraffic {
+public final class SwathMixBenchmark {
     private static final int PARTS = 4;
 
     private record Timed(QueryKind kind, double seconds, double cells) {}
 
-    private SwathTraffic() {}
+    private SwathMixBenchmark() {}
 
     public static void main(String[] arguments) {
         int days = Integer.getInteger("days", 2);

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.trixel.bench.compaction.HourlyYear;
+import org.trixel.bench.compaction.CompactionBenchmark;
 import org.trixel.bench.compaction.ScanComparison;
 import org.trixel.bench.setup.ScratchCluster;
 import org.trixel.cli.federation.ClusterOptions;
@@ -19,12 +19,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code trixel bench compaction}: runs the {@link HourlyYear} on a temporary local federation. */
+/** {@code trixel bench compaction}: runs the {@link CompactionBenchmark} on a temporary local federation. */
 @Command(
         name = "compaction",
         sortOptions = false,
         description = "Compares scans of a year ingested hour by hour, before and after compaction, with a bulk load.")
-public final class CompactionBench extends StagedCommand {
+public final class CompactionBenchCommand extends StagedCommand {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     @Option(names = "--days", paramLabel = "N", description = "Of hourly rain (default: 365).")
@@ -51,16 +51,16 @@ public final class CompactionBench extends StagedCommand {
         ClusterSpec spec = shape.applyTo(ClusterSpec.of(3, 1));
         try (ScratchCluster scratch = stage("Starting a local federation", () -> new ScratchCluster(output, spec));
                 TrixelClient client = scratch.cluster().client(scratch.cluster().nodes(), TIMEOUT)) {
-            HourlyYear.Report report;
+            CompactionBenchmark.Report report;
             try (var line = new ProgressLine(terminal(), "Loading")) {
-                report = new HourlyYear(client, rain, line::show).run(repeats);
+                report = new CompactionBenchmark(client, rain, line::show).run(repeats);
             }
             terminal().answer(report, () -> describe(report));
             return report.answersAgree();
         }
     }
 
-    private static String describe(HourlyYear.Report report) {
+    private static String describe(CompactionBenchmark.Report report) {
         String table = HumanFormat.table(List.of(
                 List.of("", "GLOBAL SCAN", "POINT SERIES", "STORED"),
                 row("hourly", report.uncompacted(), report),
@@ -79,7 +79,7 @@ public final class CompactionBench extends StagedCommand {
                         report.answersAgree() ? "All answers had the same bits." : "The answers DIFFERED.");
     }
 
-    private static List<String> row(String name, HourlyYear.Layout layout, HourlyYear.Report report) {
+    private static List<String> row(String name, CompactionBenchmark.Layout layout, CompactionBenchmark.Report report) {
         return List.of(
                 name,
                 describe(layout.globalScan()),

@@ -24,7 +24,7 @@ import org.trixel.synthetic.SyntheticArchive;
  * Measures what compaction gains. It loads the same rain twice, in one ingest and hour by hour, and compares the scan
  * times and sizes of the two datasets before and after compaction.
  */
-public final class HourlyYear {
+public final class CompactionBenchmark {
     private static final int INGESTS_AT_ONCE = 8;
     private static final Duration POLL = Duration.ofMillis(500);
     /** The compactor and the sweeper each look for work every second. */
@@ -56,7 +56,7 @@ public final class HourlyYear {
     }
 
     /** The federation must be empty, and stays as this leaves it. */
-    public HourlyYear(TrixelClient client, ArchiveSpec spec, Consumer<String> progress) {
+    public CompactionBenchmark(TrixelClient client, ArchiveSpec spec, Consumer<String> progress) {
         this.client = client;
         this.progress = progress;
         bulk = new SyntheticArchive(spec, "bulk_").rain();
