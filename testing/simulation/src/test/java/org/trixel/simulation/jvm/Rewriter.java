@@ -43,7 +43,7 @@ final class Rewriter {
     private static final MethodTypeDesc TAKES_OBJECT = MethodTypeDesc.of(CD_void, CD_Object);
 
     /** Each has a namesake in {@link Substitutes}. */
-    private static final Set<String> SUBSTITUTED = Set.of(
+    static final Set<String> SUBSTITUTED = Set.of(
             "java/util/UUID.randomUUID",
             "java/lang/System.currentTimeMillis",
             "java/lang/System.nanoTime",
@@ -55,11 +55,11 @@ final class Rewriter {
             "java/nio/file/Files.getFileStore",
             "org/trixel/job/group/Grouping.groupsPerChunk",
             "org/trixel/compute/ChunkMerge.bands",
-            "org/trixel/catalog/rebalance/Rebalancing.nextRound",
+            "org/trixel/catalog/rebalance/RebalancePlanner.nextRound",
             "org/trixel/catalog/placement/TileMap.of");
 
     /** A miss there reads the disk, so the collector would decide when rot is noticed. Other caches stay soft. */
-    private static final String HEADER_CACHE = "org/trixel/node/data/KnownPieces";
+    static final String HEADER_CACHE = "org/trixel/node/data/PieceHeaderCache";
 
     private Rewriter() {}
 
