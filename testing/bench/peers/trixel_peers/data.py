@@ -117,7 +117,7 @@ class Data:
 
     def file(self, field, day):
         def make(path):
-            command = java("Export", self.seed, FINE.step / 1e6, field.name, day)
+            command = java("GridExport", self.seed, FINE.step / 1e6, field.name, day)
             made = subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
             values = np.frombuffer(made, "<f4").reshape(HOURS, *field.grid.shape).astype(field.dtype, copy=False)
             write_netcdf(path, field.variable, values, day * HOURS, field.grid.latitudes, field.grid.longitudes)
