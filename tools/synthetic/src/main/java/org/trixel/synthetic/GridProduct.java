@@ -108,11 +108,11 @@ public final class GridProduct implements SyntheticProduct {
                 .toArray();
     }
 
-    private static float[] fill(float[] block, SyntheticField field, long time, int firstRow, RowRange rowRange) {
-        int columns = rowRange.values().length;
+    private static float[] fill(float[] block, SyntheticField field, long time, int firstRow, RowRange range) {
+        int columns = range.values().length;
         for (int row = 0; row < block.length / columns; row++) {
-            field.fill(rowRange, (int) (time / Calendar.HOUR_MILLIS), firstRow + row);
-            System.arraycopy(rowRange.values(), 0, block, row * columns, columns);
+            field.fill(range, (int) (time / Calendar.HOUR_MILLIS), firstRow + row);
+            System.arraycopy(range.values(), 0, block, row * columns, columns);
         }
         return block;
     }

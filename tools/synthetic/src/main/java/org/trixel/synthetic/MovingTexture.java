@@ -10,8 +10,8 @@ import org.trixel.mesh.Microdegrees;
  * @param lifeHours how long each copy lasts; even
  */
 record MovingTexture(Texture texture, int seed, int lifeHours) {
-    /** Adds {@code weight} times the flow to {@code out}, one of the stretch's arrays. */
-    void addTo(float[] out, float weight, int hour, int row, RowRange rowRange) {
+    /** Adds {@code weight} times the moving texture to {@code out}, which is one of the range's arrays. */
+    void addTo(float[] out, float weight, int hour, int row, RowRange range) {
         int half = lifeHours / 2;
         for (int copy = Math.floorDiv(hour, half) - 1; copy * half < hour; copy++) {
             int age = hour - copy * half;
@@ -19,8 +19,8 @@ record MovingTexture(Texture texture, int seed, int lifeHours) {
             int turn = Noise.hash(seed, copy);
             float[] source = texture.row(turn < 0 ? texture.grid().rows() - 1 - row : row);
             int drift = (int) (windDegreesAnHour(row) * (age - half) * source.length / 360);
-            int start = Math.floorMod((long) turn + rowRange.firstColumn() - drift, source.length);
-            add(out, weight * fade, source, start, rowRange.rotated());
+            int start = Math.floorMod((long) turn + range.firstColumn() - drift, source.length);
+            add(out, weight * fade, source, start, range.rotated());
         }
     }
 
@@ -31,12 +31,12 @@ record MovingTexture(Texture texture, int seed, int lifeHours) {
     }
 
     /** Copies first, since the compiler vectorises a loop only if its arrays have the same index. */
-    private static void add(float[] out, float weight, float[] source, int start, float[] turned) {
+    private static void add(float[] out, float weight, float[] source, int start, float[] rotated) {
         int beforeSeam = Math.min(out.length, source.length - start);
-        System.arraycopy(source, start, turned, 0, beforeSeam);
-        System.arraycopy(source, 0, turned, beforeSeam, out.length - beforeSeam);
+        System.arraycopy(source, start, rotated, 0, beforeSeam);
+        System.arraycopy(source, 0, rotated, beforeSeam, out.length - beforeSeam);
         for (int i = 0; i < out.length; i++) {
-            out[i] += weight * turned[i];
+            out[i] += weight * rotated[i];
         }
     }
 }

@@ -109,8 +109,8 @@ public final class SyntheticArchive {
                 prefix + name, halo(reachKilometres), last, () -> new Orbit(pixelKilometres), lag, seedOf(name));
     }
 
-    private Halo halo(double leastKilometres) {
-        return new Halo(Distance.ofKilometres(Math.max(leastKilometres, spec.haloKilometres())), Calendar.HOUR_MILLIS);
+    private Halo halo(double minKilometres) {
+        return new Halo(Distance.ofKilometres(Math.max(minKilometres, spec.haloKilometres())), Calendar.HOUR_MILLIS);
     }
 
     private int seedOf(String name) {

@@ -23,13 +23,13 @@ import org.trixel.model.dataset.Schema;
 record FileSource(ReadErrorTranslator errors, ArrayFile arrays, CfFile cells) implements CellSource {
 
     static FileSource open(Path path, ReadOptions options, List<String> variables, long cacheBytes) {
-        var readErrorTranslator = new ReadErrorTranslator(path);
-        return readErrorTranslator.run(() -> {
+        var errors = new ReadErrorTranslator(path);
+        return errors.run(() -> {
             ArrayFile arrays = FormatDetector.open(path, options);
             try {
                 var cache = new ChunkCache(cacheBytes);
                 return new FileSource(
-                        readErrorTranslator,
+                        errors,
                         arrays,
                         new CfFile(arrays, baseName(path), options.hints(), variables, cache));
             } catch (Throwable e) {

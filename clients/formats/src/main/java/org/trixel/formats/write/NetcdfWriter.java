@@ -52,9 +52,9 @@ final class NetcdfWriter implements TableWriter {
         return open(path, table, MAX_FIXED_BYTES);
     }
 
-    static NetcdfWriter open(Path path, ResultTable table, long largestFixedBytes) throws IOException {
+    static NetcdfWriter open(Path path, ResultTable table, long maxFixedBytes) throws IOException {
         checkFits(path, table);
-        boolean hasRecords = ResultTable.groupCount(table.dimensions()) > largestFixedBytes / Double.BYTES;
+        boolean hasRecords = ResultTable.groupCount(table.dimensions()) > maxFixedBytes / Double.BYTES;
         NetcdfSkeleton.write(path, table, hasRecords);
         return new NetcdfWriter(path, table, hasRecords);
     }

@@ -128,9 +128,9 @@ final class SparseAssembly implements ResultAssembly {
     }
 
     private void writePeriod(List<Run> runs, TableWriter writer) throws IOException {
-        int most = Math.max(1, VALUES_AT_ONCE / stride);
-        for (long first = 0; first < ids.size(); first += most) {
-            long[] window = LongStream.range(first, Math.min(first + most, ids.size()))
+        int maxIds = Math.max(1, VALUES_AT_ONCE / stride);
+        for (long first = 0; first < ids.size(); first += maxIds) {
+            long[] window = LongStream.range(first, Math.min(first + maxIds, ids.size()))
                     .map(ids::get)
                     .toArray();
             double[][] values = new double[stride - 1][window.length];

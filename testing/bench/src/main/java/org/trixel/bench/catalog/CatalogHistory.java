@@ -132,7 +132,7 @@ final class CatalogHistory implements AutoCloseable {
         }
     }
 
-    /** Merges a dataset's batches into one for each bucket, as the compactor would have. */
+    /** Compacts a dataset's batches into one for each bucket, as the compactor would have. */
     void compact(DatasetFeed feed) {
         CatalogView view = catalog.view();
         for (TimeRange bucket : DatasetFeed.TILING.bucketsOver(new TimeRange(feed.start(), DatasetFeed.END))) {

@@ -80,7 +80,7 @@ final class SeededCluster implements AutoCloseable {
         running.forEach(voter -> awaitReady(nodeOf(voter)));
     }
 
-    /** Starts a member that has never run. It has no pieces, so it has the most gaps that a node can have. */
+    /** Starts a member that has never run. It has no pieces, so it lacks as many as any node can. */
     CatalogReport.NewNode startNewNode() throws IOException {
         Member member = cluster.federation().members().getLast();
         Stopwatch sinceLaunch = new Stopwatch();

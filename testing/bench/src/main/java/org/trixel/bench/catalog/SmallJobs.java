@@ -60,8 +60,8 @@ record SmallJobs(List<DatasetFeed> feeds, Random random) {
                         group);
     }
 
-    private long logUniformHours(double least, double most) {
-        return (long) (Calendar.HOUR_MILLIS * least * Math.pow(most / least, random.nextDouble()));
+    private long logUniformHours(double min, double max) {
+        return (long) (Calendar.HOUR_MILLIS * min * Math.pow(max / min, random.nextDouble()));
     }
 
     private DatasetFeed named(String name) {

@@ -216,7 +216,7 @@ public final class BenchCommand extends StagedCommand {
         MixReport report =
                 stage("Running the mix for %d s".formatted(warmUp.plus(duration).toSeconds()), mix::run);
         TimedRequest.writeLog(mix.requests(), output.resolve("jobs-" + share.number() + ".csv"));
-        mix.requests().forEach(timedRequest -> timedRequest.answer().ifPresent(answers::add));
+        mix.requests().forEach(request -> request.answer().ifPresent(answers::add));
         return report;
     }
 }

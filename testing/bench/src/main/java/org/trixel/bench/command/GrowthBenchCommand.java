@@ -122,7 +122,7 @@ final class GrowthBenchCommand extends StagedCommand {
         }
         TimedRequest.writeLog(growth.requests(), output.resolve("growth-jobs.csv"));
         List<JobAnswer> answers = growth.requests().stream()
-                .flatMap(timedRequest -> timedRequest.answer().stream())
+                .flatMap(request -> request.answer().stream())
                 .toList();
         Figures figures =
                 new Figures(report, stage("Checking", () -> new AnswerChecker(output).check(answers, JOBS_COMPARED)));

@@ -27,7 +27,7 @@ import org.trixel.synthetic.SyntheticArchive;
 public final class CompactionBenchmark {
     private static final int INGESTS_AT_ONCE = 8;
     private static final Duration POLL = Duration.ofMillis(500);
-    /** The compactor and the sweeper each look for work every second. */
+    /** The compactor and the sweeper each poll for work every second. */
     private static final Duration SETTLED = Duration.ofSeconds(8);
 
     private final TrixelClient client;

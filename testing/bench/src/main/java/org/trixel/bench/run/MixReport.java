@@ -39,16 +39,16 @@ public record MixReport(
         }
 
         /** Large jobs count where they end. The others count where they were due, so that no slow one is missed. */
-        boolean counts(TimedRequest timedRequest) {
-            return holds(timedRequest.isLargeJob() ? timedRequest.end() : timedRequest.start());
+        boolean counts(TimedRequest request) {
+            return holds(request.isLargeJob() ? request.end() : request.start());
         }
     }
 
-    static MixReport of(List<TimedRequest> attempts, Timed timed, MixSpec spec, SyntheticArchive archive) {
+    static MixReport of(List<TimedRequest> requests, Timed timed, MixSpec spec, SyntheticArchive archive) {
         double seconds = spec.duration().toMillis() / 1e3;
-        List<TimedRequest> counted = attempts.stream().filter(timed::counts).toList();
+        List<TimedRequest> counted = requests.stream().filter(timed::counts).toList();
         int large = (int) counted.stream()
-                .filter(timedRequest -> timedRequest.isLargeJob() && !timedRequest.failed())
+                .filter(request -> request.isLargeJob() && !request.failed())
                 .count();
         double cellsASecond = timed.largeCells() / seconds;
         return new MixReport(
@@ -66,19 +66,19 @@ public record MixReport(
                         * 3600
                         / spec.largeSizes().meanUpTo(BenchQuery.main(archive).drivingCells()),
                 cellsASecond * spec.part().count() / spec.cores(),
-                attempts.stream()
-                        .filter(timedRequest -> timed.holds(timedRequest.end()))
+                requests.stream()
+                        .filter(request -> timed.holds(request.end()))
                         .mapToLong(TimedRequest::crossSiteBytes)
                         .sum(),
                 timed.cpuSeconds() / seconds,
                 spec.shortfalls(archive),
-                attempts.stream()
+                requests.stream()
                         .filter(TimedRequest::failed)
-                        .map(timedRequest -> timedRequest.kind() + ": " + timedRequest.error())
+                        .map(request -> request.kind() + ": " + request.error())
                         .toList());
     }
 
-    private static Percentiles waits(List<TimedRequest> attempts) {
-        return Percentiles.of(attempts.stream().map(TimedRequest::seconds).toList());
+    private static Percentiles waits(List<TimedRequest> requests) {
+        return Percentiles.of(requests.stream().map(TimedRequest::seconds).toList());
     }
 }

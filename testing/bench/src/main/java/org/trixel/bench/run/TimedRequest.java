@@ -56,8 +56,8 @@ public record TimedRequest(
     }
 
     /** As CSV, with times in seconds since 1970. */
-    public static void writeLog(List<TimedRequest> attempts, Path file) throws IOException {
-        Stream<String> rows = attempts.stream()
+    public static void writeLog(List<TimedRequest> requests, Path file) throws IOException {
+        Stream<String> rows = requests.stream()
                 .sorted(Comparator.comparing(TimedRequest::start))
                 .map(TimedRequest::row);
         Files.write(file, Stream.concat(Stream.of(HEADER), rows).toList());

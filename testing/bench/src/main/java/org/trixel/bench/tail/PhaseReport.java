@@ -13,7 +13,7 @@ import org.trixel.model.error.ErrorCode;
  * The measurements of one {@link TailPhase}. Its latencies cover every request that was in flight during the timed
  * part.
  *
- * @param spilledJobs large ones that had bytes sent between sites
+ * @param spilledJobs the large jobs that were partly offloaded to another site, as their bytes between sites show
  * @param nodes null unless the nodes are on this machine
  */
 public record PhaseReport(
@@ -32,52 +32,52 @@ public record PhaseReport(
      * @param refused how often it was told OVERLOADED
      */
     public record Flood(double timesAFairShare, long refused) {
-        static boolean isRefusal(TimedRequest timedRequest) {
-            return timedRequest.error().startsWith(ErrorCode.OVERLOADED + ":");
+        static boolean isRefusal(TimedRequest request) {
+            return request.error().startsWith(ErrorCode.OVERLOADED + ":");
         }
     }
 
     /** A phase with its jobs, ingests and catalog writes, those of the warm-up too. */
     public record Full(PhaseReport report, List<TimedRequest> requests) {
-        /** Spilled answers are checked apart, so that some of them are surely compared. */
-        public List<JobAnswer> answers(boolean spilled) {
+        /** The answers of offloaded jobs are checked apart, so that some of them are sure to be compared. */
+        public List<JobAnswer> answers(boolean offloaded) {
             return requests.stream()
-                    .filter(timedRequest -> spilled == isOffloaded(timedRequest))
-                    .flatMap(timedRequest -> timedRequest.answer().stream())
+                    .filter(request -> offloaded == isOffloaded(request))
+                    .flatMap(request -> request.answer().stream())
                     .toList();
         }
     }
 
-    /** @param attempts none of the flood's */
+    /** @param requests all but the flooding user's */
     static PhaseReport of(
             TailPhase phase,
             MixReport mix,
-            List<TimedRequest> attempts,
+            List<TimedRequest> requests,
             @Nullable Flood flood,
             NodeWatch.@Nullable Usage nodes,
             List<String> failures) {
-        List<TimedRequest> timed = attempts.stream()
-                .filter(timedRequest -> timedRequest.end().toEpochMilli() / 1e3 >= mix.start()
-                        && timedRequest.start().toEpochMilli() / 1e3 < mix.end())
+        List<TimedRequest> timed = requests.stream()
+                .filter(request -> request.end().toEpochMilli() / 1e3 >= mix.start()
+                        && request.start().toEpochMilli() / 1e3 < mix.end())
                 .toList();
         return new PhaseReport(
                 phase,
                 mix,
                 waits(timed, TimedRequest::isSmallJob),
                 waits(timed, TimedRequest::isLargeJob),
-                waits(timed, timedRequest -> timedRequest.kind().equals(CatalogProbe.KIND)),
+                waits(timed, request -> request.kind().equals(CatalogProbe.KIND)),
                 timed.stream().filter(PhaseReport::isOffloaded).count(),
                 flood,
                 nodes,
                 failures);
     }
 
-    private static boolean isOffloaded(TimedRequest timedRequest) {
-        return timedRequest.isLargeJob() && timedRequest.crossSiteBytes() > 0;
+    private static boolean isOffloaded(TimedRequest request) {
+        return request.isLargeJob() && request.crossSiteBytes() > 0;
     }
 
-    private static Percentiles waits(List<TimedRequest> attempts, Predicate<TimedRequest> wanted) {
+    private static Percentiles waits(List<TimedRequest> requests, Predicate<TimedRequest> wanted) {
         return Percentiles.of(
-                attempts.stream().filter(wanted).map(TimedRequest::seconds).toList());
+                requests.stream().filter(wanted).map(TimedRequest::seconds).toList());
     }
 }

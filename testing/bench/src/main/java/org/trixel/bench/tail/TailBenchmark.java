@@ -76,7 +76,7 @@ public final class TailBenchmark {
             all.addAll(flooder == null ? List.of() : flooder.unrefused());
             List<String> failures = all.stream()
                     .filter(TimedRequest::failed)
-                    .map(timedRequest -> timedRequest.kind() + ": " + timedRequest.error())
+                    .map(request -> request.kind() + ": " + request.error())
                     .toList();
             return new PhaseReport.Full(PhaseReport.of(phase, report, timed, flood, usage, failures), all);
         }
@@ -120,7 +120,7 @@ public final class TailBenchmark {
 
         List<TimedRequest> unrefused() {
             return jobs.requests().stream()
-                    .filter(timedRequest -> !PhaseReport.Flood.isRefusal(timedRequest))
+                    .filter(request -> !PhaseReport.Flood.isRefusal(request))
                     .toList();
         }
 

@@ -11,7 +11,7 @@ public enum TailPhase {
     BEYOND_MEMORY,
     /** Three times the large jobs, and three times the small ones. */
     TRIPLE,
-    /** Every job is sent to the first site, which must spill. */
+    /** Every job is sent to the first site, which must offload work to the others. */
     ONE_SITE,
     /** Beside the mix, one user sends more large jobs to one node than its queue takes. */
     FLOOD,

@@ -53,13 +53,13 @@ class QueryGeneratorTest {
         }
     }
 
-    private static void assertLogUniform(Stream<BenchQuery> jobs, double leastExponent, double mostExponent) {
+    private static void assertLogUniform(Stream<BenchQuery> jobs, double minExponent, double maxExponent) {
         double[] exponents = jobs.mapToDouble(job -> Math.log10((double) job.drivingCells()))
                 .sorted()
                 .toArray();
         for (double rank : new double[] {0.01, 0.25, 0.5, 0.75, 0.99}) {
             assertThat(exponents[(int) (rank * exponents.length)])
-                    .isCloseTo(leastExponent + rank * (mostExponent - leastExponent), within(0.15));
+                    .isCloseTo(minExponent + rank * (maxExponent - minExponent), within(0.15));
         }
     }
 }

@@ -48,9 +48,9 @@ class MixReportTest {
         assertThat(SPEC.ingestInterval()).hasSeconds(50);
     }
 
-    private static MixReport report(TimedRequest... attempts) {
+    private static MixReport report(TimedRequest... requests) {
         var timed = new MixReport.Timed(Instant.ofEpochSecond(10), Instant.ofEpochSecond(70), 0, 0);
-        return MixReport.of(List.of(attempts), timed, SPEC, ARCHIVE);
+        return MixReport.of(List.of(requests), timed, SPEC, ARCHIVE);
     }
 
     private static TimedRequest attempt(QueryKind kind, int start, int end, String error) {

@@ -85,9 +85,9 @@ public final class Substitutes {
                 grouping.groupsPerChunk(), Host.current().world().knobs().groupsPerChunk());
     }
 
-    public static List<Chunk> bands(ChunkMerge merge, int leastSpaceGroups) {
+    public static List<Chunk> bands(ChunkMerge merge, int minSpaceGroups) {
         return merge.bands(
-                Math.min(leastSpaceGroups, Host.current().world().knobs().groupsPerBand()));
+                Math.min(minSpaceGroups, Host.current().world().knobs().groupsPerBand()));
     }
 
     /** The real one, remembered: building it for every node would take most of a schedule's time. */

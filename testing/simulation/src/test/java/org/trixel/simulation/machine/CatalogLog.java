@@ -190,11 +190,11 @@ public final class CatalogLog {
 
     /** As the real catalog does, from a draining node to another of its site, once that one runs. */
     private void passSeats() {
-        Federation roll = view().federation();
+        Federation federation = view().federation();
         for (Member leaver :
-                voters.stream().filter(voter -> !roll.isActive(voter)).toList()) {
-            roll.membersAt(leaver.site()).stream()
-                    .filter(heir -> roll.isActive(heir)
+                voters.stream().filter(voter -> !federation.isActive(voter)).toList()) {
+            federation.membersAt(leaver.site()).stream()
+                    .filter(heir -> federation.isActive(heir)
                             && !voters.contains(heir)
                             && nodes.get(heir.name()).isRunning())
                     .findFirst()

@@ -49,7 +49,7 @@ public final class Cluster {
         return new Member(site + number, site, site + number, 1, 2);
     }
 
-    /** It starts at once, and enrols itself. */
+    /** It starts at once, and joins the federation by itself. */
     public Machine addMachine(String site) {
         machines.add(new Machine(this, member(site, machinesAt(site).size() + 1)));
         return machines.getLast();
@@ -86,11 +86,11 @@ public final class Cluster {
                 .orElseThrow();
     }
 
-    /** Those that the catalog has on its roll now. */
+    /** The machines that are in the catalog's member registry now. */
     public List<Machine> members() {
-        List<Member> roll = log.view().federation().members();
+        List<Member> registered = log.view().federation().members();
         return machines.stream()
-                .filter(machine -> roll.contains(machine.member()))
+                .filter(machine -> registered.contains(machine.member()))
                 .toList();
     }
 

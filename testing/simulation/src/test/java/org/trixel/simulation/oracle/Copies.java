@@ -76,10 +76,10 @@ record Copies(Cluster cluster) {
         List<Member> copies = cluster.members().stream()
                 .filter(machine -> (isHolder(machine, part.leaf()) && has.test(machine, part.key()))
                         || hintedTilesAt(machine, part.batch()).stream()
-                                .anyMatch(lent -> lent.contains(part.leaf())
+                                .anyMatch(hinted -> hinted.contains(part.leaf())
                                         && has.test(
                                                 machine,
-                                                new PieceKey(part.batch().id(), lent))))
+                                                new PieceKey(part.batch().id(), hinted))))
                 .map(Machine::member)
                 .toList();
         for (String site : catalog().federation().sites()) {

@@ -54,7 +54,7 @@ public final class DiskAudit {
         }
         List<StoredBatch> batches = copies.batches().toList();
         live = batches.stream().map(StoredBatch::id).collect(Collectors.toSet());
-        List<HintedCopy> lentBefore = hintedCopies;
+        List<HintedCopy> hintedBefore = hintedCopies;
         hintedCopies = batches.stream().flatMap(this::hintedCopiesOf).toList();
         String moment = entry.getKindCase().name();
         for (StoredBatch batch : batches) {
@@ -63,7 +63,7 @@ public final class DiskAudit {
             }
         }
         if (entry.hasHandoff()) {
-            lentBefore.stream().filter(this::hasEnded).forEach(this::checkHandoff);
+            hintedBefore.stream().filter(this::hasEnded).forEach(this::checkHandoff);
         }
         if (entry.hasSwitchOver() && catalog.tileMap().index() != map.index()) {
             checkSwitch(batches, entry.getSwitchOver().getProofs());
@@ -77,7 +77,7 @@ public final class DiskAudit {
                     .flatMap(copies::parts)
                     .forEach(part -> copies.checkRule(moment, part, copies::hasUnlessUnnoticed));
         }
-        if (catalog.tileMap() != map || hintedCopies.size() != lentBefore.size()) {
+        if (catalog.tileMap() != map || hintedCopies.size() != hintedBefore.size()) {
             batches.stream()
                     .flatMap(copies::parts)
                     .forEach(part -> copies.checkRule(moment, part, copies::hasUnlessLost));
@@ -172,7 +172,7 @@ public final class DiskAudit {
         }
         if (!hintedCopies.isEmpty()) {
             HintedCopy hintedCopy = hintedCopies.getFirst();
-            return Optional.of(hintedCopy.handoffNode().member() + " still stands in for " + hintedCopy.tile());
+            return Optional.of(hintedCopy.handoffNode().member() + " still has a hinted copy of " + hintedCopy.tile());
         }
         List<PieceKey> wanted =
                 copies.batches().flatMap(copies::parts).map(Part::key).toList();

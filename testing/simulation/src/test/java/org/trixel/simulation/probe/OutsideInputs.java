@@ -20,7 +20,7 @@ import org.trixel.simulation.world.World;
 
 /** Traces each thing that a node's code could take from outside the simulation. It is rewritten as that code is. */
 public final class OutsideInputs {
-    /** The kernels' rehearsal is due in the second schedule of a JVM. */
+    /** The kernels' warm-up is due in the second schedule of a JVM. */
     private static final int KERNEL_USES = 3000;
 
     private static final VectorKernels<String> KERNELS =

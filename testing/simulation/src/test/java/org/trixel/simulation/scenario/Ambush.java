@@ -90,20 +90,20 @@ final class Ambush {
         return dice.pick(cluster.machines()).host();
     }
 
-    private Optional<Host> await(Duration longest, String step, double chance) {
-        return await(longest, seen -> (from, to, method, _) -> {
+    private Optional<Host> await(Duration timeout, String step, double chance) {
+        return await(timeout, seen -> (from, to, method, _) -> {
             if (method.equals(step) && dice.chance(chance)) {
                 seen.accept(dice.chance(0.5) ? from : to);
             }
         });
     }
 
-    private Optional<Host> await(Duration longest, Function<Consumer<Host>, Sockets.Tap> watcher) {
+    private Optional<Host> await(Duration timeout, Function<Consumer<Host>, Sockets.Tap> watcher) {
         BlockingQueue<Host> seen = new LinkedBlockingQueue<>();
         Sockets.Tap tap = watcher.apply(seen::add);
         List<Runnable> untaps =
                 List.of(cluster.sockets().tap(tap), cluster.log().tap(tap));
-        Host victim = InterruptibleWaits.poll(seen, longest);
+        Host victim = InterruptibleWaits.poll(seen, timeout);
         untaps.forEach(Runnable::run);
         return Optional.ofNullable(victim);
     }

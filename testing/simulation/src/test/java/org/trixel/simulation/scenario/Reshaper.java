@@ -87,7 +87,7 @@ final class Reshaper {
             InterruptibleWaits.sleep(dice.millis(50, 2000));
             move(catalog, slot, next);
         } else if (dice.chance(0.6)) {
-            for (int look = 0; look < 20 && catalog.view().tileMap().moves().containsKey(slot); look++) {
+            for (int poll = 0; poll < 20 && catalog.view().tileMap().moves().containsKey(slot); poll++) {
                 InterruptibleWaits.sleep(Duration.ofMillis(250));
             }
             InterruptibleWaits.sleep(dice.millis(50, 2000));

@@ -20,8 +20,8 @@ public final class Dice {
     }
 
     /** Both included. */
-    public int between(int least, int most) {
-        return random.nextInt(least, most + 1);
+    public int between(int min, int max) {
+        return random.nextInt(min, max + 1);
     }
 
     public boolean chance(double probability) {
@@ -29,8 +29,8 @@ public final class Dice {
     }
 
     /** As likely in one order of magnitude as in another. */
-    public Duration millis(double least, double most) {
-        return Duration.ofNanos((long) (1e6 * least * StrictMath.pow(most / least, random.nextDouble())));
+    public Duration millis(double min, double max) {
+        return Duration.ofNanos((long) (1e6 * min * StrictMath.pow(max / min, random.nextDouble())));
     }
 
     public <T> T pick(List<T> choices) {

@@ -115,8 +115,8 @@ public final class Host {
     }
 
     /** Makes each step wait up to this long. Returns what undoes it. */
-    public Runnable slowDown(Duration most) {
-        lag = most;
+    public Runnable slowDown(Duration maxLag) {
+        lag = maxLag;
         return () -> lag = USUAL_LAG;
     }
 

@@ -122,14 +122,14 @@ public final class World {
      * Has a thread go on after a random delay. That is a hash rather than a throw of the dice, since the JDK wakes
      * several threads in the order of their addresses.
      */
-    void wake(Host host, Runnable thread, long mostNanos) {
+    void wake(Host host, Runnable thread, long maxDelayNanos) {
         Thread waker = Thread.currentThread();
         check(waker.isVirtual() || waker == carrier, "%s woke a thread from outside the simulation", waker);
         long number = host.threadNumbers.computeIfAbsent(thread, _ -> {
             trace.threadStarted(host, ++threadsStarted);
             return threadsStarted;
         });
-        long delay = Math.floorMod(stir(stir(salt + number) + Clock.nanos), mostNanos);
+        long delay = Math.floorMod(stir(stir(salt + number) + Clock.nanos), maxDelayNanos);
         events.add(new Event(Clock.nanos + 1 + delay, -number, host, thread, trace.origin()));
     }
 

@@ -91,7 +91,7 @@ public final class FlatChunks implements ArrayChunks {
         return bytes;
     }
 
-    private static int evenPart(int length, long most) {
-        return length == 0 ? 1 : Math.ceilDiv(length, (int) Math.ceilDiv(length, Math.max(1, most)));
+    private static int evenPart(int length, long maxLength) {
+        return length == 0 ? 1 : Math.ceilDiv(length, (int) Math.ceilDiv(length, Math.max(1, maxLength)));
     }
 }

@@ -96,17 +96,17 @@ final class CoordinateFinder {
 
     /** Throws {@link UnreadableFile} with the reason if the variable's cells cannot be placed. */
     CoordinateFrame frameOf(FileArray variable) {
-        var places = new CoordinateFrame(
+        var spatial = new CoordinateFrame(
                 position(CoordinateRole.LATITUDE, variable),
                 position(CoordinateRole.LONGITUDE, variable),
                 Optional.empty());
-        positionCheck.checkPossible(variable, places);
+        positionCheck.checkPossible(variable, spatial);
         if (hinted.get(CoordinateRole.LATITUDE).isEmpty()) {
-            positionCheck.checkLikely(variable, places);
+            positionCheck.checkLikely(variable, spatial);
         }
-        Optional<TimeCoordinates> clock = hints.timeless() ? Optional.empty() : timeOf(variable, places);
+        Optional<TimeCoordinates> timeCoordinates = hints.timeless() ? Optional.empty() : timeOf(variable, spatial);
         var frame = new CoordinateFrame(
-                places.latitude(), places.longitude(), clock, clock.isEmpty() ? singleSteps : List.of());
+                spatial.latitude(), spatial.longitude(), timeCoordinates, timeCoordinates.isEmpty() ? singleSteps : List.of());
         for (ArrayDimension further : frame.furtherDimensionsOf(variable)) {
             checkFurther(further, frame);
         }
@@ -139,11 +139,11 @@ final class CoordinateFinder {
                 .orElse(found);
     }
 
-    private Optional<TimeCoordinates> timeOf(FileArray variable, CoordinateFrame places) {
+    private Optional<TimeCoordinates> timeOf(FileArray variable, CoordinateFrame spatial) {
         List<FileArray> given = hinted(CoordinateRole.TIME, variable);
         if (given.size() == 2) {
             return Optional.of(TimeCoordinates.AfterReference.of(
-                    LeapSecondDetector.timeCoordinateOf(given.getFirst(), places, hints.countsLeapSeconds()), given.getLast()));
+                    LeapSecondDetector.timeCoordinateOf(given.getFirst(), spatial, hints.countsLeapSeconds()), given.getLast()));
         }
         if (given.size() > 2) {
             return Optional.of(new TimeCoordinates.DateFields(given));
@@ -153,23 +153,23 @@ final class CoordinateFinder {
                         array -> !CoordinateRole.standardName(array).matches("time|"))
                 .thenComparing(array -> !isNamedBy(variable, array))
                 .thenComparing(array ->
-                        places.hasAxes() != Collections.disjoint(array.dimensions(), places.positionDimensions()))
+                        spatial.hasAxes() != Collections.disjoint(array.dimensions(), spatial.positionDimensions()))
                 .thenComparing(array -> !array.isAxis())
                 .thenComparing(array -> !CoordinateRole.isMeantAsTime(array));
         Optional<FileArray> time = given.stream().findFirst().or(() -> best(CoordinateRole.TIME, variable, preference));
-        Optional<TimeCoordinates> clock = time.or(() -> hdfEosTime(variable, places))
+        Optional<TimeCoordinates> timeCoordinates = time.or(() -> hdfEosTime(variable, spatial))
                 .map(array ->
-                        offsets.refine(LeapSecondDetector.timeCoordinateOf(array, places, hints.countsLeapSeconds()), variable, places))
-                .or(() -> dateFields.timeOf(variable, places));
-        if (clock.isEmpty()) {
+                        offsets.refine(LeapSecondDetector.timeCoordinateOf(array, spatial, hints.countsLeapSeconds()), variable, spatial))
+                .or(() -> dateFields.timeOf(variable, spatial));
+        if (timeCoordinates.isEmpty()) {
             checkTimeless(variable);
         }
-        return clock;
+        return timeCoordinates;
     }
 
-    private Optional<FileArray> hdfEosTime(FileArray variable, CoordinateFrame places) {
+    private Optional<FileArray> hdfEosTime(FileArray variable, CoordinateFrame spatial) {
         return directory
-                .seenFrom(places.latitude(), "Time")
+                .seenFrom(spatial.latitude(), "Time")
                 .filter(time -> LeapSecondDetector.isHdfEosTime(time) && spans(variable, time));
     }
 

@@ -12,7 +12,7 @@ import org.trixel.formats.read.array.FileArray;
  * variable is a swath if time runs along a dimension of the positions. Any other dimension of the variable, such as
  * pressure level, is called a <i>further</i> dimension.
  *
- * @param ignoredDimensions without a clock, the time dimensions of length 1: the step is dated by attributes, or is
+ * @param ignoredDimensions without a time coordinate, the time dimensions of length 1: the step is dated by attributes, or is
  *     declared timeless
  */
 record CoordinateFrame(
@@ -21,8 +21,8 @@ record CoordinateFrame(
         Optional<TimeCoordinates> time,
         List<ArrayDimension> ignoredDimensions) {
 
-    CoordinateFrame(FileArray latitude, FileArray longitude, Optional<TimeCoordinates> clock) {
-        this(latitude, longitude, clock, List.of());
+    CoordinateFrame(FileArray latitude, FileArray longitude, Optional<TimeCoordinates> time) {
+        this(latitude, longitude, time, List.of());
     }
 
     List<ArrayDimension> positionDimensions() {
@@ -65,7 +65,7 @@ record CoordinateFrame(
     }
 
     String timeNames() {
-        return time.map(time -> ArrayDirectory.list(time.arrays())).orElse("");
+        return time.map(found -> ArrayDirectory.list(found.arrays())).orElse("");
     }
 
     /** The same for equal frames only. */

@@ -28,9 +28,9 @@ final class DateFieldFinder {
     }
 
     /** Of several swaths in one file, each has its own, in the group nearest to its latitudes. */
-    Optional<TimeCoordinates> timeOf(FileArray variable, CoordinateFrame places) {
+    Optional<TimeCoordinates> timeOf(FileArray variable, CoordinateFrame spatial) {
         Comparator<TimeCoordinates> nearest = Comparator.comparing(timeCoordinates ->
-                -ArrayDirectory.sharedDepth(timeCoordinates.arrays().getFirst(), places.latitude()));
+                -ArrayDirectory.sharedDepth(timeCoordinates.arrays().getFirst(), spatial.latitude()));
         List<TimeCoordinates> fitting = candidates.stream()
                 .filter(timeCoordinates -> variable.dimensions().containsAll(timeCoordinates.dimensions()))
                 .sorted(nearest)

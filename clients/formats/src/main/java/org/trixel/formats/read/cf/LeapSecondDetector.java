@@ -21,12 +21,12 @@ final class LeapSecondDetector {
 
     /** @param countsLeapSeconds what the user says, if anything */
     static TimeCoordinates.Elapsed timeCoordinateOf(
-            FileArray time, CoordinateFrame places, Optional<Boolean> countsLeapSeconds) {
+            FileArray time, CoordinateFrame spatial, Optional<Boolean> countsLeapSeconds) {
         String given = time.attributes().text("units");
         TimeUnits units = isHdfEosTime(time) && !TimeUnits.resembles(given)
                 ? TAI93
                 : TimeUnits.parse(given, time.attributes().text("calendar"));
-        boolean counts = countsLeapSeconds.orElseGet(() -> countsLeapSeconds(time, units, places));
+        boolean counts = countsLeapSeconds.orElseGet(() -> countsLeapSeconds(time, units, spatial));
         return new TimeCoordinates.Elapsed(time, counts ? units.countingLeapSeconds() : units);
     }
 
@@ -35,7 +35,7 @@ final class LeapSecondDetector {
         return array.path().matches("HDFEOS/SWATHS/[^/]+/Geolocation Fields/Time");
     }
 
-    private static boolean countsLeapSeconds(FileArray time, TimeUnits units, CoordinateFrame places) {
+    private static boolean countsLeapSeconds(FileArray time, TimeUnits units, CoordinateFrame spatial) {
         // Only the titles: the comments on a time in UTC often explain how it differs from TAI.
         List<String> title = wordsOf(time, "long_name", "Title");
         if (units.equals(TAI93)) {
@@ -45,7 +45,7 @@ final class LeapSecondDetector {
                 return true;
             }
             if (!time.attributes().has("calendar")
-                    && !Collections.disjoint(time.dimensions(), places.positionDimensions())) {
+                    && !Collections.disjoint(time.dimensions(), spatial.positionDimensions())) {
                 throw undecided(
                         time, "is in " + TAI93_UNITS + ", which satellites count with leap seconds and CF without");
             }

@@ -22,17 +22,17 @@ sealed interface MissingValues {
         /** Added to the bits of a magnitude, this makes only those of NaN negative. */
         private static final int NAN_OVERFLOWS = Integer.MAX_VALUE - Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
 
-        static Floats of(NumberType type, List<Number> marks, Optional<Number> least, Optional<Number> greatest) {
+        static Floats of(NumberType type, List<Number> marks, Optional<Number> min, Optional<Number> max) {
             return new Floats(
                     marks.stream()
                             .mapToDouble(mark -> cast(type, mark))
                             .filter(Double::isFinite)
                             .distinct()
                             .toArray(),
-                    least.map(bound -> cast(type, bound))
+                    min.map(bound -> cast(type, bound))
                             .filter(Double::isFinite)
                             .orElse(-Double.MAX_VALUE),
-                    greatest.map(bound -> cast(type, bound))
+                    max.map(bound -> cast(type, bound))
                             .filter(Double::isFinite)
                             .orElse(Double.MAX_VALUE));
         }
@@ -112,7 +112,7 @@ sealed interface MissingValues {
      * @param flip makes the signed order of 64-bit numbers their unsigned one, where they are unsigned
      */
     record Integers(long[] marks, long min, long max, long flip) implements MissingValues {
-        static Integers of(NumberType type, List<Number> marks, Optional<Number> least, Optional<Number> greatest) {
+        static Integers of(NumberType type, List<Number> marks, Optional<Number> min, Optional<Number> max) {
             long flip = type == NumberType.UINT64 ? Long.MIN_VALUE : 0;
             return new Integers(
                     marks.stream()
@@ -120,10 +120,10 @@ sealed interface MissingValues {
                             .mapToLong(mark -> mark)
                             .distinct()
                             .toArray(),
-                    least.flatMap(bound -> cast(type, bound))
+                    min.flatMap(bound -> cast(type, bound))
                             .map(bound -> bound ^ flip)
                             .orElse(Long.MIN_VALUE),
-                    greatest.flatMap(bound -> cast(type, bound))
+                    max.flatMap(bound -> cast(type, bound))
                             .map(bound -> bound ^ flip)
                             .orElse(Long.MAX_VALUE),
                     flip);

@@ -34,28 +34,28 @@ final class PositionCheck {
     }
 
     /** Whoever says that these are the variable's positions, they cannot be. */
-    void checkPossible(FileArray variable, CoordinateFrame places) {
-        checkDegrees(CoordinateRole.LATITUDE, places.latitude());
-        checkDegrees(CoordinateRole.LONGITUDE, places.longitude());
-        Optional<ArrayDimension> across = horizontalDimension(variable, places);
+    void checkPossible(FileArray variable, CoordinateFrame spatial) {
+        checkDegrees(CoordinateRole.LATITUDE, spatial.latitude());
+        checkDegrees(CoordinateRole.LONGITUDE, spatial.longitude());
+        Optional<ArrayDimension> across = horizontalDimension(variable, spatial);
         if (across.isPresent()) {
             throw new UnreadableFile(
                     "its cells spread along '%s', but %s does not, so that is only the platform's position. %s",
-                    across.get().name(), places.latitude().path(), GIVE_POSITIONS);
+                    across.get().name(), spatial.latitude().path(), GIVE_POSITIONS);
         }
     }
 
     /** For positions that the user did not name. */
-    void checkLikely(FileArray variable, CoordinateFrame places) {
-        FileArray latitude = places.latitude();
-        if (hasRotatedPole && places.hasAxes()) {
+    void checkLikely(FileArray variable, CoordinateFrame spatial) {
+        FileArray latitude = spatial.latitude();
+        if (hasRotatedPole && spatial.hasAxes()) {
             throw new UnreadableFile(
                     "the file has a rotated pole, so %s and %s may be rotated. If they are, give them the standard names"
                             + " grid_latitude and grid_longitude; if not, name them with the options 'latitude' and 'longitude'",
-                    latitude.path(), places.longitude().path());
+                    latitude.path(), spatial.longitude().path());
         }
         // An image's file also holds figures about the image, which are no more at the platform than it is.
-        if (isPlatformOf(variable, places) || (!directory.lists(variable, latitude) && isPlatformOfAny(places))) {
+        if (isPlatformOf(variable, spatial) || (!directory.lists(variable, latitude) && isPlatformOfAny(spatial))) {
             throw new UnreadableFile(
                     "%s seems to be the platform's position, not the cells'. %s. If it is the cells' after all, name it"
                             + " with the option 'latitude'",
@@ -63,13 +63,13 @@ final class PositionCheck {
         }
     }
 
-    private boolean isPlatformOfAny(CoordinateFrame places) {
+    private boolean isPlatformOfAny(CoordinateFrame spatial) {
         return platforms.computeIfAbsent(
-                places.latitude(), _ -> directory.all().stream().anyMatch(variable -> isPlatformOf(variable, places)));
+                spatial.latitude(), _ -> directory.all().stream().anyMatch(variable -> isPlatformOf(variable, spatial)));
     }
 
-    private boolean isPlatformOf(FileArray variable, CoordinateFrame places) {
-        List<ArrayDimension> own = places.positionDimensions().stream()
+    private boolean isPlatformOf(FileArray variable, CoordinateFrame spatial) {
+        List<ArrayDimension> own = spatial.positionDimensions().stream()
                 .filter(dimension -> dimension.length() > 1)
                 .toList();
         if (!variable.dimensions().containsAll(own)
@@ -78,13 +78,13 @@ final class PositionCheck {
                 || variable.isAxis()) {
             return false;
         }
-        long further = places.furtherDimensionsOf(variable).stream()
+        long further = spatial.furtherDimensionsOf(variable).stream()
                 .filter(dimension -> dimension.length() > 1 && !isTimeOrLevel(variable, dimension))
                 .count();
-        FileArray latitude = places.latitude();
+        FileArray latitude = spatial.latitude();
         boolean saysSo = PLATFORM.matcher(latitude.name()).find()
                 || PLATFORM.matcher(latitude.attributes().text("long_name")).find();
-        return horizontalDimension(variable, places).isPresent()
+        return horizontalDimension(variable, spatial).isPresent()
                 || (saysSo && own.size() < 2 && further > 0)
                 || (own.isEmpty() && further > 1 && !directory.lists(variable, latitude));
     }
@@ -97,10 +97,10 @@ final class PositionCheck {
                         .isPresent();
     }
 
-    private Optional<ArrayDimension> horizontalDimension(FileArray variable, CoordinateFrame places) {
+    private Optional<ArrayDimension> horizontalDimension(FileArray variable, CoordinateFrame spatial) {
         // A radar that gives a position for each beam of a swath looks down, so its range is a height.
-        boolean isScanningRadar = hasAzimuths && places.positionDimensions().size() < 2;
-        return places.furtherDimensionsOf(variable).stream()
+        boolean isScanningRadar = hasAzimuths && spatial.positionDimensions().size() < 2;
+        return spatial.furtherDimensionsOf(variable).stream()
                 .filter(dimension -> dimension.length() > 1)
                 .filter(dimension -> (isScanningRadar && dimension.name().equalsIgnoreCase("range"))
                         || directory

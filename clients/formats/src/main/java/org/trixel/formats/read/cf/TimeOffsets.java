@@ -42,7 +42,7 @@ final class TimeOffsets {
     }
 
     /** The reference itself, if nothing refines it. */
-    TimeCoordinates refine(TimeCoordinates.Elapsed reference, FileArray variable, CoordinateFrame places) {
+    TimeCoordinates refine(TimeCoordinates.Elapsed reference, FileArray variable, CoordinateFrame spatial) {
         if (hints.time().isEmpty()) {
             boolean isStart = CoordinateRole.standardName(reference.array()).equals("forecast_reference_time");
             Optional<FileArray> period = forecastPeriods.stream()
@@ -53,7 +53,7 @@ final class TimeOffsets {
             }
             checkNotForecastStart(reference.array(), variable);
         }
-        return places.hasAxes() ? reference : withCellTimes(reference, variable, places);
+        return spatial.hasAxes() ? reference : withCellTimes(reference, variable, spatial);
     }
 
     /** Beside a lead time, "time" is the forecast's start to cfgrib and WeatherBench, and the valid time to others. */
@@ -91,9 +91,9 @@ final class TimeOffsets {
     }
 
     private TimeCoordinates withCellTimes(
-            TimeCoordinates.Elapsed reference, FileArray variable, CoordinateFrame places) {
+            TimeCoordinates.Elapsed reference, FileArray variable, CoordinateFrame spatial) {
         List<FileArray> finer = namedAsTime.stream()
-                .filter(array -> CoordinateFinder.spans(variable, array) && isFiner(array, reference, places))
+                .filter(array -> CoordinateFinder.spans(variable, array) && isFiner(array, reference, spatial))
                 .toList();
         List<FileArray> known = finer.stream()
                 .filter(array -> hasKnownName(array) && serves(array, variable))
@@ -102,19 +102,19 @@ final class TimeOffsets {
         if (isSingle && known.size() == 1) {
             FileArray offsets = known.getFirst();
             return TimeUnits.resembles(offsets.attributes().text("units"))
-                    ? LeapSecondDetector.timeCoordinateOf(offsets, places, hints.countsLeapSeconds())
+                    ? LeapSecondDetector.timeCoordinateOf(offsets, spatial, hints.countsLeapSeconds())
                     : TimeCoordinates.AfterReference.of(reference, offsets);
         }
         if (!hints.time().isEmpty()) {
             return reference;
         }
-        boolean isSwath = !Collections.disjoint(reference.dimensions(), places.positionDimensions());
+        boolean isSwath = !Collections.disjoint(reference.dimensions(), spatial.positionDimensions());
         if (!isSingle) {
             checkNone(isSwath ? known : List.of(), reference.array());
             return reference;
         }
         Optional<TimeCoordinates> fields = dateFields
-                .timeOf(variable, places)
+                .timeOf(variable, spatial)
                 .filter(timeCoordinates ->
                         finer.contains(timeCoordinates.arrays().getFirst()));
         if (fields.isPresent()) {
@@ -122,7 +122,7 @@ final class TimeOffsets {
         }
         checkNone(
                 finer.stream()
-                        .filter(array -> hasTimeUnits(array) || isPerLine(array, places))
+                        .filter(array -> hasTimeUnits(array) || isPerLine(array, spatial))
                         .toList(),
                 reference.array());
         if (isSwath) {
@@ -141,15 +141,15 @@ final class TimeOffsets {
         }
     }
 
-    private static boolean isPerLine(FileArray array, CoordinateFrame places) {
-        return !array.dimensions().containsAll(places.positionDimensions());
+    private static boolean isPerLine(FileArray array, CoordinateFrame spatial) {
+        return !array.dimensions().containsAll(spatial.positionDimensions());
     }
 
     /** Whether it tells apart cells to which the reference gives one time. */
-    private static boolean isFiner(FileArray array, TimeCoordinates reference, CoordinateFrame places) {
+    private static boolean isFiner(FileArray array, TimeCoordinates reference, CoordinateFrame spatial) {
         List<ArrayDimension> own = reference.dimensions();
         return array.dimensions().stream()
-                .anyMatch(dimension -> places.positionDimensions().contains(dimension) && !own.contains(dimension));
+                .anyMatch(dimension -> spatial.positionDimensions().contains(dimension) && !own.contains(dimension));
     }
 
     private boolean serves(FileArray offsets, FileArray variable) {

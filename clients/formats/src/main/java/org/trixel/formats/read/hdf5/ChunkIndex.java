@@ -83,13 +83,13 @@ record ChunkIndex(HdfBackingStorage structure, ChunkedDatasetBase dataset, int c
 
     private DatasetInfo numbering(int firstAxis) {
         long[] present = dataset.getDimensionsAsLong();
-        long[] greatest = dataset.getMaxSize();
+        long[] maximum = dataset.getMaxSize();
         int[] chunkShape = dataset.getChunkDimensions();
         int[] axes = axes(firstAxis);
         return new DatasetInfo(
                 chunkBytes,
                 Arrays.stream(axes)
-                        .mapToLong(axis -> Math.max(present[axis], greatest[axis]))
+                        .mapToLong(axis -> Math.max(present[axis], maximum[axis]))
                         .toArray(),
                 Arrays.stream(axes).map(axis -> chunkShape[axis]).toArray());
     }
