@@ -51,7 +51,7 @@ record ReadErrorTranslator(Path file) {
 
     private static String explain(Throwable cause) {
         return switch (cause) {
-            case UnreadableFile _ -> cause.getMessage();
+            case UnreadableFile refusal -> refusal.getMessage();
             case AccessDeniedException _ -> "permission is denied. Make it readable";
             case EOFException _ -> "it is truncated. Copy or download it again";
             case OutOfMemoryError _ ->

@@ -1,6 +1,7 @@
 package org.trixel.formats.write;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -97,7 +98,7 @@ final class NetcdfWriter implements TableWriter {
         double bytes = (double) ResultTable.groupCount(table.dimensions())
                 * Double.BYTES
                 * table.entries().size();
-        long free = path.getParent().toFile().getUsableSpace();
+        long free = requireNonNull(path.getParent()).toFile().getUsableSpace();
         if (groupsPerRecord * Double.BYTES > MAX_RECORD_BYTES) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,

@@ -1,5 +1,7 @@
 package org.trixel.formats.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.Closeable;
@@ -38,11 +40,11 @@ final class StagingFolder implements Closeable {
     static StagingFolder beside(Path path, ResultFormat format) {
         Path destination = path.toAbsolutePath();
         checkReplaceable(destination, format);
-        if (!Files.isDirectory(destination.getParent())) {
+        // The name has a format's ending, so it is not the root.
+        Path parent = requireNonNull(destination.getParent());
+        if (!Files.isDirectory(parent)) {
             throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT,
-                    "There is no folder '%s' for the result. Make it first.",
-                    destination.getParent());
+                    ErrorCode.BAD_ARGUMENT, "There is no folder '%s' for the result. Make it first.", parent);
         }
         try {
             Path folder = Files.createDirectory(destination.resolveSibling(".trixel-partial-" + randomSuffix()));
@@ -53,7 +55,7 @@ final class StagingFolder implements Closeable {
             throw new TrixelException(
                             ErrorCode.BAD_ARGUMENT,
                             "The folder '%s' cannot be written to. Choose another place for the result.",
-                            destination.getParent())
+                            parent)
                     .causedBy(e);
         }
     }

@@ -1,5 +1,7 @@
 package org.trixel.formats.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.Zstd;
@@ -132,7 +134,7 @@ final class ZarrWriter implements TableWriter {
             try {
                 underWay.remove().join();
             } catch (CompletionException e) {
-                Throwables.throwIfUnchecked(e.getCause());
+                Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
                 throw e;
             }
         }

@@ -77,8 +77,7 @@ class RefusalTest {
         Path store = Fixtures.copy(Fixtures.FILES.resolve(name), folder);
         List<Path> parts;
         try (Stream<Path> all = Files.walk(store)) {
-            parts = all.filter(part ->
-                            Files.isRegularFile(part) && !part.getParent().equals(store))
+            parts = all.filter(part -> Files.isRegularFile(part) && !store.equals(part.getParent()))
                     .toList();
         }
         assertThat(parts).hasSizeGreaterThan(10);

@@ -80,7 +80,7 @@ class ResultFileTest {
 
         assertThat(read(path, "n")).containsExactly(0, 5, 0, 0, 6, 4);
         assertThat(read(path, "mean")).containsExactly(Double.NaN, 2, Double.NaN, Double.NaN, 3, 1);
-        assertThat(read(path, "trixel")).startsWith(low, high);
+        assertThat(read(path, "trixel")).startsWith((double) low, (double) high);
     }
 
     @ParameterizedTest

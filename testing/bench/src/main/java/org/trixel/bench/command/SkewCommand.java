@@ -1,19 +1,20 @@
 package org.trixel.bench.command;
 
+import static org.trixel.bench.command.BenchReportText.format;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import org.trixel.bench.setup.ClientPool;
 import org.trixel.bench.setup.ScratchCluster;
+import org.trixel.bench.skew.SkewBenchmark;
 import org.trixel.bench.skew.SkewReport;
 import org.trixel.bench.skew.SkewReport.State;
 import org.trixel.bench.skew.SkewReport.Timing;
-import org.trixel.bench.skew.SkewBenchmark;
 import org.trixel.cli.federation.ClusterOptions;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.cli.terminal.ProgressLine;
@@ -136,9 +137,5 @@ public final class SkewCommand extends StagedCommand {
 
     private static String gain(double off, double on) {
         return format("%.2f, %.2f (%.1fx)", off, on, off / on);
-    }
-
-    private static String format(String pattern, Object... arguments) {
-        return String.format(Locale.ROOT, pattern, arguments);
     }
 }

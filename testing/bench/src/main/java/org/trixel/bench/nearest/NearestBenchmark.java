@@ -1,5 +1,7 @@
 package org.trixel.bench.nearest;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -8,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -93,22 +94,25 @@ public final class NearestBenchmark {
         Join join = job.joins().getFirst();
         NearestMaps maps = new NearestMaps(join, join.reach().millimetres(), all);
         Map<PointPatch, double[]> decoded = new HashMap<>();
-        open(drivers, driverPieces.get(tile)).filter(Patch::isOwned).forEach(patch -> {
-            PointPatch driver = (PointPatch) patch;
-            driver.locate(points);
-            List<PointPatch> near = Objects.requireNonNull(maps.patches().of(driver), "Too many patches are near");
-            JoinMap map = Objects.requireNonNull(maps.mapOf(driver, points, near), "Partners lie in too many patches");
-            double[][] pages = new double[1 + map.patchCount()][];
-            pages[0] = new double[] {-1};
-            for (int page = 1; page < pages.length; page++) {
-                pages[page] = decoded.computeIfAbsent(near.get(map.patch(page)), NearestBenchmark::decode);
-            }
-            for (int cell = 0, run = 0; cell < driver.cellCount(); cell++) {
-                run += (int) (map.starts()[cell / Long.SIZE] >>> cell) & 1;
-                int link = map.partners()[run];
-                found[(int) driver.indexInFile(cell)] = (int) pages[link / Patch.MAX_CELLS][link % Patch.MAX_CELLS];
-            }
-        });
+        open(drivers, requireNonNull(driverPieces.get(tile)))
+                .filter(Patch::isOwned)
+                .forEach(patch -> {
+                    PointPatch driver = (PointPatch) patch;
+                    driver.locate(points);
+                    List<PointPatch> near = requireNonNull(maps.patches().of(driver), "Too many patches are near");
+                    JoinMap map = requireNonNull(maps.mapOf(driver, points, near), "Partners lie in too many patches");
+                    double[][] pages = new double[1 + map.patchCount()][];
+                    pages[0] = new double[] {-1};
+                    for (int page = 1; page < pages.length; page++) {
+                        pages[page] = decoded.computeIfAbsent(near.get(map.patch(page)), NearestBenchmark::decode);
+                    }
+                    for (int cell = 0, run = 0; cell < driver.cellCount(); cell++) {
+                        run += (int) (map.starts()[cell / Long.SIZE] >>> cell) & 1;
+                        int link = map.partners()[run];
+                        found[(int) driver.indexInFile(cell)] =
+                                (int) pages[link / Patch.MAX_CELLS][link % Patch.MAX_CELLS];
+                    }
+                });
     }
 
     private static double[] decode(PointPatch patch) {

@@ -119,7 +119,8 @@ public final class QueryGenerator {
         int latitude = Microdegrees.round(Math.toDegrees(Math.asin(spot.nextDouble(-1, 1))));
         int longitude = spot.nextInt(-Microdegrees.HALF_TURN, Microdegrees.HALF_TURN);
         int south = Math.clamp(
-                (latitude - height / 2) / step * step, -Microdegrees.QUARTER_TURN, Microdegrees.QUARTER_TURN - height);
-        return Box.eastwardFrom(south, south + height, Microdegrees.wrap((longitude - width / 2) / step * step), width);
+                (latitude - height / 2L) / step * step, -Microdegrees.QUARTER_TURN, Microdegrees.QUARTER_TURN - height);
+        return Box.eastwardFrom(
+                south, south + height, Microdegrees.wrap((longitude - width / 2L) / step * step), width);
     }
 }

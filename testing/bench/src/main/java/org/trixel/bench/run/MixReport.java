@@ -64,7 +64,8 @@ public record MixReport(
                 large * 3600 / seconds,
                 cellsASecond
                         * 3600
-                        / spec.largeSizes().meanUpTo(BenchQuery.main(archive).drivingCells()),
+                        / spec.largeSizes()
+                                .meanUpTo((double) BenchQuery.main(archive).drivingCells()),
                 cellsASecond * spec.part().count() / spec.cores(),
                 requests.stream()
                         .filter(request -> timed.holds(request.end()))

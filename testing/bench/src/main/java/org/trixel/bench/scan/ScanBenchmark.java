@@ -1,5 +1,7 @@
 package org.trixel.bench.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import java.lang.management.ManagementFactory;
@@ -175,7 +177,7 @@ public final class ScanBenchmark {
     }
 
     long storedBytes(SyntheticProduct product) {
-        return pieces.get(product.name()).values().stream()
+        return piecesOf(product.name()).values().stream()
                 .flatMap(List::stream)
                 .mapToLong(piece -> piece.length)
                 .sum();
@@ -206,7 +208,7 @@ public final class ScanBenchmark {
     private long pass(Job job, Chunk chunk, ChunkMerge merge, boolean mayShareValues) {
         ChunkScan scan = new ChunkScan(job, chunk, merge.quantileQuery(), mayShareValues);
         long bytes = 0;
-        for (Tile tile : pieces.get(job.driver().name()).keySet()) {
+        for (Tile tile : piecesOf(job.driver().name()).keySet()) {
             if (chunk.mayTouch(tile)) {
                 List<Patch> driving = patches(job.driver(), tile).stream()
                         .filter(Patch::isOwned)
@@ -225,8 +227,12 @@ public final class ScanBenchmark {
         return bytes;
     }
 
+    private Map<Tile, List<byte[]>> piecesOf(String dataset) {
+        return requireNonNull(pieces.get(dataset));
+    }
+
     private List<Patch> patches(Dataset dataset, Tile tile) {
-        return pieces.get(dataset.name()).getOrDefault(tile, List.of()).stream()
+        return piecesOf(dataset.name()).getOrDefault(tile, List.of()).stream()
                 .flatMap(bytes -> Piece.open(PieceBytes.of(bytes)).patches(dataset, _ -> true).stream())
                 .toList();
     }

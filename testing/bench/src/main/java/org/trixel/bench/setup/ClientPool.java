@@ -1,5 +1,7 @@
 package org.trixel.bench.setup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.math.IntMath;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +28,7 @@ public final class ClientPool implements AutoCloseable {
     /** @param environment with TRIXEL_URL and the {@link ClientTokens} */
     public ClientPool(Map<String, String> environment, Duration timeout) {
         this(
-                List.of(environment.get("TRIXEL_URL").strip().split("\\s*,\\s*")),
+                List.of(requireNonNull(environment.get("TRIXEL_URL")).strip().split("\\s*,\\s*")),
                 ClientTokens.fromEnvironment(environment),
                 timeout,
                 user -> "user" + user);

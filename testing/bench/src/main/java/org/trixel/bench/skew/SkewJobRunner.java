@@ -1,5 +1,7 @@
 package org.trixel.bench.skew;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Doubles;
 import java.util.Arrays;
 import java.util.List;
@@ -55,7 +57,7 @@ final class SkewJobRunner {
     }
 
     long cellsOf(SkewJob job) {
-        return latest.get(job.name()).report().cellsScanned();
+        return requireNonNull(latest.get(job.name())).report().cellsScanned();
     }
 
     List<JobAnswer> latestAnswers() {

@@ -1,5 +1,7 @@
 package org.trixel.bench.tail;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,7 +114,7 @@ public final class TailBenchmark {
         PhaseReport.Flood finish(MixReport others) {
             thread.awaitAll();
             return new PhaseReport.Flood(
-                    report.get().cellsPerSecondPerCore()
+                    requireNonNull(report.get()).cellsPerSecondPerCore()
                             / Math.max(1, others.cellsPerSecondPerCore())
                             * mix.largeJobs(),
                     jobs.requests().size() - unrefused().size());

@@ -1,7 +1,8 @@
 package org.trixel.simulation.jvm;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -9,7 +10,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * at a moment that no seed decides.
  */
 public final class Monitors {
-    private static final Map<Object, ReentrantLock> HELD = new IdentityHashMap<>();
+    private static final IdentityHashMap<Object, ReentrantLock> HELD = new IdentityHashMap<>();
 
     private Monitors() {}
 
@@ -18,7 +19,7 @@ public final class Monitors {
     }
 
     public static void exit(Object monitor) {
-        ReentrantLock lock = HELD.get(monitor);
+        ReentrantLock lock = requireNonNull(HELD.get(monitor));
         lock.unlock();
         if (!lock.isLocked() && !lock.hasQueuedThreads()) {
             HELD.remove(monitor);

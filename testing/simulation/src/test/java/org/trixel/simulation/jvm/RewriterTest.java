@@ -16,7 +16,9 @@ class RewriterTest {
                     .as(target)
                     .extracting(Method::getName)
                     .contains(method);
-            assertThat(Substitutes.class.getMethods()).extracting(Method::getName).contains(method);
+            assertThat(Substitutes.class.getMethods())
+                    .extracting(Method::getName)
+                    .contains(method);
         }
     }
 

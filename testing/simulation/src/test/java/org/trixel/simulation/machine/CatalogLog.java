@@ -1,5 +1,7 @@
 package org.trixel.simulation.machine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,7 +49,15 @@ public final class CatalogLog {
     private List<Member> voters;
     private int elections;
 
-    private record Hold(Command.KindCase kind, List<Runnable> appends) {}
+    /** Not a record, since two holds of one kind must be told apart. */
+    private static final class Hold {
+        final Command.KindCase kind;
+        final List<Runnable> appends = new ArrayList<>();
+
+        Hold(Command.KindCase kind) {
+            this.kind = kind;
+        }
+    }
 
     public CatalogLog(Host director, Links links, Federation federation) {
         this.director = director;
@@ -86,17 +96,17 @@ public final class CatalogLog {
 
     /** Keeps proposals of one kind on their way, while others pass. Returns what lets them arrive, in any order. */
     public Runnable holdBack(Command.KindCase kind) {
-        Hold hold = new Hold(kind, new ArrayList<>());
+        Hold hold = new Hold(kind);
         holds.add(hold);
         return () -> {
-            holds.removeIf(each -> each.appends() == hold.appends());
-            hold.appends().forEach(append -> director.after(dice.millis(0.1, 100), append));
+            holds.remove(hold);
+            hold.appends.forEach(append -> director.after(dice.millis(0.1, 100), append));
         };
     }
 
     /** Lets further proposals of a kind pass. Those that were held back stay so. */
     public void stopHolding(Command.KindCase kind) {
-        holds.removeIf(hold -> hold.kind() == kind);
+        holds.removeIf(hold -> hold.kind == kind);
     }
 
     /** Leaves the log without a leader. Returns what undoes it. */
@@ -118,10 +128,10 @@ public final class CatalogLog {
             show("before", from, command);
             Runnable append = () -> append(from, proposal);
             holds.stream()
-                    .filter(hold -> hold.kind() == command.getKindCase())
+                    .filter(hold -> hold.kind == command.getKindCase())
                     .findFirst()
                     .ifPresentOrElse(
-                            hold -> hold.appends().add(append),
+                            hold -> hold.appends.add(append),
                             () -> director.after(links.delay(from, director), append));
         }
     }
@@ -196,7 +206,7 @@ public final class CatalogLog {
             federation.membersAt(leaver.site()).stream()
                     .filter(heir -> federation.isActive(heir)
                             && !voters.contains(heir)
-                            && nodes.get(heir.name()).isRunning())
+                            && requireNonNull(nodes.get(heir.name())).isRunning())
                     .findFirst()
                     .ifPresentOrElse(
                             heir -> seat(voters.stream()

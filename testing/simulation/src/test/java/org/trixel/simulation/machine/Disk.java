@@ -1,5 +1,7 @@
 package org.trixel.simulation.machine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,7 +52,7 @@ public final class Disk {
     }
 
     public Optional<byte[]> readIntact(PieceKey key) {
-        return isIntact(key) ? Optional.of(pieces.get(key)) : Optional.empty();
+        return isIntact(key) ? Optional.ofNullable(pieces.get(key)) : Optional.empty();
     }
 
     /** Whether a fault has taken the piece, and a node's start that is known as its latest gives no hint of that. */
@@ -71,7 +73,7 @@ public final class Disk {
 
     public void rot(PieceKey key) {
         if (isIntact(key)) {
-            byte[] bytes = pieces.get(key).clone();
+            byte[] bytes = requireNonNull(pieces.get(key)).clone();
             bytes[world.dice().between(0, bytes.length - 1)] ^=
                     (byte) (1 << world.dice().between(0, 7));
             pieces.put(key, bytes);
@@ -137,7 +139,7 @@ public final class Disk {
                     time.dividedBy(2),
                     () -> all.keySet().stream()
                             .filter(_ -> world.dice().chance(0.5))
-                            .forEach(key -> write(key, all.get(key))));
+                            .forEach(key -> write(key, requireNonNull(all.get(key)))));
             host.after(time, () -> {
                 if (fillers > 0) {
                     synced.completeExceptionally(new TrixelException(ErrorCode.DISK_FULL, "The disk is full."));

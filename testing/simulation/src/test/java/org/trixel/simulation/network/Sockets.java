@@ -1,5 +1,7 @@
 package org.trixel.simulation.network;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.MethodDescriptor;
@@ -76,7 +78,7 @@ public final class Sockets {
         return (address, _) -> new Dialer.CloseableChannel() {
             @Override
             public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-                return new Call<>(Sockets.this, caller, listeners.get(address), method, options);
+                return new Call<>(Sockets.this, caller, requireNonNull(listeners.get(address)), method, options);
             }
 
             @Override

@@ -1,5 +1,7 @@
 package org.trixel.simulation.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +66,7 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
     }
 
     boolean isIngest() {
-        return !isDrop() && !units.get(units.firstKey()).isEmpty();
+        return !isDrop() && !requireNonNull(units.get(units.firstKey())).isEmpty();
     }
 
     /** Whether it would undo any of some changes to its archive, were it made after them. Two deletes commute. */
@@ -81,7 +83,7 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
         }
         return units.keySet().stream()
                 .filter(latest::containsKey)
-                .anyMatch(unit -> isIngest() || latest.get(unit).isIngest());
+                .anyMatch(unit -> isIngest() || requireNonNull(latest.get(unit)).isIngest());
     }
 
     public Receipt makeThrough(TrixelClient client) {
@@ -103,7 +105,7 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
     }
 
     private CellSource file(int unit) {
-        List<Cell> cells = units.get(unit);
+        List<Cell> cells = requireNonNull(units.get(unit));
         List<List<LayerValues>> values = List.of(List.of(
                 new LayerValues.Doubles(cells.stream().mapToDouble(Cell::value).toArray(), Packing.NONE)));
         if (archive != Archive.TRACK) {

@@ -1,5 +1,7 @@
 package org.trixel.simulation.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -87,8 +89,8 @@ public final class DiskAudit {
 
     private Stream<HintedCopy> hintedCopiesOf(StoredBatch batch) {
         return cluster.machines().stream()
-                .flatMap(machine ->
-                        copies.hintedTilesAt(machine, batch).stream().map(tile -> new HintedCopy(machine, batch, tile)));
+                .flatMap(machine -> copies.hintedTilesAt(machine, batch).stream()
+                        .map(tile -> new HintedCopy(machine, batch, tile)));
     }
 
     private void checkNew(String moment, StoredBatch batch) {
@@ -103,7 +105,8 @@ public final class DiskAudit {
     }
 
     private boolean hasEnded(HintedCopy hintedCopy) {
-        return !copies.hintedTilesAt(hintedCopy.handoffNode(), hintedCopy.batch()).contains(hintedCopy.tile());
+        return !copies.hintedTilesAt(hintedCopy.handoffNode(), hintedCopy.batch())
+                .contains(hintedCopy.tile());
     }
 
     /** Once a handoff node is released, the holders must meet the rule by themselves. */
@@ -157,7 +160,7 @@ public final class DiskAudit {
         }
         if (live.contains(key.batch())) {
             world.count("committed piece dropped");
-            copies.parts(committed.get(key.batch()), key.tile())
+            copies.parts(requireNonNull(committed.get(key.batch())), key.tile())
                     .forEach(part -> copies.checkRule("removal", part, copies::hasUnlessLost));
         } else {
             world.count(committed.containsKey(key.batch()) ? "released piece swept" : "uncommitted piece swept");

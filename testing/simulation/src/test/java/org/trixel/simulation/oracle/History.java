@@ -1,5 +1,7 @@
 package org.trixel.simulation.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -48,18 +50,18 @@ public final class History {
                 .filter(client -> client.drew(id) || client.equals(streamedAttempts.get(id)))
                 .findFirst()
                 .orElseThrow();
-        world.check(!authors.contains(author), "%s took effect twice", attempted.get(author));
+        world.check(!authors.contains(author), "%s took effect twice", changeOf(author));
         checkOverwritesNothingNewer(author);
         attempted.keySet().stream()
                 .filter(client -> !client.isAlive())
                 .forEach(client -> newestAtEnd.putIfAbsent(client, authors.size()));
         authors.add(author);
-        world.note("version", authors.size(), "is", attempted.get(author));
+        world.note("version", authors.size(), "is", changeOf(author));
     }
 
     /** A change whose client has gone may still take effect, but not over one that did so since. */
     private void checkOverwritesNothingNewer(Host author) {
-        Change late = attempted.get(author);
+        Change late = changeOf(author);
         if (!author.isAlive()) {
             world.count("change after its client had gone");
         }
@@ -73,9 +75,9 @@ public final class History {
 
     public void acknowledged(Host client, Change.Receipt receipt) {
         long version = receipt.version();
-        long actual = authors.indexOf(client) + 1;
+        long actual = authors.indexOf(client) + 1L;
         world.check(actual > 0 && version == actual, "%s was told version %d, but made %d", client, version, actual);
-        Change change = attempted.get(client);
+        Change change = changeOf(client);
         if (change.isIngest()) {
             Map<Integer, List<Cell>> before = units(change.archive(), version - 1);
             long replaced = change.units().keySet().stream()
@@ -84,6 +86,10 @@ public final class History {
             world.check(receipt.replaced() == replaced, "%s replaced %d, but was told %s", client, replaced, receipt);
         }
         acknowledged = Math.max(acknowledged, version);
+    }
+
+    private Change changeOf(Host client) {
+        return requireNonNull(attempted.get(client));
     }
 
     public boolean hasTakenEffect(Host client) {

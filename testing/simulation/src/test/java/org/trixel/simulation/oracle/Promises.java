@@ -1,5 +1,7 @@
 package org.trixel.simulation.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -72,7 +74,7 @@ public final class Promises {
     }
 
     public boolean wasAbsentSince(Archive archive, long nanos) {
-        return !exists(archive) || lastAbsentAt.get(archive) >= nanos;
+        return !exists(archive) || requireNonNull(lastAbsentAt.get(archive)) >= nanos;
     }
 
     List<JobRecord> keptJobs() {

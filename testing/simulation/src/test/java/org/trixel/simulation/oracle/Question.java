@@ -86,7 +86,7 @@ public record Question(Archive driver, Partners partners, boolean exchanges, boo
         long day = cell.time() / Calendar.DAY_MILLIS;
         return byTrixel
                 ? Received.sparseGroup(day, cell.trixel(GROUP_LEVEL))
-                : Received.denseGroup(day * 8 + (cell.lat() + 90) / 90 * 4 + (cell.lon() + 180) / 90);
+                : Received.denseGroup(day * 8 + (cell.lat() + 90) / 90 * 4L + (cell.lon() + 180) / 90);
     }
 
     private List<Double> entries(List<Cell> cells, Function<Cell, List<Cell>> partnersOf) {

@@ -1,5 +1,7 @@
 package org.trixel.simulation.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +31,10 @@ public final class Received implements ResultSink {
         this.question = question;
     }
 
+    private Question.Answer expected() {
+        return requireNonNull(expected, "The result has not begun");
+    }
+
     static String denseGroup(long index) {
         return "group " + index;
     }
@@ -53,7 +59,7 @@ public final class Received implements ResultSink {
                 case ResultBlock.Sparse sparse -> sparseGroup(sparse.periods()[index], sparse.trixels()[index]);
             };
             List<Double> got = Stream.of(block.values()).map(entry -> entry[at]).toList();
-            List<Double> right = expected.groups().getOrDefault(group, EMPTY);
+            List<Double> right = expected().groups().getOrDefault(group, EMPTY);
             world.check(got.equals(right), "Wrong answer: %s of %s is %s, not %s", group, question, got, right);
             seen.add(group);
         }
@@ -62,7 +68,7 @@ public final class Received implements ResultSink {
     @Override
     public void finish() {
         finished = true;
-        world.check(seen.containsAll(expected.groups().keySet()), "The result of %s lacks groups", question);
+        world.check(seen.containsAll(expected().groups().keySet()), "The result of %s lacks groups", question);
     }
 
     /** @param oldest and {@code newest} are the versions between which the job's snapshot must lie */
@@ -74,9 +80,11 @@ public final class Received implements ResultSink {
                 snapshot,
                 oldest,
                 newest);
-        Question.Answer got =
-                new Question.Answer(report.cellsScanned(), report.unmatched().getOrDefault("p", 0L), expected.groups());
-        world.check(got.equals(expected), "Wrong counts: %s, not %s", got, expected);
+        Question.Answer got = new Question.Answer(
+                report.cellsScanned(),
+                report.unmatched().getOrDefault("p", 0L),
+                expected().groups());
+        world.check(got.equals(expected), "Wrong counts: %s, not %s", got, expected());
         world.check(report.usage().getCrossSite().getRaw() == 0, "The job reports raw bytes across sites");
         if (got.unmatched() < got.cellsScanned()) {
             world.count("partners found by " + question.partners());

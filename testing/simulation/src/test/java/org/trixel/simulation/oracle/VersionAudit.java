@@ -1,5 +1,7 @@
 package org.trixel.simulation.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -118,8 +120,8 @@ public final class VersionAudit {
         Archive archive = Archive.ofId(dataset);
         // Negative for the cells in timeless tiles, where long steps have a second copy.
         List<Integer> stored = catalog.batches(dataset, TimeRange.ALWAYS, version).stream()
-                .flatMap(batch ->
-                        contents.get(batch.id()).stream().filter(cell -> batch.isVisible(cell.unit(), version)))
+                .flatMap(batch -> requireNonNull(contents.get(batch.id())).stream()
+                        .filter(cell -> batch.isVisible(cell.unit(), version)))
                 .map(cell -> cell.isTimeless() ? -cell.value() : cell.value())
                 .sorted()
                 .toList();

@@ -20,7 +20,7 @@ public record Wiretap(World world) implements Sockets.Tap {
                         "%s met a bug in %s: %s",
                         from,
                         method,
-                        failure.getMessage());
+                        String.valueOf(failure.getMessage()));
             }
             case JobFrame frame -> {
                 world.note(from, "->", to, method, frame.getContentCase().name(), frame.getSerializedSize());

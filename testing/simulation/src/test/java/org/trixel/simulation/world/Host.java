@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -27,7 +26,7 @@ public final class Host {
     private static @Nullable Host current;
 
     /** One for each process, since a look-up is a linear search where all identity hashes are equal. */
-    final Map<Runnable, Long> threadNumbers = new IdentityHashMap<>();
+    final IdentityHashMap<Runnable, Long> threadNumbers = new IdentityHashMap<>();
 
     private final World world;
     private final String name;

@@ -45,7 +45,6 @@ public final class World {
         this.knobs = Knobs.draw(dice);
         this.salt = dice.next();
         this.trace = new Trace(verbose);
-        Clock.nanos = 0;
     }
 
     public Dice dice() {
@@ -58,6 +57,7 @@ public final class World {
 
     /** Runs until the script ends, or anything fails. Returns the failure. */
     public Optional<Throwable> run(Consumer<Host> script) {
+        Clock.nanos = 0;
         Thread.setDefaultUncaughtExceptionHandler((_, e) -> fail(e));
         Host director = new Host(this, "director", "");
         Thread main = director.start(() -> script.accept(director));

@@ -74,6 +74,6 @@ public final class ChunkCache {
     }
 
     private static long weight(Entry entry) {
-        return entry.numbers.bytes().length + OVERHEAD_BYTES;
+        return (long) entry.numbers.bytes().length + OVERHEAD_BYTES;
     }
 }

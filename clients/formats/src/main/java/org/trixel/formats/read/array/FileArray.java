@@ -55,6 +55,12 @@ public record FileArray(
         return new FileArray(group, name, dimensions, attributes, new Opaque(reason));
     }
 
+    /** Whether both are one array of a file. Unlike {@code equals}, it does not compare all their attributes. */
+    @SuppressWarnings("ReferenceEquality") // A file's directory holds each array once, so identity is exact.
+    public boolean isSameAs(FileArray other) {
+        return this == other;
+    }
+
     public boolean holdsNumbers() {
         return !(content instanceof Text || content instanceof Labels) && !content.equals(Opaque.NOT_NUMBERS);
     }

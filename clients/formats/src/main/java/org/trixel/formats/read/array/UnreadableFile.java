@@ -1,5 +1,7 @@
 package org.trixel.formats.read.array;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.FormatMethod;
 
 /**
@@ -10,6 +12,12 @@ public final class UnreadableFile extends RuntimeException {
     @FormatMethod
     public UnreadableFile(String format, Object... arguments) {
         super(format.formatted(arguments));
+    }
+
+    /** Never null, unlike that of other exceptions. */
+    @Override
+    public String getMessage() {
+        return requireNonNull(super.getMessage());
     }
 
     public static UnreadableFile truncated(long needed, long present) {

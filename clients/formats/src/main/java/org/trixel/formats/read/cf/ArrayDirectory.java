@@ -50,8 +50,9 @@ final class ArrayDirectory {
             group = parentOf(group);
         }
         for (; !group.isEmpty(); group = parentOf(group)) {
-            if (byPath.containsKey(group + relative)) {
-                return Optional.of(byPath.get(group + relative));
+            FileArray found = byPath.get(group + relative);
+            if (found != null) {
+                return Optional.of(found);
             }
         }
         return Optional.empty();
@@ -64,7 +65,7 @@ final class ArrayDirectory {
     }
 
     boolean lists(FileArray variable, FileArray coordinate) {
-        return listedBy(variable).anyMatch(listed -> listed == coordinate);
+        return listedBy(variable).anyMatch(coordinate::isSameAs);
     }
 
     /** What a user's name may mean: the array with that path, or else all with that last part. */

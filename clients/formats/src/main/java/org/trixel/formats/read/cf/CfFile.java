@@ -62,8 +62,9 @@ public final class CfFile {
         Optional<TimeCoverage> coverage = frame.time().isPresent() || hints.timeless()
                 ? Optional.empty()
                 : new FileDate(directory, file.groupAttributes().get()).coverageOf(selection);
-        FileIngestUnits dated =
-                coverage.isPresent() ? FileIngestUnits.of(coverage.get()) : FileIngestUnits.of(frame, granule, directory, cache);
+        FileIngestUnits dated = coverage.isPresent()
+                ? FileIngestUnits.of(coverage.get())
+                : FileIngestUnits.of(frame, granule, directory, cache);
         ArrayAttributes global = file.globalAttributes();
         OptionalLong granuleTime = GranuleTime.of(frame, dated, global, hints);
         fileUnits = granuleTime.isPresent() ? FileIngestUnits.ofGranule(granule) : dated;

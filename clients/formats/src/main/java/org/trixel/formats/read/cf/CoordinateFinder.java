@@ -1,11 +1,11 @@
 package org.trixel.formats.read.cf;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayDimension;
@@ -28,8 +28,8 @@ final class CoordinateFinder {
     private final DateFieldFinder dateFields;
     private final List<FileArray> meantAsTime;
     private final List<ArrayDimension> singleSteps;
-    private final Map<CoordinateRole, List<FileArray>> hinted = new EnumMap<>(CoordinateRole.class);
-    private final Map<CoordinateRole, List<FileArray>> candidates = new EnumMap<>(CoordinateRole.class);
+    private final ListMultimap<CoordinateRole, FileArray> hinted = ArrayListMultimap.create();
+    private final ListMultimap<CoordinateRole, FileArray> candidates = ArrayListMultimap.create();
 
     CoordinateFinder(ArrayDirectory directory, CoordinateHints hints) {
         this.directory = directory;
@@ -39,13 +39,13 @@ final class CoordinateFinder {
         offsets = new TimeOffsets(directory, hints, dateFields);
         meantAsTime =
                 directory.all().stream().filter(CoordinateRole::isMeantAsTime).toList();
-        hinted.put(
+        hinted.putAll(
                 CoordinateRole.LATITUDE,
                 resolve(CoordinateRole.LATITUDE, hints.latitude().stream().toList()));
-        hinted.put(
+        hinted.putAll(
                 CoordinateRole.LONGITUDE,
                 resolve(CoordinateRole.LONGITUDE, hints.longitude().stream().toList()));
-        hinted.put(CoordinateRole.TIME, resolve(CoordinateRole.TIME, hints.time()));
+        hinted.putAll(CoordinateRole.TIME, resolve(CoordinateRole.TIME, hints.time()));
         if (hints.time().size() > MAX_DATE_FIELDS) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
@@ -53,7 +53,7 @@ final class CoordinateFinder {
                             + " millisecond, with commas between.");
         }
         for (CoordinateRole role : CoordinateRole.values()) {
-            candidates.put(
+            candidates.putAll(
                     role,
                     directory.all().stream()
                             .filter(array -> role.fits(array) && !directory.isBounds(array))
@@ -74,7 +74,7 @@ final class CoordinateFinder {
                 || isPosition(CoordinateRole.LONGITUDE, array)
                 || CoordinateRole.isMeantAsTime(array)
                 || (array.dimensions().isEmpty() && isListed(array))
-                || hinted.values().stream().flatMap(List::stream).anyMatch(given -> given == array);
+                || hinted.values().stream().anyMatch(array::isSameAs);
     }
 
     /** Whether it is a coordinate only by its own word, which a measured position (a storm's, say) would give too. */
@@ -106,7 +106,10 @@ final class CoordinateFinder {
         }
         Optional<TimeCoordinates> timeCoordinates = hints.timeless() ? Optional.empty() : timeOf(variable, spatial);
         var frame = new CoordinateFrame(
-                spatial.latitude(), spatial.longitude(), timeCoordinates, timeCoordinates.isEmpty() ? singleSteps : List.of());
+                spatial.latitude(),
+                spatial.longitude(),
+                timeCoordinates,
+                timeCoordinates.isEmpty() ? singleSteps : List.of());
         for (ArrayDimension further : frame.furtherDimensionsOf(variable)) {
             checkFurther(further, frame);
         }
@@ -133,7 +136,7 @@ final class CoordinateFinder {
             return found;
         }
         return candidates.get(role).stream()
-                .filter(array -> array != variable && role.isDeclaredBy(array) && liesAlong(variable, array))
+                .filter(array -> !array.isSameAs(variable) && role.isDeclaredBy(array) && liesAlong(variable, array))
                 .filter(array -> array.dimensions().containsAll(found.dimensions()))
                 .findFirst()
                 .orElse(found);
@@ -143,7 +146,8 @@ final class CoordinateFinder {
         List<FileArray> given = hinted(CoordinateRole.TIME, variable);
         if (given.size() == 2) {
             return Optional.of(TimeCoordinates.AfterReference.of(
-                    LeapSecondDetector.timeCoordinateOf(given.getFirst(), spatial, hints.countsLeapSeconds()), given.getLast()));
+                    LeapSecondDetector.timeCoordinateOf(given.getFirst(), spatial, hints.countsLeapSeconds()),
+                    given.getLast()));
         }
         if (given.size() > 2) {
             return Optional.of(new TimeCoordinates.DateFields(given));
@@ -158,8 +162,10 @@ final class CoordinateFinder {
                 .thenComparing(array -> !CoordinateRole.isMeantAsTime(array));
         Optional<FileArray> time = given.stream().findFirst().or(() -> best(CoordinateRole.TIME, variable, preference));
         Optional<TimeCoordinates> timeCoordinates = time.or(() -> hdfEosTime(variable, spatial))
-                .map(array ->
-                        offsets.refine(LeapSecondDetector.timeCoordinateOf(array, spatial, hints.countsLeapSeconds()), variable, spatial))
+                .map(array -> offsets.refine(
+                        LeapSecondDetector.timeCoordinateOf(array, spatial, hints.countsLeapSeconds()),
+                        variable,
+                        spatial))
                 .or(() -> dateFields.timeOf(variable, spatial));
         if (timeCoordinates.isEmpty()) {
             checkTimeless(variable);
@@ -181,12 +187,12 @@ final class CoordinateFinder {
 
     private Optional<FileArray> best(CoordinateRole role, FileArray variable, Comparator<FileArray> preference) {
         Comparator<FileArray> order = preference
-                .thenComparing(array -> variable.group().startsWith(array.group())
+                .thenComparingInt(array -> variable.group().startsWith(array.group())
                         ? -array.group().length()
                         : 0)
                 .thenComparing(array -> !role.isDeclaredBy(array));
         List<FileArray> fitting = candidates.get(role).stream()
-                .filter(array -> array != variable && serves(role, array, variable))
+                .filter(array -> !array.isSameAs(variable) && serves(role, array, variable))
                 .sorted(order)
                 .toList();
         if (fitting.size() > 1 && order.compare(fitting.get(0), fitting.get(1)) == 0) {
@@ -241,7 +247,7 @@ final class CoordinateFinder {
     /** A time that cannot be understood must not pass for none. */
     private void checkTimeless(FileArray variable) {
         for (FileArray time : meantAsTime) {
-            if (time != variable && (isNamedBy(variable, time) || liesAlong(variable, time))) {
+            if (!time.isSameAs(variable) && (isNamedBy(variable, time) || liesAlong(variable, time))) {
                 String units = time.attributes().text("units");
                 throw new UnreadableFile(
                         "its time, %s, has the units '%s'. Give it numbers with units like 'hours since 2020-01-01'%s",

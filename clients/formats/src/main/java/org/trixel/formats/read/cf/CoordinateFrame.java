@@ -33,6 +33,10 @@ record CoordinateFrame(
         return time.map(TimeCoordinates::dimensions).orElse(List.of());
     }
 
+    boolean isPosition(FileArray array) {
+        return array.isSameAs(latitude) || array.isSameAs(longitude);
+    }
+
     boolean isSwath() {
         return !Collections.disjoint(positionDimensions(), timeDimensions());
     }

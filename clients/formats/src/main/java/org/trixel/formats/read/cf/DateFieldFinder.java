@@ -29,7 +29,7 @@ final class DateFieldFinder {
 
     /** Of several swaths in one file, each has its own, in the group nearest to its latitudes. */
     Optional<TimeCoordinates> timeOf(FileArray variable, CoordinateFrame spatial) {
-        Comparator<TimeCoordinates> nearest = Comparator.comparing(timeCoordinates ->
+        Comparator<TimeCoordinates> nearest = Comparator.comparingLong(timeCoordinates ->
                 -ArrayDirectory.sharedDepth(timeCoordinates.arrays().getFirst(), spatial.latitude()));
         List<TimeCoordinates> fitting = candidates.stream()
                 .filter(timeCoordinates -> variable.dimensions().containsAll(timeCoordinates.dimensions()))

@@ -57,7 +57,7 @@ enum FileCalendar {
         if (this == JULIAN && (year <= 1900 || year > 2099)) {
             throw outsideJulianYears();
         }
-        if (this == STANDARD && year * 10_000L + month * 100 + day < 1582_10_15) {
+        if (this == STANDARD && year * 10_000L + month * 100L + day < 1582_10_15) {
             return beforeReform(year, month, day);
         }
         if (!kept.has(this == NOLEAP ? COMMON_YEAR : year, month, day)) {

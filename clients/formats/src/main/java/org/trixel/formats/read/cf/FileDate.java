@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
@@ -75,8 +76,8 @@ record FileDate(ArrayDirectory directory, Map<String, ArrayAttributes> groups) {
         }
         paths.add(HDF_EOS_ATTRIBUTES);
         return paths.stream()
-                .filter(groups::containsKey)
-                .flatMap(path -> TimeCoverage.in(groups.get(path), path).stream())
+                .flatMap(path -> Stream.ofNullable(groups.get(path))
+                        .flatMap(attributes -> TimeCoverage.in(attributes, path).stream()))
                 .findFirst()
                 .or(() -> TimeCoverage.in(variable.attributes(), variable.path()));
     }

@@ -14,7 +14,8 @@ final class GranuleTime {
     private GranuleTime() {}
 
     /** Empty for a grid, and for a swath whose cells have times of their own. */
-    static OptionalLong of(CoordinateFrame frame, FileIngestUnits fileUnits, ArrayAttributes global, CoordinateHints hints) {
+    static OptionalLong of(
+            CoordinateFrame frame, FileIngestUnits fileUnits, ArrayAttributes global, CoordinateHints hints) {
         if (frame.isSwath()) {
             return OptionalLong.empty();
         }

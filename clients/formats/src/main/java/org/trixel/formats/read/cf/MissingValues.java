@@ -29,12 +29,8 @@ sealed interface MissingValues {
                             .filter(Double::isFinite)
                             .distinct()
                             .toArray(),
-                    min.map(bound -> cast(type, bound))
-                            .filter(Double::isFinite)
-                            .orElse(-Double.MAX_VALUE),
-                    max.map(bound -> cast(type, bound))
-                            .filter(Double::isFinite)
-                            .orElse(Double.MAX_VALUE));
+                    min.map(bound -> cast(type, bound)).filter(Double::isFinite).orElse(-Double.MAX_VALUE),
+                    max.map(bound -> cast(type, bound)).filter(Double::isFinite).orElse(Double.MAX_VALUE));
         }
 
         void blank(float[] values) {

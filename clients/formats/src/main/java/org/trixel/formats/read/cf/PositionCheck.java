@@ -3,7 +3,6 @@ package org.trixel.formats.read.cf;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.trixel.formats.read.array.ArrayDimension;
@@ -25,7 +24,7 @@ final class PositionCheck {
     private final ArrayDirectory directory;
     private final boolean hasAzimuths;
     private final boolean hasRotatedPole;
-    private final Map<FileArray, Boolean> platforms = new IdentityHashMap<>();
+    private final IdentityHashMap<FileArray, Boolean> platforms = new IdentityHashMap<>();
 
     PositionCheck(ArrayDirectory directory) {
         this.directory = directory;
@@ -65,7 +64,8 @@ final class PositionCheck {
 
     private boolean isPlatformOfAny(CoordinateFrame spatial) {
         return platforms.computeIfAbsent(
-                spatial.latitude(), _ -> directory.all().stream().anyMatch(variable -> isPlatformOf(variable, spatial)));
+                spatial.latitude(),
+                _ -> directory.all().stream().anyMatch(variable -> isPlatformOf(variable, spatial)));
     }
 
     private boolean isPlatformOf(FileArray variable, CoordinateFrame spatial) {

@@ -61,7 +61,7 @@ final class ScalarCoordinates {
         for (FileArray scalar : candidates) {
             boolean counts = listed.contains(scalar) || axes.contains(scalar)
                     ? countsIfListed(scalar) || (isUnboundedSum && isNamed(scalar, FORECAST_PERIOD))
-                    : scalar != variable && countsUnlisted(scalar, variable);
+                    : !scalar.isSameAs(variable) && countsUnlisted(scalar, variable);
             // The schema has a numeric axis's value already, among the variable's dimensions.
             if (counts && !(axes.contains(scalar) && scalar.holdsNumbers())) {
                 String standardName = CoordinateRole.standardName(scalar);
@@ -86,8 +86,7 @@ final class ScalarCoordinates {
             case FileArray.Labels _, FileArray.Opaque _ -> false;
         };
         return isSingle
-                && array != frame.latitude()
-                && array != frame.longitude()
+                && !frame.isPosition(array)
                 && Collections.disjoint(array.dimensions(), frame.timeDimensions())
                 && Collections.disjoint(array.dimensions(), frame.positionDimensions());
     }

@@ -83,7 +83,7 @@ final class TimeOffsets {
                         .matcher(time.name() + " " + time.attributes().text("long_name"))
                         .find()
                 || directory.all().stream()
-                        .anyMatch(other -> other != time
+                        .anyMatch(other -> !other.isSameAs(time)
                                 && CoordinateRole.TIME.fits(other)
                                 && START_TIME
                                         .matcher(other.name() + " " + CoordinateRole.standardName(other))
@@ -154,7 +154,10 @@ final class TimeOffsets {
 
     private boolean serves(FileArray offsets, FileArray variable) {
         return CoordinateFinder.spans(variable, offsets)
-                && directory.seenFrom(variable, offsets.name()).orElse(null) == offsets;
+                && directory
+                        .seenFrom(variable, offsets.name())
+                        .filter(offsets::isSameAs)
+                        .isPresent();
     }
 
     private static boolean hasKnownName(FileArray array) {

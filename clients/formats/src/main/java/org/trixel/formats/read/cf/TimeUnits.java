@@ -110,7 +110,7 @@ record TimeUnits(double unitMillis, long epoch, FileCalendar calendar, boolean c
         if (hour > 24 || minute > 59 || second >= 61 || zone > 14 * 60) {
             return OptionalLong.empty();
         }
-        long minutes = 60 * hour + minute + ("-".equals(clock.group("sign")) ? zone : -zone);
+        long minutes = 60L * hour + minute + ("-".equals(clock.group("sign")) ? zone : -zone);
         return calendar.startOf(number(date.group(1), 0), number(date.group(2), 1), number(date.group(3), 1)).stream()
                 .map(day -> day + minutes * 60_000 + (long) Math.rint(second * 1000))
                 .findFirst();

@@ -1,5 +1,7 @@
 package org.trixel.formats.read.cf;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Optional;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.NumberType;
@@ -50,7 +52,7 @@ record ValidRange(Optional<Number> min, Optional<Number> max) {
     private static boolean isUnpacked(ArrayAttributes attributes, String name, NumberType type) {
         return !type.isFloat()
                 && (attributes.has("scale_factor") || attributes.has("add_offset"))
-                && attributes.values().get(name).stream().anyMatch(ValidRange::isFloat);
+                && requireNonNull(attributes.values().get(name)).stream().anyMatch(ValidRange::isFloat);
     }
 
     /** Text has no type, so it is a float if it is written as one. */

@@ -84,7 +84,7 @@ final class ValueDecoder {
             case MissingValues.Floats rule when type == NumberType.FLOAT64 -> doubles(numbers, count, rule);
             case MissingValues.Floats rule -> floats(numbers, spares.obtain(count), rule);
             case MissingValues.Integers rule
-            when type.bytes() <= 2 -> shortIntegers(numbers, spares.obtain(count), rule);
+            when type.bytes() <= 2 -> shortIntegers(stored, spares.obtain(count), rule);
             case MissingValues.Integers rule -> longIntegers(numbers, count, rule);
         };
     }
@@ -109,17 +109,16 @@ final class ValueDecoder {
         return new LayerValues.Doubles(values, packing);
     }
 
-    private LayerValues shortIntegers(ByteBuffer numbers, float[] values, MissingValues.Integers rule) {
+    private LayerValues shortIntegers(byte[] bytes, float[] values, MissingValues.Integers rule) {
         int count = values.length;
         if (type.bytes() == 1) {
-            byte[] bytes = numbers.array();
             int mask = type.isUnsigned() ? 0xff : -1;
             for (int i = 0; i < count; i++) {
                 values[i] = bytes[i] & mask;
             }
         } else {
             short[] shorts = new short[count];
-            numbers.asShortBuffer().get(shorts);
+            ByteBuffer.wrap(bytes).order(order).asShortBuffer().get(shorts);
             int mask = type.isUnsigned() ? 0xffff : -1;
             for (int i = 0; i < count; i++) {
                 values[i] = shorts[i] & mask;

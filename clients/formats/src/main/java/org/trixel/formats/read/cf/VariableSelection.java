@@ -1,5 +1,7 @@
 package org.trixel.formats.read.cf;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -44,7 +46,7 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
         List<VariableSelection> rivals = List.copyOf(byFrame.values());
         VariableSelection main = mainOf(rivals, leftOut);
         for (VariableSelection rival : rivals) {
-            if (rival != main) {
+            if (!rival.frame.describe().equals(main.frame.describe())) {
                 String reason = "it lies along %s; it can be a dataset of its own".formatted(rival.frame.describe());
                 rival.variables.forEach(array -> leftOut.put(array.path(), reason));
             }
@@ -55,7 +57,7 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
 
     private void noteUnusedPositions(ArrayDirectory directory, CoordinateFinder finder) {
         for (FileArray array : directory.all()) {
-            if (array != frame.latitude() && array != frame.longitude() && finder.onlyClaimsToBePosition(array)) {
+            if (!frame.isPosition(array) && finder.onlyClaimsToBePosition(array)) {
                 leftOut.put(array.path(), "its attributes mark it as a position; to store it, name it in --variables");
             }
         }
@@ -138,7 +140,7 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
         }
         Comparator<VariableSelection> order = Comparator.<VariableSelection, Boolean>comparing(
                         rival -> rival.frame.time().isEmpty())
-                .thenComparing(rival -> -rival.variables.size());
+                .thenComparingInt(rival -> -rival.variables.size());
         List<VariableSelection> sorted = rivals.stream().sorted(order).toList();
         if (sorted.size() > 1 && order.compare(sorted.get(0), sorted.get(1)) == 0) {
             throw new UnreadableFile(
@@ -155,7 +157,7 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
     private VariableSelection withoutNamesakes() {
         Map<String, List<FileArray>> byName = variables.stream().collect(Collectors.groupingBy(FileArray::name));
         for (FileArray variable : variables) {
-            if (byName.get(variable.name()).size() > 1) {
+            if (requireNonNull(byName.get(variable.name())).size() > 1) {
                 leftOut.put(variable.path(), "a variable in another group has the same name");
             }
         }
@@ -171,7 +173,7 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
         reasons.forEach((path, reason) ->
                 pathsByReason.computeIfAbsent(reason, _ -> new ArrayList<>()).add(path));
         return pathsByReason.entrySet().stream()
-                .sorted(Comparator.comparing(entry -> -entry.getValue().size()))
+                .sorted(Comparator.comparingInt(entry -> -entry.getValue().size()))
                 .limit(REASONS_SHOWN)
                 .map(entry -> {
                     int others = entry.getValue().size() - 1;

@@ -101,7 +101,7 @@ public final class Grib2File {
         List<TimeRange> periods = fields.stream()
                 .map(GribField::period)
                 .distinct()
-                .sorted(Comparator.comparing(TimeRange::end))
+                .sorted(Comparator.comparingLong(TimeRange::end))
                 .toList();
         dimensions.add(coordinates.time(periods, first.isInterval()));
         indexers.add(field -> periods.indexOf(field.period()));

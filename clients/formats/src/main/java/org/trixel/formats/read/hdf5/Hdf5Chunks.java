@@ -1,5 +1,7 @@
 package org.trixel.formats.read.hdf5;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Supplier;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.ImmutableLongArray;
@@ -45,7 +47,7 @@ final class Hdf5Chunks implements ArrayChunks {
     public byte @Nullable [] read(int[] index) throws IOException {
         long[] origin = new long[index.length];
         Arrays.setAll(origin, axis -> (long) index[axis] * shape[axis]);
-        Chunk chunk = chunksByOrigin.get().get(ImmutableLongArray.copyOf(origin));
+        Chunk chunk = requireNonNull(chunksByOrigin.get()).get(ImmutableLongArray.copyOf(origin));
         if (chunk == null) {
             return null;
         }

@@ -1,5 +1,7 @@
 package org.trixel.formats.read.hdf5;
 
+import static java.util.Objects.requireNonNull;
+
 import io.jhdf.api.Dataset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,12 +48,14 @@ final class Hdf5Dimensions {
 
     List<ArrayDimension> of(Dataset dataset) {
         int[] lengths = dataset.getDimensions();
-        String[] names = datasets.get(dataset).text("DimensionNames").split(",", -1);
+        String[] names = attributesOf(dataset).text("DimensionNames").split(",", -1);
         var dimensions = new ArrayList<ArrayDimension>();
         for (int axis = 0; axis < lengths.length; axis++) {
-            Dataset scale = scalesByDataset.get(dataset).get(axis);
+            Dataset scale = requireNonNull(scalesByDataset.get(dataset)).get(axis);
             if (scale != null) {
-                int length = dataset.getMaxSize()[axis] == UNLIMITED ? unlimitedLengths.get(scale) : lengths[axis];
+                int length = dataset.getMaxSize()[axis] == UNLIMITED
+                        ? requireNonNull(unlimitedLengths.get(scale))
+                        : lengths[axis];
                 dimensions.add(new ArrayDimension(scale.getPath(), scale.getName(), length));
             } else if (names.length == lengths.length && !names[axis].isBlank()) {
                 dimensions.add(ArrayDimension.named(names[axis].trim(), lengths[axis]));
@@ -64,13 +68,13 @@ final class Hdf5Dimensions {
 
     private List<@Nullable Dataset> scalesOf(Dataset dataset) {
         var scales = new Dataset[dataset.getDimensions().length];
-        List<Number> addresses = datasets.get(dataset).numbers(Hdf5Attributes.DIMENSION_LIST);
+        List<Number> addresses = attributesOf(dataset).numbers(Hdf5Attributes.DIMENSION_LIST);
         if (addresses.size() == scales.length) {
             Arrays.setAll(
                     scales, axis -> scalesByAddress.get(addresses.get(axis).longValue()));
         } else if (isScale(dataset) && scales.length > 0) {
             // A scale cannot have scales, so NetCDF lists the other dimensions of one by their numbers.
-            List<Number> ids = datasets.get(dataset).numbers("_Netcdf4Coordinates");
+            List<Number> ids = attributesOf(dataset).numbers("_Netcdf4Coordinates");
             scales[0] = dataset;
             for (int axis = 1; axis < Math.min(scales.length, ids.size()); axis++) {
                 scales[axis] = scalesByNetcdfId.get(ids.get(axis).longValue());
@@ -79,7 +83,11 @@ final class Hdf5Dimensions {
         return Arrays.asList(scales);
     }
 
+    private ArrayAttributes attributesOf(Dataset dataset) {
+        return requireNonNull(datasets.get(dataset));
+    }
+
     private boolean isScale(Dataset dataset) {
-        return datasets.get(dataset).text("CLASS").equals("DIMENSION_SCALE");
+        return attributesOf(dataset).text("CLASS").equals("DIMENSION_SCALE");
     }
 }

@@ -64,6 +64,8 @@ final class LayoutVersionPatcher {
     }
 
     private static int checksum(ByteBuffer header, int length) {
-        return ChecksumUtils.checksum(Arrays.copyOf(header.array(), length));
+        byte[] covered = new byte[length];
+        header.get(0, covered);
+        return ChecksumUtils.checksum(covered);
     }
 }

@@ -70,8 +70,9 @@ record ZarrStrings(ZarrArray array, Encoding encoding, int rank, int count) {
             if (length < 0 || length > chunk.remaining()) {
                 throw UnreadableFile.damaged("a string runs past the end of its chunk");
             }
-            strings.add(new String(chunk.array(), chunk.position(), length, encoding.charset()));
-            chunk.position(chunk.position() + length);
+            byte[] encoded = new byte[length];
+            chunk.get(encoded);
+            strings.add(new String(encoded, encoding.charset()));
         }
         return strings;
     }

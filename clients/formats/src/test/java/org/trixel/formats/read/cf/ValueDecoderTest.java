@@ -78,7 +78,7 @@ class ValueDecoderTest {
 
     @Test
     void theDefaultFillAppliesOnlyToFloatsWithoutTheirOwn() {
-        float fill = 9.9692099683868690e+36f;
+        float fill = (float) 9.9692099683868690e+36;
         assertThat(decode(NumberType.FLOAT32, Map.of(), fill)).containsExactly(MISSING);
         assertThat(decode(NumberType.FLOAT32, Map.of("_FillValue", List.of(Float.NaN)), fill))
                 .containsExactly(fill);
