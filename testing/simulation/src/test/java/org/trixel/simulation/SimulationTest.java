@@ -23,8 +23,12 @@ import org.trixel.simulation.scenario.Player;
 import org.trixel.simulation.scenario.Schedules;
 
 /**
- * {@code -Dseeds=1-10000} plays other schedules than the usual, {@code -Djvms=6} on more cores; {@code -Dreplay=7} traces
- * one; {@code -Dtwice=1-200} checks more of them for determinism.
+ * Deterministic simulation testing: plays seeded schedules of requests and faults against the real nodes and clients,
+ * in virtual time, and checks the promises throughout. It also tests that the simulation is itself deterministic. See
+ * {@code testing/simulation/README.md}.
+ *
+ * <p>{@code -Dseeds=1-10000} plays other schedules than the usual ones, and {@code -Djvms=6} uses more cores.
+ * {@code -Dreplay=7} traces one schedule; {@code -Dtwice=1-200} checks more of them for determinism.
  */
 class SimulationTest {
     private static final int JVMS =

@@ -6,8 +6,8 @@ import java.util.IdentityHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * What {@code synchronized} is rewritten to. The JVM wakes a thread that waits for a monitor from a thread of its own,
- * at a moment that no seed decides.
+ * The locks that the {@link Rewriter} puts in place of {@code synchronized}. With real monitors, the JVM would wake a
+ * waiting thread from a thread of its own, at a moment that no seed decides.
  */
 public final class Monitors {
     private static final IdentityHashMap<Object, ReentrantLock> HELD = new IdentityHashMap<>();

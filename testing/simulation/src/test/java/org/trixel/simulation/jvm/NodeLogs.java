@@ -14,7 +14,10 @@ import org.slf4j.spi.SLF4JServiceProvider;
 import org.trixel.model.error.TrixelException;
 import org.trixel.simulation.world.Host;
 
-/** Puts the nodes' logs into the trace. An unforeseen exception fails the schedule, even if the node only logs it. */
+/**
+ * An SLF4J provider that prints the nodes' logs in the trace. An unforeseen exception fails the schedule, even if the
+ * node only logs it.
+ */
 public final class NodeLogs extends LegacyAbstractLogger implements SLF4JServiceProvider {
     @Override
     protected void handleNormalizedLoggingCall(

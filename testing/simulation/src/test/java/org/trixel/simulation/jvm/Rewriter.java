@@ -32,7 +32,10 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.trixel.simulation.clock.Clock;
 
-/** Redirects what compiled code takes from outside, so that production needs no hooks for time, threads or chance. */
+/**
+ * Rewrites bytecode, so that calls for the time, threads, locks and random numbers go to the simulation. Production
+ * code therefore needs no hooks for any of them.
+ */
 final class Rewriter {
     private static final ClassDesc CLOCK = ClassDesc.of(Clock.class.getName());
     private static final ClassDesc MONITORS = ClassDesc.of(Monitors.class.getName());

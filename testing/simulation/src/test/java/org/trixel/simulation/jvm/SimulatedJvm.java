@@ -13,7 +13,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.trixel.simulation.clock.Clock;
 
-/** Starts JVMs whose classes, the JDK's timed waits among them, have been through the {@link Rewriter}. */
+/**
+ * Builds the command line of a JVM for simulation, having first passed the project's classes and the JDK's timed waits
+ * through the {@link Rewriter}.
+ */
 public final class SimulatedJvm {
     private final Path jdk;
     private final Path classes;

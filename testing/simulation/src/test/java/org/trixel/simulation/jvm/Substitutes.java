@@ -26,7 +26,10 @@ import org.trixel.model.federation.Member;
 import org.trixel.simulation.clock.Clock;
 import org.trixel.simulation.world.Host;
 
-/** What the simulated code calls in place of these methods' namesakes. */
+/**
+ * The methods that rewritten code calls in place of those of the same names that {@link Rewriter} lists. Most give a
+ * deterministic value, or a small size for a tiny federation; a few only cache a slow result.
+ */
 public final class Substitutes {
     /** Small, so that a few dozen cells are cut into several batches. */
     private static final long HEAP_BYTES = 24_000;

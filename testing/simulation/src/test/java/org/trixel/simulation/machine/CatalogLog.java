@@ -29,8 +29,9 @@ import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
 
 /**
- * Stands in for Raft, and promises only what Raft does: one order, and no committed entry lost. A proposal may be lost,
- * come late or enter twice, and a node without a majority in reach can neither write nor follow.
+ * A model of the catalog's Raft log, which replaces Ratis and promises only what Raft does: one order of entries, and
+ * no committed entry lost. A proposal may be lost, arrive late or be appended twice, and a node that cannot reach a
+ * majority of voters can neither write to the log nor follow it.
  */
 public final class CatalogLog {
     private final Host director;

@@ -17,7 +17,10 @@ import org.trixel.simulation.network.Sockets;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** A simulated federation that is bootstrapped with three sites. */
+/**
+ * A simulated federation: its machines, its network and the catalog's log. It is bootstrapped with three sites of three
+ * or five nodes.
+ */
 public final class Cluster {
     private final World world;
     private final Path folder;

@@ -27,7 +27,11 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** A node's pieces. It remembers what faults have taken, so that a check can tell that from what the code lost. */
+/**
+ * An in-memory {@link PieceStore} for one machine, which can fill up, corrupt pieces, and lose unsynced changes. It
+ * records which pieces the injected faults have taken, so that a check can tell those from pieces that the code under
+ * test lost.
+ */
 public final class Disk {
     private final World world;
     private final Map<PieceKey, byte[]> pieces = new LinkedHashMap<>();

@@ -23,7 +23,10 @@ import org.trixel.protocol.security.SealKey;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** A node's hardware, which outlives its processes. It starts the real {@link NodeServices}, wired as {@link Node} does. */
+/**
+ * A simulated node's hardware, whose disk outlives its processes. Each boot starts the real {@link NodeServices} in a
+ * new {@link Host}, wired as {@link Node} wires them.
+ */
 public final class Machine {
     private static final double REPAIR_BYTES_A_SECOND = 4e5;
 

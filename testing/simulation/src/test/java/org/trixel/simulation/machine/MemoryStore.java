@@ -13,7 +13,9 @@ import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.simulation.world.Dice;
 
-/** Stands in for RocksDB under a replica of the catalog. */
+/**
+ * An in-memory replacement for RocksDB under a replica of the catalog. A crash may lose writes that were not synced.
+ */
 final class MemoryStore implements KeyValueStore {
     private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     private final List<PendingWrites> journal = new ArrayList<>();

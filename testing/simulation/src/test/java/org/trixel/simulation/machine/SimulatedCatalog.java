@@ -24,7 +24,9 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.simulation.world.Host;
 
-/** One node's real replica and real commands, over the {@link CatalogLog}. */
+/**
+ * One node's catalog: the real replica and the real commands, over the simulated {@link CatalogLog} in place of Raft.
+ */
 final class SimulatedCatalog extends LoggedCatalog {
     private static final Duration RESEND = Duration.ofSeconds(1);
     private static final Duration FOR_EVER = Duration.ofDays(1);

@@ -15,7 +15,10 @@ import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.simulation.world.Host;
 
-/** Both ends of one gRPC call. */
+/**
+ * Both ends of one simulated gRPC call, with its flow control, deadline and resets. Messages travel through a
+ * {@link Pipe} in each direction.
+ */
 final class Call<Q, R> extends ClientCall<Q, R> {
     private final Sockets sockets;
     private final Host client;

@@ -7,7 +7,10 @@ import java.util.function.BiPredicate;
 import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
 
-/** Which processes can reach which, and how soon. Each fault returns what undoes it. */
+/**
+ * The state of the simulated network: which processes can reach which, with what delay, and how often connections
+ * break. Each method that injects a fault returns the action that undoes it.
+ */
 public final class Links {
     private final Dice dice;
     private final List<BiPredicate<Host, Host>> cuts = new ArrayList<>();

@@ -6,7 +6,10 @@ import java.util.Queue;
 import org.trixel.simulation.clock.Clock;
 import org.trixel.simulation.world.Host;
 
-/** One direction of a call. As with TCP, messages keep their order, and those that meet a cut come when it is mended. */
+/**
+ * One direction of a {@link Call}. As with TCP, messages keep their order, and messages that meet a partition are
+ * delivered when it heals.
+ */
 final class Pipe {
     private record Message(long dueNanos, Runnable arrival) {}
 

@@ -20,7 +20,10 @@ import org.trixel.protocol.rpc.Dialer;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** Stands in for Netty, TLS and TCP. All above gRPC's call interfaces is real, pings and suspicion included. */
+/**
+ * The simulated transport, which replaces Netty, TLS and TCP. Everything above gRPC's call interfaces is the real code,
+ * pings and failure detection included.
+ */
 public final class Sockets {
     record Listener(Member member, Host host, RpcRoutes routes) {}
 

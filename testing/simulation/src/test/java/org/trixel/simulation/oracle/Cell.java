@@ -3,7 +3,10 @@ package org.trixel.simulation.oracle;
 import org.trixel.mesh.Htm;
 import org.trixel.model.cells.IngestUnit;
 
-/** Positions are whole degrees and values whole numbers, so that the oracle's plain sums are exact. */
+/**
+ * A cell in the oracle's model of the data. Positions are whole degrees and values whole numbers, so that the oracle's
+ * plain sums are exact.
+ */
 public record Cell(int lat, int lon, IngestUnit.Step step, int value) {
     private static final double EARTH_KM = 6371.0088;
 

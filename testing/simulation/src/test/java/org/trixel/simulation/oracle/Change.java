@@ -22,7 +22,8 @@ import org.trixel.simulation.world.Dice;
 import org.trixel.testing.fixtures.ArraySource;
 
 /**
- * An ingest, a delete, or the drop of a dataset, which names no units.
+ * A write in the oracle's model, which can also be sent through a real client: an ingest, a delete, or the drop of a
+ * dataset, which names no units.
  *
  * @param units the new cells of each granule by its number, or step by its half-day; none for one that is deleted
  */

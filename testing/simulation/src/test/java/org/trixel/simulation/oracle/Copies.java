@@ -13,7 +13,10 @@ import org.trixel.model.tile.Tile;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
 
-/** Who must keep which cells by the newest catalog, and whose disk really has them. */
+/**
+ * The audits' view of replication: which nodes must keep which cells according to the newest catalog, and whose disks
+ * really have them. It checks the copy rule against those disks.
+ */
 record Copies(Cluster cluster) {
     /** The cells that a batch has in a leaf. */
     record Part(StoredBatch batch, Tile leaf) {

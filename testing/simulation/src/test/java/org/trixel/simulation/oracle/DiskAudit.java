@@ -26,7 +26,10 @@ import org.trixel.simulation.machine.Machine;
 import org.trixel.simulation.oracle.Copies.Part;
 import org.trixel.simulation.world.World;
 
-/** Looks at what the disks really hold, whatever receipts, proofs and reports say. */
+/**
+ * Checks the copy rule against the real contents of the simulated disks, whatever receipts, completeness proofs and
+ * reports claim. It runs after log entries that commit or move pieces, and whenever a node drops a piece.
+ */
 public final class DiskAudit {
     private final Cluster cluster;
     private final World world;

@@ -13,7 +13,10 @@ import org.trixel.protocol.v1.IngestReply;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** Which change took effect as which version, whether or not its client lived to hear of it. */
+/**
+ * The oracle's record of writes: which {@link Change} took effect as which version, whether or not its client lived to
+ * hear of it. Replaying it gives the cells that a dataset must have at any version.
+ */
 public final class History {
     private final World world;
     private final Map<Host, Change> attempted = new LinkedHashMap<>();

@@ -11,7 +11,10 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.simulation.world.World;
 
-/** Traces the log, and counts what has become of the tile map's pending changes. */
+/**
+ * Writes each log entry to the trace, and counts the outcomes of the tile map's pending splits and moves, so that the
+ * test can tell that schedules still reach each kind.
+ */
 public final class MapTally {
     private final World world;
     private final CatalogView catalog;

@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.trixel.model.dataset.Halo;
 
-/** The joins that jobs use, each of which moves cells between nodes in another way, and what they mean. */
+/**
+ * The joins that simulated jobs use, each with a brute-force definition of its partners. Each join moves cells between
+ * nodes in a different way.
+ */
 public enum Partners {
     NONE(Archive.RAIN, ""),
     CELL(Archive.CLOUD, "match: cell"),

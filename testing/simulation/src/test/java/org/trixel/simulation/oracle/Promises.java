@@ -19,7 +19,10 @@ import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.JobRecord;
 import org.trixel.simulation.clock.Clock;
 
-/** Which versions, jobs and datasets must still be there, by the true time and not by the catalog's own reckoning. */
+/**
+ * The oracle's model of retention: which versions, jobs and datasets must still be available. It goes by the
+ * simulation's true time, and not by the catalog's own reckoning.
+ */
 public final class Promises {
     private static final Duration LOG_CLOCK_GRAIN = Duration.ofMillis(1);
 

@@ -10,7 +10,10 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.time.Calendar;
 import org.trixel.simulation.world.Dice;
 
-/** A job, and its answer worked out cell by cell. It groups by day unless timeless, and by 90 degrees or by trixel. */
+/**
+ * A simulated job, with the oracle that computes its right answer cell by cell. It groups by day unless timeless, and
+ * by 90 degrees or by trixel.
+ */
 public record Question(Archive driver, Partners partners, boolean exchanges, boolean byTrixel, boolean median) {
     private static final int GROUP_LEVEL = 2;
 

@@ -13,7 +13,10 @@ import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 import org.trixel.simulation.world.World;
 
-/** A result as a client receives it. Every block must be right, even one that a later block repeats. */
+/**
+ * A {@link ResultSink} that compares each block of a job's result with the oracle's answer as it arrives. Every block
+ * must be right, even one that a later block repeats.
+ */
 public final class Received implements ResultSink {
     private static final List<Double> EMPTY = List.of(0.0, Double.NaN, Double.NaN, Double.NaN);
 

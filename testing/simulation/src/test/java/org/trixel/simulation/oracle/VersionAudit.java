@@ -30,8 +30,9 @@ import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.world.World;
 
 /**
- * Reads every version that is promised straight from the disks, through the catalog's batches, whenever batches come or
- * go. {@link DiskAudit} sees to it that those batches have their copies; this, that they are the right ones.
+ * Checks that every version that must still be readable has exactly the model's cells. Whenever batches come or go, it
+ * reads those versions straight from the disks, through the catalog's lists of batches. {@link DiskAudit} checks that
+ * the batches have enough copies; this class checks that they are the right batches.
  */
 public final class VersionAudit {
     private final Cluster cluster;

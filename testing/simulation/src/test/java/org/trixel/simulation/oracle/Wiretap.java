@@ -8,7 +8,10 @@ import org.trixel.simulation.network.Sockets;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** Traces every message, and checks those that must never be sent. */
+/**
+ * Writes every network message to the trace, and fails the schedule on a message that must never be sent: an internal
+ * error, or raw cells between sites.
+ */
 public record Wiretap(World world) implements Sockets.Tap {
     @Override
     public void sent(Host from, Host to, String method, Object message) {

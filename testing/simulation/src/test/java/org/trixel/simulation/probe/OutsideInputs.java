@@ -18,7 +18,10 @@ import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.simulation.scenario.Player;
 import org.trixel.simulation.world.World;
 
-/** Traces each thing that a node's code could take from outside the simulation. It is rewritten as that code is. */
+/**
+ * A probe of the simulation's determinism. It writes to the trace each kind of input that a node's code could take from
+ * outside, such as the time, random ids and hash orders. It is rewritten just as that code is.
+ */
 public final class OutsideInputs {
     /** The kernels' warm-up is due in the second schedule of a JVM. */
     private static final int KERNEL_USES = 3000;

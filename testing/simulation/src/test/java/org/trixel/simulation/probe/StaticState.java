@@ -4,7 +4,10 @@ import java.time.Duration;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.simulation.scenario.Player;
 
-/** A planted lapse of determinism: only the first schedule in a JVM starts a thread. */
+/**
+ * A deliberately non-deterministic script, which tests that a divergence is detected and traced to its code: only the
+ * first schedule in a JVM starts a thread.
+ */
 public final class StaticState {
     private static boolean hasStarted;
 

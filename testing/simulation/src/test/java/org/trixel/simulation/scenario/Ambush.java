@@ -20,7 +20,10 @@ import org.trixel.simulation.network.Sockets;
 import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
 
-/** Waits for a step of a protocol, and names a victim. Faults at random would seldom fall within its milliseconds. */
+/**
+ * Aims faults: waits until a chosen call or log entry of a protocol occurs, and picks a victim that is involved in it.
+ * Faults at random times would seldom fall within those few milliseconds.
+ */
 final class Ambush {
     private static final List<String> CALLS = List.of(
             "Ingest",

@@ -9,7 +9,10 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.simulation.machine.Cluster;
 
-/** Commits an ingest after a job's scans have begun, and before its snapshot is written. Those scans must not count. */
+/**
+ * A scripted race against a job's speculative start: an ingest commits after the job's first scans have begun, and
+ * before its snapshot is written. Those scans must not count.
+ */
 record FalseStart(Cluster cluster) {
     private static final Duration TO_REPLICATE = Duration.ofSeconds(2);
     /** With the next, less than early work is held for. */

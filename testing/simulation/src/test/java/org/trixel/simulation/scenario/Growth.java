@@ -8,7 +8,10 @@ import org.trixel.catalog.v1.Command.KindCase;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.simulation.world.Dice;
 
-/** How the federation changes in one schedule. Each way is left out of many, so that the others pile up. */
+/**
+ * The kinds of change that the federation goes through in one schedule: splits and moves, membership, compaction,
+ * garbage collection and drops. Each kind is left out of many schedules, so that the others pile up (swarm testing).
+ */
 record Growth(
         boolean reshapes,
         boolean splitsByItself,

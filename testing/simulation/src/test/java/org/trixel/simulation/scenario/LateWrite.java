@@ -9,7 +9,10 @@ import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.oracle.Change;
 import org.trixel.simulation.world.Dice;
 
-/** Holds up a write until its client has died and a newer write is acknowledged. By chance, that hardly ever happens. */
+/**
+ * A scripted race: holds up a write until its client has died and a newer write has been acknowledged. The late write
+ * must not overwrite the newer one. Random faults hardly ever produce this.
+ */
 record LateWrite(Cluster cluster, Requests requests, Users users) {
     private static final Duration TO_PROPOSE = Duration.ofSeconds(3);
     /** A node proposes again until its client's timeout is over. */

@@ -14,8 +14,8 @@ import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
 
 /**
- * Causes faults. Any node may stop, and any link fail, in any combination. Data is destroyed only on machines that the
- * promise allows to be lost together, but on those again and again.
+ * The fault injector. Any node may stop, and any link fail, in any combination. Data is destroyed only on a fixed set
+ * of <i>doomed</i> machines, as many as the promise allows to be lost together, but on those again and again.
  */
 final class Nemesis {
     /** Those that strike at the steps of growth. */

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * How one schedule ended. It crosses from the simulated JVM as one line.
+ * The result of one schedule, which the simulated JVM passes to the test as one line of its output.
  *
  * @param failure empty if every check held
  */

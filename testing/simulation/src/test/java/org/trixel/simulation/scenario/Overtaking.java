@@ -10,7 +10,10 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.simulation.machine.Cluster;
 
-/** Splits a tile that a merger has asked for, before its holder looks. By chance, jobs are over too soon for that. */
+/**
+ * A scripted race: splits a tile after a merger has asked for it, and before its holder serves the request. Jobs
+ * otherwise end too soon for that to happen by chance.
+ */
 record Overtaking(Cluster cluster, Reshaper reshaper) {
     private static final Duration TO_ASK = Duration.ofSeconds(1);
     private static final Duration TO_SWITCH_AND_SWEEP = Duration.ofSeconds(8);

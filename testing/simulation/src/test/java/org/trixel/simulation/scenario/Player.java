@@ -8,7 +8,10 @@ import org.trixel.simulation.jvm.Monitors;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** The main class of a simulated JVM. Its arguments: a folder, whether to print traces, and seeds. */
+/**
+ * The main class of a simulated JVM. It plays one {@link Scenario} for each seed, and prints each {@link Outcome}. Its
+ * arguments are a folder, whether to print traces, and the seeds.
+ */
 public final class Player {
     /** With the seed, the line before each schedule's trace. */
     static final String HEADING = "seed ";

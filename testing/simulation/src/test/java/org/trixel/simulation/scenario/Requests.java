@@ -20,7 +20,10 @@ import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** Gives each request a client process of its own, and sees to it that it ends. */
+/**
+ * Runs each request in a simulated client process of its own, and checks that it ends, and that it fails only with an
+ * error that is allowed at that time.
+ */
 final class Requests {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 

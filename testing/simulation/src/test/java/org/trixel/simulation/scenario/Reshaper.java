@@ -21,8 +21,8 @@ import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.world.Dice;
 
 /**
- * A planner without sense: it begins and cancels splits and moves at random, from any node and by that node's view.
- * The real maintenance controller does the rest.
+ * A random planner of changes to the tile map. It begins and cancels splits and moves from any node, by that node's
+ * possibly stale view. The real maintenance controller carries them out.
  */
 final class Reshaper {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);

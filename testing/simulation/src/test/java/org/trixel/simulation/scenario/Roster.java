@@ -17,7 +17,10 @@ import org.trixel.simulation.machine.Machine;
 import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.World;
 
-/** An operator who adds, weighs, drains and removes nodes, and repeats each command until it has worked. */
+/**
+ * A simulated operator who adds nodes, changes their weights, and drains and removes them, repeating each command until
+ * it has worked.
+ */
 final class Roster {
     /** While faults last for a minute at most. */
     private static final Duration MAX_CHANGE = Duration.ofMinutes(4);

@@ -26,7 +26,10 @@ import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** What happens in one schedule: a calm start, a storm, recovery, and then the worst loss that is promised to be borne. */
+/**
+ * The script of one schedule: a calm start, a storm of requests and faults, recovery, and then perhaps the largest loss
+ * of machines that the federation promises to survive.
+ */
 final class Scenario {
     private static final int USERS = 3;
     private static final int REQUESTS_EACH = 3;

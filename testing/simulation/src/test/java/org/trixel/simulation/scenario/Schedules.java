@@ -21,7 +21,10 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.simulation.jvm.NodeLogs;
 import org.trixel.simulation.jvm.SimulatedJvm;
 
-/** Plays schedules in simulated JVMs. Each JVM plays one at a time, since its clock is that schedule's. */
+/**
+ * Launches simulated JVMs to play schedules, and collects their outcomes. Each JVM plays one schedule at a time, since
+ * it has only one virtual clock.
+ */
 public final class Schedules {
     /** Another machine: one core, other compiled code, many collections, and no soft reference kept for long. */
     private static final List<String> CRAMPED = List.of(

@@ -32,7 +32,10 @@ import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
-/** What people ask of the federation. Each request is checked as it ends. */
+/**
+ * The simulated users' workload: ingests, deletes, jobs and widenings of halos. Each request is checked against the
+ * oracle as it ends.
+ */
 final class Users {
     private static final Set<ErrorCode> OF_A_FORGOTTEN_JOB = Set.of(
             ErrorCode.UNKNOWN_JOB, ErrorCode.EXPIRED_SNAPSHOT, ErrorCode.UNKNOWN_SNAPSHOT, ErrorCode.UNKNOWN_DATASET);

@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** All the chance in one schedule. */
+/** The seeded random number generator from which every random choice of one schedule is drawn. */
 public final class Dice {
     private final SplittableRandom random;
 

@@ -18,7 +18,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.trixel.simulation.clock.Clock;
 
-/** One simulated process. When it is killed, its threads stop where they are: no {@code finally} runs. */
+/**
+ * One simulated process, a node's or a client's, whose virtual threads are scheduled by the {@link World}. When it is
+ * killed, its threads stop where they are: no {@code finally} runs.
+ */
 public final class Host {
     private static final Duration USUAL_LAG = Duration.ofNanos(200_000);
     private static final Constructor<?> THREAD_BUILDER = threadBuilder();

@@ -3,7 +3,7 @@ package org.trixel.simulation.world;
 import java.time.Duration;
 import java.util.List;
 
-/** Sizes that differ from schedule to schedule, so that tiny jobs take the paths of large ones. */
+/** Tuning parameters that are drawn anew for each schedule, so that tiny jobs take the code paths of large ones. */
 public record Knobs(int cores, int groupsPerChunk, int groupsPerBand, Duration sweepAfter, Duration removalDelay) {
     static Knobs draw(Dice dice) {
         return new Knobs(

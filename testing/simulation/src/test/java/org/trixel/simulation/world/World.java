@@ -10,7 +10,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trixel.simulation.clock.Clock;
 
-/** One schedule's time and order of events. Everything runs on the thread that calls {@link #run}, a step at a time. */
+/**
+ * The discrete-event loop of one schedule, which owns its virtual time and its queue of events. Everything runs on the
+ * thread that calls {@link #run}, one step at a time.
+ */
 public final class World {
     /** An odd multiplier that stirs all bits. */
     private static final long STIR = 0x9E3779B97F4A7C15L;
