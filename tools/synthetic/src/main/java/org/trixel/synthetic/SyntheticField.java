@@ -71,7 +71,9 @@ sealed interface SyntheticField {
         }
     }
 
-    /** 0 is clear, which a third of the cells are; 1 and 2 are doubtful, and 3 is cloudy. It does not follow the rain. */
+    /**
+     * 0 is clear, which a third of the cells are; 1 and 2 are doubtful, and 3 is cloudy. It does not follow the rain.
+     */
     record Cloud(Weather weather) implements SyntheticField {
         @Override
         public void fill(RowRange rowRange, int hour, int row) {

@@ -73,7 +73,9 @@ class ReadersFuzzTest {
         }
     }
 
-    /** The first byte picks a part of a store. Each three after it are a place in that part, and a byte to put there. */
+    /**
+     * The first byte picks a part of a store. Each three after it are a place in that part, and a byte to put there.
+     */
     @MethodSource("edits")
     @FuzzTest(maxDuration = "2m")
     void aStoreIsReadOrRefused(byte[] input) throws IOException {

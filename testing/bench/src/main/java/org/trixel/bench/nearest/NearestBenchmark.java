@@ -31,7 +31,10 @@ import org.trixel.piece.PointBuffer;
 import org.trixel.piece.PointPatch;
 import org.trixel.piece.cut.PieceCutter;
 
-/** Trixel's side of {@code testing/bench/nearest/compare.py}: joins two swaths tile by tile, as a node does, on one thread. */
+/**
+ * Trixel's side of {@code testing/bench/nearest/compare.py}: joins two swaths tile by tile, as a node does, on one
+ * thread.
+ */
 public final class NearestBenchmark {
     private static final String JOB = """
             from: drivers
@@ -58,7 +61,10 @@ public final class NearestBenchmark {
         found = new int[driving.rows()];
     }
 
-    /** Takes a folder, a radius in km and a number of runs. Prints each run's CPU seconds, and writes the partners found. */
+    /**
+     * Takes a folder, a radius in km and a number of runs. Prints each run's CPU seconds, and writes the partners
+     * found.
+     */
     public static void main(String[] arguments) throws IOException {
         Path folder = Path.of(arguments[0]);
         NearestBenchmark benchmark = new NearestBenchmark(folder, arguments[1]);

@@ -157,7 +157,9 @@ public final class MixDriver {
         }
     }
 
-    /** Adds the hours after the archive's end, to every dataset. A late hour delays the next, and its wait shows that. */
+    /**
+     * Adds the hours after the archive's end, to every dataset. A late hour delays the next, and its wait shows that.
+     */
     private void ingest(Instant start, Instant end) {
         Instant due = start;
         for (int hour = 0; due.isBefore(end); hour++, due = due.plus(spec.ingestInterval())) {

@@ -13,8 +13,8 @@ import org.trixel.synthetic.ArchiveSpec;
 import org.trixel.synthetic.SyntheticArchive;
 
 /**
- * Times the mix's own swath jobs on one thread, one after the other, so that join maps are found as often as its popular
- * places and days allow. The properties {@code days}, {@code jobs} and {@code seed} change the set-up.
+ * Times the mix's own swath jobs on one thread, one after the other, so that join maps are found as often as its
+ * popular places and days allow. The properties {@code days}, {@code jobs} and {@code seed} change the set-up.
  */
 public final class SwathMixBenchmark {
     private static final int PARTS = 4;

@@ -78,7 +78,9 @@ final class SimulatedCatalog extends LoggedCatalog {
         }
     }
 
-    /** As {@code MembershipManager} does. A registration that an earlier process proposed may yet displace this one's. */
+    /**
+     * As {@code MembershipManager} does. A registration that an earlier process proposed may yet displace this one's.
+     */
     private void register() {
         if (view().federation().find(machine.member().name()).isEmpty()) {
             members().join(machine.member(), 1, FOR_EVER);

@@ -123,7 +123,10 @@ public final class DiskAudit {
                                 copies.isHolder(machine, key.tile()) && copies.hasUnlessUnnoticed(machine, key)));
     }
 
-    /** Where the old copies are released, the new must meet the rule. Later batches' old copies become hinted copies instead. */
+    /**
+     * Where the old copies are released, the new must meet the rule. Later batches' old copies become hinted copies
+     * instead.
+     */
     private void checkSwitch(List<StoredBatch> batches, ProofSet proofs) {
         List<Part> proven = new ArrayList<>();
         for (Part part : batches.stream().flatMap(copies::parts).toList()) {
@@ -170,7 +173,10 @@ public final class DiskAudit {
         }
     }
 
-    /** A change that is pending, a hinted copy, or a piece that a holder does not have intact, or that nobody needs there. */
+    /**
+     * A change that is pending, a hinted copy, or a piece that a holder does not have intact, or that nobody needs
+     * there.
+     */
     public Optional<String> anyDisorder() {
         if (!map.moves().isEmpty() || !map.pendingSplits().isEmpty()) {
             return Optional.of(

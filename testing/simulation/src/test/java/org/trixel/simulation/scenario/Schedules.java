@@ -58,8 +58,8 @@ public final class Schedules {
     }
 
     /**
-     * Plays the seeds forwards in one JVM and backwards in a different one. Both are traced from the start, since a lapse
-     * need not recur.
+     * Plays the seeds forwards in one JVM and backwards in a different one. Both are traced from the start, since a
+     * lapse need not recur.
      *
      * @return for each seed whose two runs differ, where they part
      */

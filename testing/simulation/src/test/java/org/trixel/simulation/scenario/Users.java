@@ -134,7 +134,10 @@ final class Users {
         });
     }
 
-    /** Once a job is confirmed, no drop and no expiry may touch it for as long as it is kept. Only a fault lets a running one lapse. */
+    /**
+     * Once a job is confirmed, no drop and no expiry may touch it for as long as it is kept. Only a fault lets a
+     * running one lapse.
+     */
     private Predicate<ErrorCode> refusalsOf(Question question, OptionalLong pinned) {
         long began = Clock.nanos;
         List<Archive> read = List.of(question.driver(), question.partners().archive());

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ArrayAttributes(Map<String, List<Object>> values) {
     /**
-     * The value of an attribute that holds records, references or the like. Asking for it throws {@link UnreadableFile}:
-     * taken for absent, a fill value or a scale factor would silently change every value.
+     * The value of an attribute that holds records, references or the like. Asking for it throws
+     * {@link UnreadableFile}: taken for absent, a fill value or a scale factor would silently change every value.
      */
     public static final List<Object> UNREADABLE = List.of(new Object());
 

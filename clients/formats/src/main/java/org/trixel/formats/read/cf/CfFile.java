@@ -31,8 +31,8 @@ import org.trixel.model.time.Calendar;
  * later, in bands of rows, as the ingest asks for them. Not thread-safe.
  *
  * <p>In order: {@link ProductAttributes} restates other conventions as CF, {@link ProjectedPositions} adds positions to
- * projected grids, {@link VariableSelection} chooses variables that share their coordinates, {@link FileIngestUnits} reads
- * the time steps, and {@link FileGeometry} tells a grid from a swath.
+ * projected grids, {@link VariableSelection} chooses variables that share their coordinates, {@link FileIngestUnits}
+ * reads the time steps, and {@link FileGeometry} tells a grid from a swath.
  */
 public final class CfFile {
     private final ArrayDirectory directory;

@@ -12,8 +12,8 @@ import org.trixel.formats.read.array.FileArray;
  * variable is a swath if time runs along a dimension of the positions. Any other dimension of the variable, such as
  * pressure level, is called a <i>further</i> dimension.
  *
- * @param ignoredDimensions without a time coordinate, the time dimensions of length 1: the step is dated by attributes, or is
- *     declared timeless
+ * @param ignoredDimensions without a time coordinate, the time dimensions of length 1: the step is dated by attributes,
+ *     or is declared timeless
  */
 record CoordinateFrame(
         FileArray latitude,

@@ -82,7 +82,9 @@ enum FileCalendar {
         return kept.startOf(year, date.month(), date.day()) + Math.floorMod(time, Calendar.DAY_MILLIS);
     }
 
-    /** Julian dates repeat every four years, which have 1,461 days. 1 January of the year 4 was Gregorian 0003-12-30. */
+    /**
+     * Julian dates repeat every four years, which have 1,461 days. 1 January of the year 4 was Gregorian 0003-12-30.
+     */
     private static OptionalLong beforeReform(int year, int month, int day) {
         int likeYear = 4 + Math.floorMod(year, 4);
         if (year < 1

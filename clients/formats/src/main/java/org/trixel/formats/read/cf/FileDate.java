@@ -35,7 +35,9 @@ record FileDate(ArrayDirectory directory, Map<String, ArrayAttributes> groups) {
     /** A year, or seconds since 1970, at the start of a number. */
     private static final Pattern DATE_LIKE = Pattern.compile("(?<![\\d.])((1[89]|20)\\d\\d|1\\d{9}|1\\.\\d+E9)");
 
-    /** Empty if the variables are timeless. Throws {@link UnreadableFile} if they have a time that is not understood. */
+    /**
+     * Empty if the variables are timeless. Throws {@link UnreadableFile} if they have a time that is not understood.
+     */
     Optional<TimeCoverage> coverageOf(VariableSelection selection) {
         List<FileArray> timeLike = directory.all().stream()
                 .filter(array -> looksLikeTime(array) && !isGriddedValue(array, selection.frame()))

@@ -7,7 +7,9 @@ import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Schema;
 
-/** Recognises a granule of a swath that has one time for all its cells, and so looks like a step of a curvilinear grid. */
+/**
+ * Recognises a granule of a swath that has one time for all its cells, and so looks like a step of a curvilinear grid.
+ */
 final class GranuleTime {
     private static final String HDF_EOS_SWATHS = "/HDFEOS/SWATHS/";
 

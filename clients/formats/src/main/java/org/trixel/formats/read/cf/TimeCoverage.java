@@ -84,7 +84,9 @@ record TimeCoverage(TimeRange period, String source) {
                 first.get().name() + " and " + last.get().name()));
     }
 
-    /** The last day is included, but producers who write 1 January to 1 February, or to 2 January, may not mean that. */
+    /**
+     * The last day is included, but producers who write 1 January to 1 February, or to 2 January, may not mean that.
+     */
     private static long endOfDay(long start, Entry last) {
         long day = parse(last);
         boolean areFirstsOfMonths = Calendar.STANDARD.dateOf(start).day() == 1
