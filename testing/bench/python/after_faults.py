@@ -2,8 +2,8 @@
 
     python testing/bench/python/after_faults.py bench-output/jobs-1.csv faults.jsonl
 
-The faults are in the form that `testing/chaos/README.md` describes. A job counts for a fault if it was in flight when the
-fault began, or arrived in the 30 s that followed.
+The faults are in the form that `testing/chaos/README.md` describes. A job counts for a fault if it was in flight
+when the fault began, or arrived in the 30 s that followed.
 """
 
 import csv

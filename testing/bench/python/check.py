@@ -1,6 +1,7 @@
 """Has the reference compute each case in a folder, and prints a line for each one that Trixel got wrong.
 
-A case is a JSON file from `org.trixel.bench.check.AnswerChecker`: a narrowed job, the cells it needs, and Trixel's groups.
+A case is a JSON file from `org.trixel.bench.check.AnswerChecker`: a narrowed job, the cells it needs, and
+Trixel's groups.
 """
 
 import json

@@ -1,6 +1,6 @@
 """Compares stored halos with exchanged ones: time, bytes between nodes, and storage.
 
-PYTHONPATH=reference:tests .venv/bin/python testing/bench/python/halos.py
+PYTHONPATH=testing/reference:testing/e2e .venv/bin/python testing/bench/python/halos.py
 """
 
 import statistics

@@ -19,7 +19,7 @@ def honest_client(folder):
 
 @pytest.fixture
 def doctor(tmp_path, monkeypatch):
-    """The answers are the reference's, on a stand-in for the bulk grid that is small enough for it."""
+    """The answers are the reference's, on a substitute for the bulk grid that is small enough for it."""
     monkeypatch.setattr(bulk, "DEGREES", 5)
     monkeypatch.setattr(crowding, "_FINEST_DEGREES", 10)
     client, dataset = honest_client(tmp_path), bulk.Bulk(bulk.NAME, halo_km=1)

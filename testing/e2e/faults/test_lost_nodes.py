@@ -61,7 +61,7 @@ def damage_pieces(cluster, site):
     ]
     assert segments
     for segment in segments:
-        # A node that has noticed the first damage may be rewriting its segments already.
+        # A node that has noticed the first corruption may be rewriting its segments already.
         with contextlib.suppress(FileNotFoundError), segment.open("r+b") as file:
             for offset in range(1000, segment.stat().st_size - 4, 20_011):
                 file.seek(offset)
@@ -70,7 +70,7 @@ def damage_pieces(cluster, site):
 
 @pytest.fixture
 def no_scrub(monkeypatch):
-    """A scrub might mend the damage before the job meets it. This must come before the federation."""
+    """A scrub might mend the corruption before the job meets it. This must come before the federation."""
     monkeypatch.setenv(
         "JAVA_TOOL_OPTIONS", f"-Dtrixel.firstScrubSeconds=86400 {os.environ.get('JAVA_TOOL_OPTIONS', '')}"
     )

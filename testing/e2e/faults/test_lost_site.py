@@ -11,7 +11,7 @@ from harness.weather import MAIN_JOB
 def test_a_site_and_two_more_nodes_lost_right_after_an_acknowledgement(federation, weather):
     cluster = federation.cluster
     first, second, third = cluster.sites()
-    # The two are twins for some tiles, whose only copies are then at the third site.
+    # The two are site peers for some tiles, whose only copies are then at the third site.
     lost = cluster.names(first) + cluster.names(second)[:2]
     submitted = cluster.json("submit", federation.write(MAIN_JOB), site=first)
 
@@ -41,7 +41,7 @@ def test_a_site_and_two_more_nodes_lost_right_after_an_acknowledgement(federatio
 
 
 def test_what_was_ingested_while_a_site_was_down_survives_another_site_and_two_nodes(federation):
-    """Only handoff nodes have some of it then. A month's step lies in timeless tiles too, for which they also stand in."""
+    """Some of it then exists only as hinted copies. A month's step lies in timeless tiles too, which get them as well."""
     cluster = federation.cluster
     first, second, third = cluster.sites()
     lat, lon = np.arange(-87.5, 90, 5), np.arange(-177.5, 180, 5)

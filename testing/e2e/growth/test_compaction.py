@@ -1,4 +1,4 @@
-"""Small ingests are merged while everything else goes on, and no version reads differently for it."""
+"""Small ingests are compacted while everything else goes on, and no version reads differently for it."""
 
 import itertools
 import threading
@@ -86,7 +86,7 @@ def test_every_version_reads_the_same_from_fewer_batches(feed):
     feed.rain(21, 22)
     for hour in (23, 24, 25, 22):
         feed.rain(hour)
-    # The batches so far get halo supplements, and cannot be merged with those that are cut with the wider halo.
+    # The batches so far get halo supplements, and cannot be compacted with those that are cut with the wider halo.
     mirror.alter("rain", halo_km=500, halo_time="2h")
     feed.rain(19)
     feed.rain(20)

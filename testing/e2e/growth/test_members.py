@@ -131,7 +131,7 @@ def test_a_site_and_two_nodes_are_lost_in_the_middle_of_a_drain(tmp_path, seed):
         assert json.loads(stuck.stdout)["error"]["code"] == "TOO_FEW_COPIES", str(stuck)
         assert "not been drained" in cluster.call("member", "remove", leaver).failed()
 
-        # It ends with a dead node, which stood in for the lost site and cannot hand that back. It has no seat.
+        # It ends with a dead node, which has hinted copies for the lost site and cannot hand them off. It has no seat.
         cluster.wipe(dead)
         cluster.start(*lost)
         trixel("cluster", "remove-node", leaver, dead, dir=cluster.folder).succeeded()
@@ -181,7 +181,7 @@ def test_one_node_grows_into_three_sites_and_can_be_lost(tmp_path, seed):
         nodes = settled(cluster, lambda status: status["survives"] == "the loss of one whole site")
         assert voters(nodes) == {initial_member, *others}
 
-        # With an empty disk and nobody to ask, it must not found a second, empty federation.
+        # With an empty disk and nobody to ask, it must not bootstrap a second, empty federation.
         cluster.wipe(initial_member)
         cluster.freeze(*others)
         cluster.start(initial_member)

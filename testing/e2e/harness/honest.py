@@ -1,4 +1,4 @@
-"""A stand-in for a federation that keeps every promise, to give the chaos checker histories without a cluster."""
+"""A fake federation that keeps every promise, to give the chaos checker histories without a cluster."""
 
 import threading
 

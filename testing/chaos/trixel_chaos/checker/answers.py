@@ -1,4 +1,4 @@
-"""Each answer against the reference at its snapshot, and its counters."""
+"""Checks each answer against the reference at its snapshot, and its counters."""
 
 import netCDF4
 

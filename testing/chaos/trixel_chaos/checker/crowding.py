@@ -1,4 +1,4 @@
-"""Answers on the bulk grid, which is too big for the reference, and that the federation was crowded at all."""
+"""Checks answers on the bulk grid, which is too big for the reference, and that the federation was crowded at all."""
 
 from functools import cache
 

@@ -1,4 +1,4 @@
-"""That whatever fails does so clearly, with the right exit status, and leaves no output."""
+"""Checks that whatever fails does so clearly, with the right exit status, and leaves no output."""
 
 import re
 

@@ -1,4 +1,4 @@
-"""That work goes on through covered faults, and that the federation mends itself."""
+"""Checks that work goes on through covered faults, and that the federation mends itself."""
 
 from ..history import (
     PATIENT_SECONDS,

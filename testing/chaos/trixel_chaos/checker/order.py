@@ -1,4 +1,4 @@
-"""Versions and snapshots against real time."""
+"""Checks the order of versions and snapshots against real time."""
 
 from bisect import bisect_left
 from itertools import accumulate

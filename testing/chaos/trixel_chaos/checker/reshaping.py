@@ -1,4 +1,4 @@
-"""That the operators' commands did what they said, that all settled, and that there was any reshaping to check."""
+"""Checks that the operators' commands did what they said, that all settled, and that there was any reshaping."""
 
 from ..history import of_type, succeeded
 from .violation import Violation, describe

@@ -1,4 +1,4 @@
-"""That nothing expires early, that nothing comes back, and that anything expired at all."""
+"""Checks that nothing expires early, that nothing comes back, and that anything expired at all."""
 
 from ..history import ANSWERS, WRITES, has_expired, of_type, succeeded, version_of
 from .errors import message

@@ -1,4 +1,4 @@
-"""That every acknowledged ingest was read back after the last fault. `answers` judges what was read."""
+"""Checks that every acknowledged ingest was read back after the last fault. `answers` judges what was read."""
 
 import math
 

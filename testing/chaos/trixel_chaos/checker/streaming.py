@@ -1,4 +1,4 @@
-"""The grid that long streams replace wholly, against plain sums of their files. The timeline counts their commits."""
+"""Checks the grid that long streams replace against plain sums of their files. The timeline counts their commits."""
 
 from functools import cache
 

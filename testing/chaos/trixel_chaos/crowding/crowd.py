@@ -53,7 +53,7 @@ class Crowd:
                 runs, probes = [], []
                 for client in clients:
                     runs.append(pool.submit(_run, client, bulk.large_job, behind=self.flood))
-                    # Jobs that came all at once would all find the site idle, and none would spill.
+                    # Jobs that came all at once would all find the site idle, and none would be offloaded.
                     time.sleep(_ARRIVAL_SECONDS / self.flood)
                 while wait(runs, 1).not_done:
                     if sum(not each.done() for each in probes) < 2:

@@ -1,4 +1,4 @@
-"""Damage to a node's files. Of their layout it knows only the folders' names."""
+"""Corrupts a node's files. Of their layout it knows only the folders' names."""
 
 import os
 import shutil
@@ -58,7 +58,7 @@ def _files(folder):
 
 
 def _used(path):
-    """Logs are padded with zeros, where damage would be of no account."""
+    """Logs are padded with zeros, where corruption would do no harm."""
     return path.read_bytes().rstrip(b"\0") or b"\0"
 
 

@@ -64,7 +64,7 @@ class Injector:
         return recovered
 
     def _inject(self, fault, random):
-        """Returns a description of any damage to files."""
+        """Returns a description of any corruption of files."""
         match fault.kind.split(":")[0]:
             case "kill":
                 self._strike(fault, signal.SIGKILL)

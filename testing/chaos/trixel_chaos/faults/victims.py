@@ -1,4 +1,4 @@
-"""A schedule names the initial members. This finds who stands in their places when the fault comes."""
+"""Maps a schedule's victims, which are initial members, to the nodes that have replaced them by the time of the fault."""
 
 import re
 from collections import Counter

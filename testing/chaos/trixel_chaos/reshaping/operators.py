@@ -1,4 +1,4 @@
-"""Who reshapes the federation while the workload runs, and how it is left to settle."""
+"""Starts the operators who reshape the federation while the workload runs, and then waits for it to settle."""
 
 import itertools
 import threading
