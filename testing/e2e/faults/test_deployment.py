@@ -24,7 +24,7 @@ def test_a_small_federation_starts_only_when_told_to(tmp_path):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")
-def test_configured_nodes_found_a_federation_and_another_joins(tmp_path):
+def test_configured_nodes_bootstrap_a_federation_and_another_joins(tmp_path):
     addresses = {site: f"127.0.77.{number}" for number, site in enumerate(("oslo", "lima", "perth"), 1)}
     hosts = tmp_path / "hosts"
     hosts.write_text("".join(f"{site} {address}\n" for site, address in addresses.items()))

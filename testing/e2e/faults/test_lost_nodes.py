@@ -9,7 +9,7 @@ import pytest
 from harness.weather import MAIN_JOB
 
 
-def test_work_moves_to_the_twin_and_then_to_another_site(federation, weather):
+def test_work_moves_to_the_site_peer_and_then_to_another_site(federation, weather):
     cluster = federation.cluster
     entry, *others = cluster.names(cluster.sites()[0])
     federation.check(MAIN_JOB, node=entry)

@@ -41,7 +41,7 @@ def test_a_site_and_two_more_nodes_lost_right_after_an_acknowledgement(federatio
 
 
 def test_what_was_ingested_while_a_site_was_down_survives_another_site_and_two_nodes(federation):
-    """Some of it then exists only as hinted copies. A month's step lies in timeless tiles too, which get them as well."""
+    """Some of it is then only in hinted copies. A month's step lies in timeless tiles too, which get them too."""
     cluster = federation.cluster
     first, second, third = cluster.sites()
     lat, lon = np.arange(-87.5, 90, 5), np.arange(-177.5, 180, 5)

@@ -26,7 +26,7 @@ def assert_each_piece_crossed_about_once(cluster, site, *datasets):
     assert repaired(cluster, site, "bytes_within_site") >= 2 * one_copy - crossed
 
 
-def test_a_node_is_refilled_by_its_own_site_and_a_site_by_one_copy_of_each_piece(federation, weather):
+def test_a_node_is_repaired_by_its_own_site_and_a_site_by_one_copy_of_each_piece(federation, weather):
     cluster = federation.cluster
     first, second, third = cluster.sites()
     cluster.await_full_replication()
@@ -49,7 +49,7 @@ def test_a_node_is_refilled_by_its_own_site_and_a_site_by_one_copy_of_each_piece
     assert not any(federation.check(MAIN_JOB, site=third)["bytes"]["cross_site"].values())
 
 
-def test_a_node_that_starts_late_leaves_to_its_twins_what_they_are_already_fetching(tmp_path, seed):
+def test_a_node_that_starts_late_leaves_to_its_site_peers_what_they_are_already_fetching(tmp_path, seed):
     """The link is slow, so that the first nodes are likely still at work when the others start."""
     lat, lon, hours = np.arange(-89.5, 90), np.arange(-179.5, 180), np.arange(96)
     noise = np.random.default_rng(seed).random((len(hours), len(lat), len(lon)), np.float32)

@@ -107,7 +107,7 @@ def test_every_version_reads_the_same_from_fewer_batches(feed):
     assert mirror.check(TRACK)["bytes"]["within_site"]["halo"] == 0
 
 
-def test_jobs_and_replacements_go_on_while_batches_are_merged_and_nodes_die(feed):
+def test_jobs_and_replacements_go_on_while_batches_are_compacted_and_nodes_die(feed):
     mirror, cluster = feed.mirror, feed.mirror.cluster
     feed.create(halo_km=500, halo_time="2h")
     feed.track(23)

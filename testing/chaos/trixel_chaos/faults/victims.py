@@ -1,4 +1,4 @@
-"""Maps a schedule's victims, which are initial members, to the nodes that have replaced them by the time of the fault."""
+"""Maps a schedule's victims, which are initial members, to the nodes that have replaced them when the fault comes."""
 
 import re
 from collections import Counter
