@@ -58,7 +58,7 @@ public final class CrashReporter {
     }
 
     /** A node's own crashes, unless the last was long ago. */
-    public static List<Crash> recorded(Path folder) {
+    static List<Crash> recorded(Path folder) {
         Path file = folder.resolve(FILE);
         try {
             Instant last = Files.getLastModifiedTime(file).toInstant();

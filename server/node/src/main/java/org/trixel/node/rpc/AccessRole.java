@@ -12,7 +12,7 @@ public enum AccessRole {
     /** The federation's own nodes. */
     PEER;
 
-    public boolean admits(Principal caller) {
+    boolean admits(Principal caller) {
         return switch (caller) {
             case Principal.Client _ -> this == CLIENT;
             case Principal.BulkLoader _ -> this == CLIENT || this == BULK_LOADER;
