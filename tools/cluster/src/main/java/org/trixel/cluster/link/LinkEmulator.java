@@ -37,9 +37,9 @@ public final class LinkEmulator implements AutoCloseable {
     private final List<ServerSocket> listeners = new ArrayList<>();
 
     /** @param initialSites how many sites the round trips were given for */
-    public LinkEmulator(Federation federation, WanSpec wan, int firstSites) throws IOException {
+    public LinkEmulator(Federation federation, WanSpec wan, int initialSites) throws IOException {
         this.wan = wan;
-        this.initialSites = firstSites;
+        this.initialSites = initialSites;
         addRoutes(federation);
     }
 
