@@ -39,7 +39,7 @@ import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
-import org.trixel.catalog.v1.DescribeRequest;
+import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -259,8 +259,9 @@ final class TestFederation implements AutoCloseable {
         try (Dialer.CloseableChannel channel = TestNode.connect(federation.member(name), TestNode.credentials(root))) {
             return CatalogPeerGrpc.newBlockingStub(channel)
                     .withDeadlineAfter(Duration.ofSeconds(5))
-                    .describe(
-                            DescribeRequest.newBuilder().setWantsBootstrap(true).build());
+                    .describe(DescribePeerRequest.newBuilder()
+                            .setWantsBootstrap(true)
+                            .build());
         } catch (IOException | StatusRuntimeException e) {
             return Description.getDefaultInstance();
         }

@@ -21,7 +21,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
-import org.trixel.catalog.v1.DescribeRequest;
+import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
@@ -98,14 +98,14 @@ public final class CatalogPeerClient {
         ask(members, question().setWithdrawsSeat(true).build(), (_, _) -> false);
     }
 
-    private DescribeRequest.Builder question() {
-        return DescribeRequest.newBuilder()
+    private DescribePeerRequest.Builder question() {
+        return DescribePeerRequest.newBuilder()
                 .setAsker(node.identity().registration())
                 .setWantsBootstrap(node.identity().bootstrap().isEmpty());
     }
 
     private Map<Member, Description> ask(
-            List<Member> members, DescribeRequest request, BiPredicate<Member, Description> enough)
+            List<Member> members, DescribePeerRequest request, BiPredicate<Member, Description> enough)
             throws InterruptedException {
         BlockingQueue<Optional<Map.Entry<Member, Description>>> arrivals = new LinkedBlockingQueue<>();
         for (Member member : members) {

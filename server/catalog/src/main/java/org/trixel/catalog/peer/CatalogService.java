@@ -18,7 +18,7 @@ import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.CopyStateRequest;
-import org.trixel.catalog.v1.DescribeRequest;
+import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.FollowReply;
@@ -53,7 +53,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     }
 
     @Override
-    public void describe(DescribeRequest request, StreamObserver<Description> reply) {
+    public void describe(DescribePeerRequest request, StreamObserver<Description> reply) {
         handleAtOnce(reply, () -> {
             if (request.getOffersSeat()) {
                 node.offer().renew();
@@ -115,7 +115,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         });
     }
 
-    private Description describe(DescribeRequest request) {
+    private Description describe(DescribePeerRequest request) {
         NodeIdentity identity = node.identity();
         Federation federation = node.federation();
         Optional<Bootstrap> bootstrap = identity.bootstrap();
