@@ -58,7 +58,7 @@ import picocli.CommandLine.Parameters;
             "It uses the federation in TRIXEL_URL, or else starts and stops a local one.",
             "`bench peers` compares Trixel with xarray, Dask, DuckDB and Spark; it has its own --help."
         })
-public final class BenchCommand extends StagedCommand {
+final class BenchCommand extends StagedCommand {
     private static final List<String> STEPS = List.of("load", "main", "mix");
     private static final WanSpec THREE_SITES = new WanSpec(List.of(40.0, 80.0, 120.0), 1000);
     private static final WanSpec OTHER_SITES = new WanSpec(List.of(80.0), 1000);

@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
         name = "compaction",
         sortOptions = false,
         description = "Compares scans of a year ingested hour by hour, before and after compaction, with a bulk load.")
-public final class CompactionBenchCommand extends StagedCommand {
+final class CompactionBenchCommand extends StagedCommand {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     @Option(names = "--days", paramLabel = "N", description = "Of hourly rain (default: 365).")

@@ -39,7 +39,7 @@ import picocli.CommandLine.Option;
  * main job at the third, checks the answer and draws it as a map.
  */
 @Command(name = "demo", description = ExternalCommand.DEMO_SUMMARY)
-public final class DemoCommand extends StagedCommand {
+final class DemoCommand extends StagedCommand {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final int CHECKED_WINDOWS = 12;
 

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
             "Loads polar swaths and hurricanes, and measures with splitting off, then on.",
             "It uses the federation in TRIXEL_URL, or else starts 3 sites of 10 nodes with one processor each."
         })
-public final class SkewCommand extends StagedCommand {
+final class SkewCommand extends StagedCommand {
     private static final ClusterSpec THIRTY_NODES = ClusterSpec.of(3, 10).withProcessors(1);
 
     @Option(names = "--scale", paramLabel = "X", description = "Multiplies the cells (default: 1, for 3 GB of disk).")
