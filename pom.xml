@@ -245,6 +245,8 @@
           <artifactId>protobuf-maven-plugin</artifactId>
           <version>3.10.3</version>
           <configuration>
+            <!-- Or the class of a message that was renamed would stay behind, and break the build. -->
+            <cleanOutputDirectories>true</cleanOutputDirectories>
             <protocVersion>${protobuf.version}</protocVersion>
             <binaryMavenPlugins>
               <binaryMavenPlugin>
@@ -322,8 +324,7 @@
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>-Xlint:all,-incubating,-processing,-classfile,-path,-serial,-try,-this-escape</arg>
-                <arg>-Xmaxwarns</arg>
-                <arg>2000</arg>
+                <arg>-Werror</arg>
                 <arg>-Xplugin:ErrorProne @${maven.multiModuleProjectDirectory}/.mvn/error-prone.options</arg>
               </compilerArgs>
               <annotationProcessorPaths>

@@ -83,12 +83,12 @@ test_fast() {
     check_python
     mkdir -p "$root/.build"
     "$venv/bin/python" -m pytest --quiet --numprocesses "$(test_workers)" \
-        testing/reference/tests testing/e2e/faults/test_checker*.py >"$log" 2>&1 &
+        testing/reference/tests testing/e2e/documents testing/e2e/faults/test_checker*.py >"$log" 2>&1 &
     python_tests=$!
     step "Java format (./mvnw spotless:apply mends it), static checks, architecture and quick tests" \
         maven --threads 1C --fail-at-end -Dmaven.test.redirectTestOutputToFile -D{test.forks,forkCount}="$forks" \
         -Dsurefire.excludesFile="$root/testing/slow-tests.txt" test spotless:check
-    step "Python tests of the reference and the checker (begun with Java's)" wait "$python_tests"
+    step "Python tests of the reference, the documents and the checker (begun with Java's)" wait "$python_tests"
     cat "$log"
 }
 
