@@ -16,8 +16,8 @@ import org.trixel.protocol.v1.DatasetList;
  *
  * <p>The first attempt is optimistic: it uses the coordinator's possibly stale definition of the dataset, since
  * catching up with the catalog takes as long as a commit. That is safe, because the commit refuses a dataset that was
- * dropped or whose halo has grown. The current definition is fetched meanwhile, and tells whether a refusal of that
- * attempt is final or came from the stale one.
+ * dropped or whose halo has grown. The current definition is fetched meanwhile. If the first attempt is refused for its
+ * input, it is repeated only if the definition has changed.
  */
 record IngestAttempts(Describer describer, Attempt attempt) {
     /** An ingest starts again if a halo was widened or a disk or its lease was lost, which seldom happens twice. */

@@ -11,7 +11,8 @@ import org.trixel.protocol.v1.Pong;
 /**
  * Load balancing for a bulk loader: spreads the parcels of a long ingest round-robin over the client's current node and
  * up to five other listed nodes at the same site, which it finds by pings. The node that takes a parcel verifies it and
- * sends it on four times, so one small node would otherwise set the pace. Thread-safe.
+ * sends it on to two holders at its own site and to a relay at each other site, so one small node would otherwise set
+ * the pace. Thread-safe.
  */
 final class ParcelRoundRobin {
     /** A short ingest would not repay the handshakes. */

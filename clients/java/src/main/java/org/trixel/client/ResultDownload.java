@@ -22,9 +22,9 @@ import org.trixel.protocol.v1.Usage;
 
 /**
  * The client's end of a job: streams the result from a coordinator into a {@link ResultSink}, and adds up the
- * {@link JobReport}. For {@code run}, the same call also submits the job. If the coordinator fails, the download
- * resumes at another node, and asks only for the chunks that it does not yet have whole. Each instance serves one
- * result.
+ * {@link JobReport}. It makes one {@code Fetch} call, which for {@code run} also carries the job's text, so no
+ * {@code Submit} is needed. If the coordinator fails, the download resumes at another node, and asks only for the
+ * chunks that it does not yet have whole. Each instance serves one result.
  */
 final class ResultDownload {
     private final JobId job;

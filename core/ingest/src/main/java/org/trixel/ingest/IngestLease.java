@@ -10,8 +10,8 @@ import org.trixel.protocol.rpc.TaskGroup;
 
 /**
  * The lease of an uncommitted ingest. A background thread renews it in the catalog for as long as the
- * {@link IngestPipeline} runs; without renewals, nodes take the client for dead, abort the ingest and sweep its pieces.
- * Closing the lease before the commit aborts the ingest at once.
+ * {@link IngestPipeline} runs; without renewals, nodes take its process for dead, abort the ingest and sweep its
+ * pieces. Closing the lease before the commit aborts the ingest at once.
  */
 final class IngestLease implements AutoCloseable {
     /**

@@ -48,8 +48,8 @@ import org.trixel.protocol.v1.TileSetProto;
  *
  * <ol>
  *   <li>{@link #add} each source. A {@link PieceCutter} cuts the cells into batches, each with one piece for every tile
- *       that it touches. While the next batch is cut, the last one's pieces are packed into parcels and replicated in
- *       parallel.
+ *       that it touches. While the next batch is cut, the previous batch's pieces are packed into parcels of a few
+ *       megabytes and replicated in parallel.
  *   <li>{@link #finish}, which returns when every piece has its copies.
  *   <li>{@link #commit}, which sends the catalog a manifest of the units, tiles and receipts, and so makes all the
  *       cells visible at once.

@@ -27,7 +27,7 @@ import org.trixel.model.federation.Member;
  * <ul>
  *   <li>No node that answers knows of a catalog.
  *   <li>All the initial voters answer.
- *   <li>The silent nodes are too few to be running a catalog with seats that have passed to them.
+ *   <li>The silent nodes are too few to form a Raft majority of their own, as they could if seats had passed to them.
  *   <li>The node has a {@link BootstrapPermit}, since there may be later nodes that none of these remember.
  * </ul>
  *

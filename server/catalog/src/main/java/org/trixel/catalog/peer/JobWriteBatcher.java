@@ -22,7 +22,7 @@ import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
  * Group commit for job confirmations and read barriers: concurrent calls of {@code Catalog.confirm} and
- * {@code Catalog.sync} batch one log entry. A job joins only a write that has not been sent yet, so its snapshot is
+ * {@code Catalog.sync} share one log entry. A job joins only a write that has not been sent yet, so its snapshot is
  * never older than its arrival. Several writes may be under way, so a job waits for another's round trip only when many
  * arrive at once. Thread-safe.
  */

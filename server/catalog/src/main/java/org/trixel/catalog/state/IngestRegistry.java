@@ -34,8 +34,8 @@ import org.trixel.protocol.v1.TileSetProto;
  * the hinted copies that a node keeps for other nodes, and records their handoff. A node removes a piece only on the
  * strength of this record.
  *
- * <p>Reads may be behind the log, which only ever keeps a piece longer. Writes behave as those of {@code Catalog} do.
- * Thread-safe.
+ * <p>Reads may be behind the log, which only keeps a piece longer, since a commit and an abort are final. Writes behave
+ * as those of {@code Catalog} do. Thread-safe.
  */
 public final class IngestRegistry {
     /** Hears of released batches, on a catalog thread that must not be held up. */

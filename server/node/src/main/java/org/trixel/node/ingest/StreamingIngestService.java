@@ -26,7 +26,8 @@ import org.trixel.protocol.v1.IngestRequest.StepCase;
 /**
  * The coordinator of an ordinary ingest, which serves the {@code Clients.Ingest} stream. It reserves memory, receives
  * plain cells from the client in slabs, and runs an {@link IngestPipeline} on this node to cut and replicate them. It
- * then asks the client to confirm, and commits. {@code docs/streaming-ingest.md} describes the exchange.
+ * commits only after asking the client once more, so that an ingest whose client has given up cannot overwrite a newer
+ * one. {@code docs/streaming-ingest.md} describes the exchange.
  *
  * <p>The client sees no piece, receipt or manifest, so it can falsify none. Each call is one attempt, under an ingest
  * id that this node draws, so no call can write under another's id. Thread-safe.

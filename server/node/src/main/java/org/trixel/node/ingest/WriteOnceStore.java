@@ -22,8 +22,8 @@ import org.trixel.piece.verify.PieceVerifier;
  * senders may retry; other bytes under the same key are refused, and so is a new piece for an ingest that has
  * committed. All replicas of a key are therefore identical.
  *
- * <p>{@link SiteRelay#store} writes through it. Repair, compaction and halo supplements do not, since nodes make or
- * copy those pieces themselves. Thread-safe.
+ * <p>{@link SiteRelay#store} writes through it to {@link LocalPieces}, and so to the {@code DiskPieceStore}. Repair,
+ * compaction and halo supplements do not, since nodes make or copy those pieces themselves. Thread-safe.
  */
 final class WriteOnceStore {
     private final LocalPieces pieces;

@@ -5,7 +5,8 @@
  *   <li>The coordinator receives plain cells and cuts them into pieces
  *       ({@link org.trixel.node.ingest.StreamingIngestService}: read it first), or verifies the pieces that a bulk
  *       loader has cut ({@link org.trixel.node.ingest.LoaderService}).
- *   <li>{@link org.trixel.node.ingest.ParcelReplicator} sends each parcel of pieces once to every site.
+ *   <li>{@link org.trixel.node.ingest.ParcelReplicator} sends each parcel (a few megabytes of pieces) once to every
+ *       site.
  *   <li>There a {@link org.trixel.node.ingest.SiteRelay} passes each piece to its holders, which sync it to disk and
  *       give receipts.
  *   <li>{@link org.trixel.node.ingest.IngestCommitter} commits the manifest, with the receipts, to the catalog. Only

@@ -34,7 +34,7 @@ import org.trixel.protocol.v1.SubmitRequest;
 /**
  * Builds the node's part in jobs, and registers its RPCs. Every node plays all three roles of a job: the coordinator,
  * which a client talks to ({@link JobCoordinator}); a merger, which computes one chunk of the result ({@link
- * MergeService}); and a scanner, which aggregates the tiles that it holds ({@link ScanService}). Each call runs under
+ * MergeService}); and a holder, which aggregates the tiles that it holds ({@link ScanService}). Each call runs under
  * the {@link CrashGuard}, which refuses a job that has already made nodes run out of memory.
  */
 public final class QueryServices implements AutoCloseable {

@@ -33,7 +33,10 @@ public interface PeerNetwork {
         return false;
     }
 
-    /** Notes that a live node lacked something that it was asked for, so that it may be {@link #isRebuilding rebuilding}. */
+    /**
+     * Notes that a live node lacked something that it was asked for, so that it may be {@link #isRebuilding
+     * rebuilding}.
+     */
     default void noteIncomplete(Member member) {}
 
     RepairRateLimiter repairRateLimiter();

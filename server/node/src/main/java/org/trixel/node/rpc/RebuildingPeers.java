@@ -12,13 +12,13 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
- * A short-lived cache of which nodes are rebuilding their disks, so that {@link ReplicaLocator} can put them last. Such a
- * node lacks most of what it is asked for, and each vain call costs the caller a round of retries and takes processor
+ * A short-lived cache of which nodes are rebuilding their disks, so that {@link ReplicaLocator} can put them last. Such
+ * a node lacks most of what it is asked for, and each vain call costs the caller a round of retries and takes processor
  * time from the rebuild.
  *
  * <p>A node is asked about its state only after it has left items unanswered, and again while the answer is in use. So
- * there is no background traffic, however long a rebuild takes. The answer is only a hint: a wrong one costs time, never
- * an answer. Thread-safe, and no method blocks.
+ * there is no background traffic, however long a rebuild takes. The answer is only a hint: a wrong one costs time,
+ * never an answer. Thread-safe, and no method blocks.
  */
 public final class RebuildingPeers {
     /** Short, since work may go to another site meanwhile though the node has finished. */

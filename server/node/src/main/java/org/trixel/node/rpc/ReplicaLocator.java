@@ -33,7 +33,9 @@ public interface ReplicaLocator<T> {
         return nodes.isEmpty() ? holders.stream().filter(allowed).toList() : nodes;
     }
 
-    /** Those of the first kind of which any is allowed: holders here, handoff nodes here, and the same at other sites. */
+    /**
+     * Those of the first kind of which any is allowed: holders here, handoff nodes here, and the same at other sites.
+     */
     private List<Member> nearest(T item, List<Member> holders, PeerNetwork network, Predicate<Member> allowed) {
         Predicate<Member> isNear = network::isAtThisSite;
         List<Member> near = holders.stream().filter(isNear.and(allowed)).toList();

@@ -38,9 +38,9 @@ import org.trixel.protocol.rpc.TaskGroup;
  * tiles scanned; a scan, to fetch halo cells and trixel summaries; repair, to fetch missing pieces.
  *
  * <p>Nodes at this site are asked first, each for many items in one call. The items that a node leaves unanswered, for
- * whatever reason, go to the next replica. The items of a straggler may be asked of the next replica as well, and the
- * later answer is dropped. An item whose tile has been split is replaced by its parts, but only while no node is being
- * asked for it. An instance serves one {@link #run}.
+ * whatever reason, go to the next replica. The items of a straggler may be asked of the next replica as well, and an
+ * answer is dropped whole if any of its items has been answered already. An item whose tile has been split is replaced
+ * by its parts, but only while no node is being asked for it. An instance serves one {@link #run}.
  *
  * @param <T> something that lies in one tile
  */

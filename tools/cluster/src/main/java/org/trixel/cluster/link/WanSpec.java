@@ -53,7 +53,9 @@ public record WanSpec(List<Double> roundTripMillis, double megabitsPerSecond, in
         }
     }
 
-    /** Sites are counted from 0. One that joined the first {@code sites} later is as far away as the farthest of those. */
+    /**
+     * Sites are counted from 0. One that joined the first {@code sites} later is as far away as the farthest of those.
+     */
     Duration oneWayDelay(int from, int to, int sites) {
         if (roundTripMillis.isEmpty()) {
             return Duration.ZERO;

@@ -20,8 +20,8 @@ import org.trixel.protocol.v1.PeersGrpc;
 
 /**
  * Collects completeness proofs from nodes ({@link CompletenessReporter}), all as of one entry of the catalog's log. A
- * proof is a node's statement of the slots in which it has every piece that it should. The catalog demands proofs
- * before it switches a move or a split over ({@link MapSwitchover}), or lets a node leave.
+ * proof is a node's statement that it has every piece that it should, except in the slots that the proof lists. The
+ * catalog demands proofs before it switches a move or a split over ({@link MapSwitchover}), or lets a node leave.
  */
 public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
     /**

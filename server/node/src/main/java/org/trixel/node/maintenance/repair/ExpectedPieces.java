@@ -30,7 +30,7 @@ import org.trixel.piece.cut.HaloSupplements;
  * move, and those of timeless tiles, which every node keeps. They are computed on demand as streams, since there may be
  * many millions. Thread-safe.
  *
- * <p>A batch's <em>serial</em> is the index of the catalog's log entry that added it.
+ * <p>Batches are walked in order of their <em>serial</em>, which is the index of the catalog's log entry that added it.
  */
 final class ExpectedPieces {
     private static final int INGESTS_AT_ONCE = 256;

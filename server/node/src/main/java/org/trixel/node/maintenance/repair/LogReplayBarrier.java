@@ -9,7 +9,8 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 /**
  * Holds repair back while a node that has just started replays the catalog's log. Repair would otherwise scan by every
  * old tile map in turn, and ask for pieces that are long gone. The barrier also opens while the replay makes no
- * progress, as when the catalog is unreachable, and after a time limit. Thread-safe.
+ * progress, as when the catalog is unreachable, and after a time limit. It is needed beside {@code MaintenanceDelay},
+ * whose limit is seconds, because a replay may take minutes. Thread-safe.
  */
 final class LogReplayBarrier {
     static final Duration MAX_HOLD = Duration.ofMinutes(3);

@@ -21,7 +21,7 @@ import org.trixel.model.tile.PieceKey;
  *
  * <p>Its memory is bounded. A wiped node may lack many millions of pieces, so only their number and their slots are
  * kept, and their keys are worked out again when they are fetched. It may lack millions of batches too, so only a
- * limited number are listed one by one, and the others are summed by ranges of the catalog's log. Thread-safe.
+ * limited number are listed one by one, and for the rest it keeps one count for each range of log indexes. Thread-safe.
  */
 public final class MissingPieces {
     /** Each listed batch takes 200 bytes, and up to 1 KiB for its slots. */

@@ -56,8 +56,9 @@ import org.trixel.protocol.v1.PeersGrpc;
 
 /**
  * Re-replication: copies the pieces that {@link RepairService} found missing from other nodes ({@link PieceSources}),
- * preferring this node's own site. It is both ends of the {@code Copy} call: {@link #fetch} pulls, and {@link #serve}
- * answers other nodes, within the bandwidth budget for repair between sites.
+ * preferring this node's own site, and stores them in {@link LocalPieces}. The sender verifies each piece as it reads
+ * it. It is both ends of the {@code Copy} call: {@link #fetch} pulls, and {@link #serve} answers other nodes, within
+ * the bandwidth budget for repair between sites.
  *
  * <p>A piece normally crosses to a site only once: the tile's first live holder there fetches it, and the other holder,
  * its <em>site peer</em>, copies from that one. The piece of a tile that is being split is cut from its parent's piece

@@ -34,9 +34,18 @@ import org.trixel.protocol.v1.SubmitRequest;
 
 /**
  * The coordinator of a job: the node that the client talks to, which answers its {@code Submit} and {@code Fetch}
- * calls. It has {@link JobAdmission} fix the job's snapshot, waits for a place in the {@link JobQueue}, and hands the
- * chunks of the result to mergers, a few at a time, through a {@link ChunkDispatcher}. The mergers' finished blocks go
- * on to the client at the client's pace, through a {@link ResultDelivery}.
+ * calls. For {@code run}, one {@code Fetch} call does all of this:
+ *
+ * <ol>
+ *   <li>{@link JobAdmission} has the {@link JobPlanner} check the job's text. If the {@link JobQueue} is full, the job
+ *       is refused now, before it costs the catalog anything.
+ *   <li>{@code JobAdmission} records the job in the catalog, which fixes its snapshot. Meanwhile
+ *       {@link SpeculativeStart} begins steps 3 to 5 at the snapshot that it expects.
+ *   <li>The planner derives the {@link JobPlan} for that snapshot, whose estimate must be within the {@link JobLimits}.
+ *   <li>The job waits for its turn in the queue. A {@link ChunkDispatcher} then hands the chunks of the result to
+ *       mergers, a few at a time.
+ *   <li>A {@link ResultDelivery} passes the mergers' finished values on, at the client's pace.
+ * </ol>
  *
  * <p>A job that is submitted now and fetched later ("detached") is <em>computed ahead</em>: its mergers cache the
  * chunks on disk. The coordinator keeps nothing that cannot be derived from the job's record in the catalog, so the

@@ -56,7 +56,7 @@ import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.ScanRequest;
 
 /**
- * The leaf of a job's execution: it answers a merger's {@code Scan} call, by aggregating the tiles that this node
+ * The scan stage of a job: it answers a merger's {@code Scan} call, by aggregating the tiles that this node
  * holds. A {@link TileInputLoader} gathers each tile's cells and their partners, and a {@link ChunkScan} adds them to a
  * partial aggregate. Several <em>lanes</em> (threads) take tiles from one {@link TileQueue}, each within the node's
  * budgets for cores and memory.

@@ -40,8 +40,8 @@ import org.trixel.piece.cut.HaloSupplements;
 
 /**
  * Loads the input for scanning one tile: the driving patches that the tile owns, and each join's partner patches within
- * reach. Partners come from the tile's own pieces, from its stored halo supplements, or else from supplements that are
- * fetched for this job.
+ * reach. It reads them through {@link LocalPieces}. Partners come from the tile's own pieces, from its stored halo
+ * supplements, or else from supplements that {@link HaloExchange} fetches for this job.
  *
  * <p>The catalog says which pieces the tile has at the job's snapshot. If one of them is not on this node, loading
  * fails with {@link ErrorCode#DATA_UNAVAILABLE}, so a node never answers from part of a tile. Not thread-safe.
