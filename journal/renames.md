@@ -26,6 +26,12 @@ Javadoc. Tests now hold the result: no package cycles, no name twice, no product
 - Four sets of vector loops could deadlock in class initialisation, though only under a setting for tests.
 - NullAway's 330 warnings showed no bug.
 
+## The independent reader
+
+A reader who had only the class names, their opening Javadoc and the documents followed a job and an ingest, and could say what every class on the way does. They followed a repair from
+`RepairService` on, but had to guess how a wiped node gets there. They also found ten contradictions, the worst being the order of a job's admission, and a dozen words with two senses.
+We mended the chain and the contradictions, and renamed six more classes. The second senses are now in the glossary, rather than renamed away.
+
 ## What went wrong
 
 **Names in strings do not follow a rename.** The simulation's `Rewriter` silently stopped rewriting two classes, which cost it its determinism, and `bench peers` would have started a class that no longer
@@ -92,7 +98,7 @@ A test is named after its class, and followed it.
 | `bench.tail` | `Phase` → `TailPhase`, `Tail` → `TailBenchmark`, `Trouble` → `InjectedFault` |
 | `catalog` | `Background` → `CatalogThreads`, `LoneCatalog` → `UnreplicatedCatalog`, `Outline` → `BucketStatistics`, `Reshaping` → `TileMapWriter` |
 | `catalog.membership` | `Founder` → `CatalogBootstrap`, `FoundingPermit` → `BootstrapPermit`, `Membership` → `MembershipManager`, `Reseating` → `ReconfigurationPlanner`, `SeatChange` → `PendingReconfiguration`, `Seating` → `VoterAssignment`, `Stragglers` → `LaggingVoterMonitor`, `VoterKeeper` → `VoterSupervisor`, `Watchdog` → `StuckLogWatchdog` |
-| `catalog.peer` | `Configured` → `SeedMembers`, `Follower` → `LogLearner`, `Identity` → `NodeIdentity`, `LocalNode` → `CatalogNodeContext`, `Peers` → `CatalogPeerClient`, `SharedWrites` → `JobWriteBatcher`, `Writer` → `CommandWriter` |
+| `catalog.peer` | `Configured` → `SeedMembers`, `Follower` → `LogLearner`, `Identity` → `NodeIdentity`, `LocalNode` → `CatalogNodeContext`, `Peers` → `CatalogPeerClient`, `ProposalLanes` → `ProposalAdmission`, `SharedWrites` → `JobWriteBatcher`, `Writer` → `CommandWriter` |
 | `catalog.placement` | `FirstHolders` → `InitialPlacement`, `Seat` → `VoterSeat`, `Split` → `TileSplit`, `Splits` → `SplitIndex`, `Splitting` → `SplitSettings`, `Voters` → `InitialVoters` |
 | `catalog.raft` | `Backtrack` → `FastLogBacktracking`, `Checkpoint` → `RaftCheckpoint`, `PreVoteMemory` → `PreVoteCache`, `Reconnector` → `StaleConnectionReset`, `Replay` → `LogReplay`, `ReplicaFeeder` → `RatisStateMachine`, `Retention` → `LogRetention`, `Turnstile` → `SerialRpcInterceptor`, `Voter` → `RaftVoter` |
 | `catalog.rebalance` | `Chooser` → `HolderChooser`, `Draft` → `SlotTableDraft`, `Rebalancing` → `RebalancePlanner`, `Round` → `RebalanceRound`, `Shares` → `TargetShares` |
@@ -112,15 +118,15 @@ A test is named after its class, and followed it.
 | `compute.dense` | `Bands` → `RowBands`, `StripRehearsal` → `StripWarmUp`, `Strips` → `CellStrips`, `Window` → `MantissaRange` |
 | `compute.eval` | `Dependencies` → `ExpressionInputs`, `Entries` → `EntryEvaluator`, `Formula` → `LoopGenerator`, `Fusion` → `FusedInstruction`, `LayerTest` → `LayerCondition`, `Program` → `ExpressionProgram`, `Threshold` → `ThresholdCondition`, `Vectors` → `ArrayOperators` |
 | `compute.exact` | `Dyadic` → `DyadicRational` |
-| `compute.grid` | `Batch` → `CellBatch`, `Classes` → `CellClasses`, `Collector` → `GridCollector`, `Filter` → `GridFilter`, `GridAxes` → `RectangleAxes`, `Schedule` → `StepMatches` |
+| `compute.grid` | `Batch` → `CellBatch`, `Classes` → `CellClasses`, `Collector` → `GridCollector`, `Filter` → `GridFilter`, `GridAxes` → `RectangleAxes`, `GridPlacement` → `GridGrouping`, `Schedule` → `StepMatches` |
 | `compute.match` | `Matcher` → `JoinMatcher`, `Matchers` → `JoinMatchers` |
 | `compute.match.grid` | `Neighbourhoods` → `NeighbourhoodFinder`, `Stack` → `PositionStack`, `Windows` → `WindowRuns` |
 | `compute.match.reduce` | `Items` → `PartnerSequence`, `Totals` → `PartnerTotals` |
 | `compute.match.search` | `Candidate` → `NearestCandidate`, `Memo` → `ScanCache`, `Orders` → `IndexSorting`, `Points` → `IndexedPoints`, `Queries` → `QueryPoints`, `Runs` → `PartnerRuns`, `Search` → `TreeSearch`, `Sweep` → `BruteForceSearch`, `SweepLoops` → `BruteForceLoops`, `SweepPartners` → `BruteForcePartners`, `SweepPoints` → `BruteForcePoints`, `SweepRadius` → `BruteForceRadius`, `SweepSearch` → `BruteForceNearest`, `Timeline` → `EligibleTimes`, `Vicinity` → `VicinityGrid` |
 | `compute.match.swath` | `Shards` → `SwathShards` |
-| `compute.point` | `Divider` → `IntervalDivider`, `Linker` → `PartnerLinker`, `MemberTotals` → `LocalGroupTotals`, `Page` → `PartnerPage`, `Partners` → `PatchPartners`, `Slice` → `PatchSlice` |
+| `compute.point` | `Divider` → `IntervalDivider`, `Linker` → `PartnerLinker`, `MemberTotals` → `LocalGroupTotals`, `Page` → `PartnerPage`, `Partners` → `PatchPartners`, `PointPlacement` → `PointGrouping`, `Slice` → `PatchSlice` |
 | `compute.quantile` | `Candidates` → `QuantileCandidates`, `Histogram` → `KeyHistogram`, `Question` → `QuantileQuery`, `Selection` → `QuantileSelection`, `Window` → `KeyRange` |
-| `compute.scan` | `Centres` → `CellCentres`, `Members` → `LocalGroups`, `Placement` → `PatchPlacement`, `Router` → `GroupRouter`, `Scope` → `PatchPruner` |
+| `compute.scan` | `Centres` → `CellCentres`, `Members` → `LocalGroups`, `Placement` → `PatchGrouping`, `Router` → `GroupRouter`, `Scope` → `PatchPruner` |
 | `compute.state` | `Tally` → `CellCounts` |
 | `formats.read` | `Formats` → `FormatDetector`, `Guard` → `ReadErrorTranslator`, `Inspector` → `FileInspector`, `Readers` → `FileReaders` |
 | `formats.read.array` | `Attributes` → `ArrayAttributes`, `Chunks` → `ArrayChunks`, `Compression` → `ChunkCompression`, `Dimension` → `ArrayDimension`, `Strided` → `StridedView`, `Unreadable` → `UnreadableFile` |
@@ -128,7 +134,7 @@ A test is named after its class, and followed it.
 | `formats.read.grib` | `Coordinates` → `GribCoordinates`, `Field` → `GribField`, `Grid` → `GribGrid`, `Messages` → `GribMessages`, `PackedValues` → `GribPackedValues` |
 | `formats.read.hdf5` | `NewLayouts` → `LayoutVersionPatcher` |
 | `formats.read.zarr` | `Codecs` → `ZarrCodecs`, `Version2Array` → `ZarrV2Array`, `Version3Array` → `ZarrV3Array` |
-| `formats.write` | `Assembly` → `ResultAssembly`, `Dimension` → `ResultDimension`, `Format` → `ResultFormat`, `LongFile` → `DiskLongList`, `NetcdfFrame` → `NetcdfSkeleton`, `Staging` → `StagingFolder`, `Table` → `ResultTable` |
+| `formats.write` | `Assembly` → `ResultAssembly`, `Dimension` → `ResultDimension`, `Format` → `ResultFormat`, `LongFile` → `DiskLongList`, `NetcdfFrame` → `NetcdfSkeleton`, `SlabWriter` → `HyperslabWriter`, `Staging` → `StagingFolder`, `Table` → `ResultTable` |
 | `ingest` | `Lease` → `IngestLease`, `Upload` → `IngestPipeline` |
 | `ingest.slab` | `SlabWriter` → `SlabEncoder` |
 | `job` | `Binder` → `JobBinder` |
@@ -149,7 +155,7 @@ A test is named after its class, and followed it.
 | `node.compact` | `Backlog` → `CompactionBacklog`, `Merge` → `CompactionAttempt`, `PieceBuilder` → `CompactedPieceBuilder`, `Tiers` → `SizeTieredPolicy` |
 | `node.data` | `Datasets` → `DatasetLookup`, `GatheredRims` → `GatheredSupplements`, `KnownPieces` → `PieceHeaderCache`, `Removals` → `PieceRemovalGuard`, `ReplyBuffer` → `ReplyBatcher`, `RimExchange` → `HaloExchange` |
 | `node.heat` | `Atlas` → `TileMapService`, `Gauge` → `TileLoadReporter`, `ScanLoad` → `ScanLoadTracker`, `Selection` → `TileSelection`, `Survey` → `LoadSurvey` |
-| `node.ingest` | `Committer` → `IngestCommitter`, `Copies` → `ParcelReceipts`, `IngestSize` → `IngestMemoryPlan`, `Replicator` → `ParcelReplicator`, `Seals` → `SealSigner` |
+| `node.ingest` | `Committer` → `IngestCommitter`, `Copies` → `ParcelReceipts`, `IngestSize` → `IngestMemoryPlan`, `PacedRequests` → `SlowClientGuard`, `Replicator` → `ParcelReplicator`, `Seals` → `SealSigner` |
 | `node.job` | `Admission` → `JobAdmission`, `Coordinator` → `JobCoordinator`, `Delivery` → `ResultDelivery`, `HeadStart` → `SpeculativeStart`, `KeptChunks` → `ChunkResultCache`, `Limits` → `JobLimits`, `Merger` → `MergeService`, `Mergers` → `ChunkDispatcher`, `Outflow` → `BlockSender`, `RunningJobs` → `JobLeaseRenewer`, `Spill` → `SiteOffload`, `Spread` → `MultiSiteScanPolicy`, `Unavailable` → `UnavailableTiles` |
 | `node.net` | `Backlogs` → `OutstandingRequests`, `Duplex` → `DuplexStream`, `Gate` → `AuthInterceptor`, `LinkBudget` → `RepairRateLimiter`, `Meter` → `JobTrafficCounter`, `Network` → `PeerNetwork`, `Pace` → `StragglerDetector`, `Replicas` → `ReplicaLocator`, `Routes` → `RpcRoutes`, `Scatter` → `ScatterGather`, `TileReplicas` → `TileReplicaLocator` |
 | `node.net.link` | `HauledCall` → `PacedCall`, `HauledRequest` → `PacedRequestAssembler`, `Lag` → `LocalLatency`, `Lane` → `PacedSender`, `Link` → `WanLink`, `Links` → `WanScheduler`, `Priority` → `TrafficClass`, `Probe` → `RoundTripProbe`, `Throttle` → `CongestionController` |

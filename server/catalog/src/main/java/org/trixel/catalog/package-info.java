@@ -7,7 +7,7 @@
  *
  * <ol>
  *   <li>{@link LoggedCatalog} turns the call into a protobuf {@code Command}.
- *   <li>{@code peer.CommandWriter} sends it to the Raft leader, whose {@code peer.ProposalLanes} admit it to the log.
+ *   <li>{@code peer.CommandWriter} sends it to the Raft leader, whose {@code peer.ProposalAdmission} admit it to the log.
  *   <li>{@code raft.RatisStateMachine} (on a voter) or {@code peer.LogLearner} (on any other node) hands the committed
  *       entry to that node's {@code state.CatalogReplica}.
  *   <li>{@code state.commands.CatalogStateMachine} works out the entry's effect, and the replica writes that to

@@ -69,7 +69,7 @@ final class NetcdfSkeleton {
         try {
             for (int i = 0; i < coordinates.size(); i++) {
                 Variable coordinate = coordinates.get(i);
-                SlabWriter.writeCoordinate(
+                HyperslabWriter.writeCoordinate(
                         table.dimensions().get(i),
                         (origin, extent, values) -> write(coordinate, origin, extent, values[0]));
             }
@@ -96,7 +96,10 @@ final class NetcdfSkeleton {
     }
 
     private void write(Variable variable, int[] origin, int[] extent, double[] values) throws IOException {
-        write(variable, origin, Array.factory(DataType.DOUBLE, extent, Arrays.copyOf(values, SlabWriter.size(extent))));
+        write(
+                variable,
+                origin,
+                Array.factory(DataType.DOUBLE, extent, Arrays.copyOf(values, HyperslabWriter.size(extent))));
     }
 
     private void write(Variable variable, int[] origin, Array values) throws IOException {

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 import org.trixel.model.result.ResultLayout;
 
 /**
- * Writes a result as a Zarr version 3 store, with one zstd-compressed chunk for each slab of the {@link SlabWriter}. A
+ * Writes a result as a Zarr version 3 store, with one zstd-compressed chunk for each slab of the {@link HyperslabWriter}. A
  * few chunks are compressed and written in the background at a time.
  */
 final class ZarrWriter implements TableWriter {
@@ -42,13 +42,13 @@ final class ZarrWriter implements TableWriter {
 
     private final Group group;
     private final List<Array> entries = new ArrayList<>();
-    private final SlabWriter slabs;
+    private final HyperslabWriter slabs;
     private final Queue<CompletableFuture<Void>> underWay = new ArrayDeque<>();
 
     private ZarrWriter(Path path, ResultTable table) throws IOException, ZarrException {
         this.group = Group.create(path, new GroupMetadata(attributes(table.attributes())));
-        this.slabs =
-                new SlabWriter(table.shape(), table.entries().size(), (origin, _, values) -> writeSlab(origin, values));
+        this.slabs = new HyperslabWriter(
+                table.shape(), table.entries().size(), (origin, _, values) -> writeSlab(origin, values));
     }
 
     static ZarrWriter open(Path path, ResultTable table) throws IOException {
@@ -86,7 +86,7 @@ final class ZarrWriter implements TableWriter {
             }
             DataType type = dimension.type() == ResultDimension.Type.DOUBLE ? DataType.FLOAT64 : DataType.INT64;
             Array array = define(dimension.name(), type, List.of(dimension), 1, attributes);
-            SlabWriter.writeCoordinate(dimension, (origin, _, values) -> write(array, origin, values[0]));
+            HyperslabWriter.writeCoordinate(dimension, (origin, _, values) -> write(array, origin, values[0]));
         }
         for (ResultLayout.Entry entry : table.entries()) {
             entries.add(define(
@@ -110,7 +110,7 @@ final class ZarrWriter implements TableWriter {
                 name,
                 Array.metadataBuilder()
                         .withShape(Arrays.stream(shape).asLongStream().toArray())
-                        .withChunkShape(SlabWriter.slabShape(shape, arraysInSlab))
+                        .withChunkShape(HyperslabWriter.slabShape(shape, arraysInSlab))
                         .withDimensionNames(
                                 dimensions.stream().map(ResultDimension::name).toArray(String[]::new))
                         .withDataType(type)

@@ -34,7 +34,7 @@ final class CellClasses {
     private final int[] firstPlaces = new int[GridPatch.ROWS];
     private int tallestBand;
 
-    CellClasses(GridPlacement placement, Grain grain) {
+    CellClasses(GridGrouping placement, Grain grain) {
         bandStarts = grain == Grain.GROUP ? placement.bandStarts() : -1;
         for (int row = 0, end; row < GridPatch.ROWS; row = end) {
             end = endOfBand(row);
@@ -50,7 +50,7 @@ final class CellClasses {
     }
 
     /** The columns at which the groups change. */
-    private static long changes(GridPlacement placement, int row) {
+    private static long changes(GridGrouping placement, int row) {
         if (placement.runStarts() != 0) {
             return placement.runStarts();
         }

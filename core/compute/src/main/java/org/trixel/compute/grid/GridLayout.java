@@ -29,7 +29,7 @@ final class GridLayout {
 
     private final int[] latitudes;
     private final int[] longitudes;
-    private final GridPlacement placement;
+    private final GridGrouping placement;
     private final PositionalValues byRow;
     private final PositionalValues byPlace;
     private final RowMap[] rowMaps;
@@ -45,7 +45,7 @@ final class GridLayout {
         RectangleAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
         latitudes = rows.latitudes();
         longitudes = columns.longitudes();
-        placement = GridPlacement.of(chunk, footprint, axes);
+        placement = GridGrouping.of(chunk, footprint, axes);
         byRow = new PositionalValues(programs, () -> new CellCentres(latitudes, new int[GridPatch.ROWS]));
         byPlace = new PositionalValues(programs, this::centres);
         rowMaps = new RowMap[rows.partners().size()];

@@ -14,7 +14,7 @@ import org.trixel.compute.scan.CellCentres;
 import org.trixel.compute.scan.DriverLayers;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.LocalGroups;
-import org.trixel.compute.scan.PatchPlacement;
+import org.trixel.compute.scan.PatchGrouping;
 import org.trixel.compute.scan.PatchPruner;
 import org.trixel.compute.scan.PeriodFinder;
 import org.trixel.compute.scan.PositionalValues;
@@ -92,7 +92,7 @@ public final class PlainScanner implements TileScanner {
         for (Patch patch : patchPruner.patchesOf(tile)) {
             YieldPoint.offer();
             CellCentres centres = CellCentres.of(patch);
-            PatchPlacement placement = PatchPlacement.of(state.chunk(), centres, patch);
+            PatchGrouping placement = PatchGrouping.of(state.chunk(), centres, patch);
             if (placement.cells().length > 0) {
                 layers.enter(patch);
                 scan(

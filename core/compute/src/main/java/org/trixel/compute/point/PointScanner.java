@@ -26,7 +26,7 @@ import org.trixel.piece.PointPatch;
 
 /**
  * The fast path for a driver that is a swath or a curvilinear grid, if every join has a {@link PartnerLinker}. It takes
- * a patch at a time through a few tight loops, on bitmaps of its cells: {@link PointPlacement} finds their groups,
+ * a patch at a time through a few tight loops, on bitmaps of its cells: {@link PointGrouping} finds their groups,
  * {@link PatchPartners} their partners, {@link PointFilter} tests {@code where}, and {@link LocalGroupTotals} adds the
  * values.
  *
@@ -38,7 +38,7 @@ public final class PointScanner implements TileScanner {
     private final ScanState state;
     private final PatchPruner patchPruner;
     private final PeriodFinder periods;
-    private final PointPlacement placement;
+    private final PointGrouping placement;
     private final PatchPartners[] joins;
     private final PointStep at;
     private final PointFilter filter;
@@ -61,7 +61,7 @@ public final class PointScanner implements TileScanner {
         this.state = state;
         patchPruner = new PatchPruner(state.chunk());
         periods = new PeriodFinder(state.chunk());
-        placement = new PointPlacement(state.chunk());
+        placement = new PointGrouping(state.chunk());
         joins = job.joins().stream().map(PatchPartners::new).toArray(PatchPartners[]::new);
         at = new PointStep(job.driver().schema().layerCount(), joins);
         filter = new PointFilter(job.where());

@@ -46,7 +46,7 @@ final class PointStep {
     void enter(PointPatch driver, PointBuffer points) {
         patch = driver;
         Arrays.fill(layers, null);
-        positional = new PositionalValues(positionalPrograms, () -> PointPlacement.centresOf(points));
+        positional = new PositionalValues(positionalPrograms, () -> PointGrouping.centresOf(points));
     }
 
     void moveTo(PatchSlice slice) {

@@ -5,7 +5,7 @@ import org.trixel.mesh.Microdegrees;
 
 /**
  * Numbers the latitude-longitude boxes of a grouping by degrees that lie under a patch's extent, so that
- * {@link PatchPlacement} looks each group up only once. It finds a position's box by a reciprocal multiplication,
+ * {@link PatchGrouping} looks each group up only once. It finds a position's box by a reciprocal multiplication,
  * without dividing.
  */
 final class DegreeBoxes {

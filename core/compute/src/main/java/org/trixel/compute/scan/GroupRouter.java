@@ -132,7 +132,7 @@ public final class GroupRouter {
         if (indexOfLocalGroup[localGroup] == UNKNOWN) {
             long group = localGroups.groups()[localGroup];
             indexOfLocalGroup[localGroup] =
-                    group == PatchPlacement.OUTSIDE ? GroupState.NO_GROUP : state.groupIndexOf(period, group);
+                    group == PatchGrouping.OUTSIDE ? GroupState.NO_GROUP : state.groupIndexOf(period, group);
         }
         return indexOfLocalGroup[localGroup];
     }

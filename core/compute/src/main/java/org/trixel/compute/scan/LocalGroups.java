@@ -7,6 +7,6 @@ import java.util.List;
  * <i>local groups</i>, and local group 0 means no group. A <i>sheet</i> is an array that gives each cell one local
  * group. There is usually one sheet, but regions may overlap, so there are as many as any cell has groups.
  *
- * @param groups for each local group, its space group, or {@link PatchPlacement#OUTSIDE} if it stands for none
+ * @param groups for each local group, its space group, or {@link PatchGrouping#OUTSIDE} if it stands for none
  */
 public record LocalGroups(List<int[]> sheets, long[] groups) {}

@@ -30,7 +30,7 @@ public final class CatalogNodeContext {
     private final NodeIdentity identity;
     private final CatalogReplica replica;
     private final SeatOffer offer;
-    private final ProposalLanes proposals;
+    private final ProposalAdmission proposals;
     private volatile @Nullable RaftVoter voter;
 
     public CatalogNodeContext(
@@ -45,7 +45,7 @@ public final class CatalogNodeContext {
         this.identity = identity;
         this.replica = replica;
         this.offer = offer;
-        this.proposals = new ProposalLanes(this::append, replica::lastApplyTime, threads);
+        this.proposals = new ProposalAdmission(this::append, replica::lastApplyTime, threads);
     }
 
     public SeedMembers seedMembers() {

@@ -19,7 +19,7 @@ import org.trixel.catalog.v1.ProposeReply;
 
 /**
  * The leader's bounded queue of proposals of one cost class, with deduplication and load shedding (see
- * {@link ProposalLanes}). An overloaded leader must spend no time on duplicates, or on writes that nobody waits for. So
+ * {@link ProposalAdmission}). An overloaded leader must spend no time on duplicates, or on writes that nobody waits for. So
  * a duplicate shares the outcome of the proposal that is under way, a proposal that is cancelled before its turn is
  * dropped, and one for which there is no room is refused. Thread-safe.
  */

@@ -21,7 +21,7 @@ class ProposalQueueTest {
     private final List<String> log = new ArrayList<>();
     private CompletableFuture<ProposeReply> commit = new CompletableFuture<>();
     private final ProposalQueue queue =
-            new ProposalQueue(this::append, threads::add, ProposalLanes.MAX_SMALL_UNAPPLIED, () -> Duration.ZERO);
+            new ProposalQueue(this::append, threads::add, ProposalAdmission.MAX_SMALL_UNAPPLIED, () -> Duration.ZERO);
 
     @Test
     void copiesOfAnUncommittedProposalShareOneEntry() {

@@ -113,7 +113,7 @@ final class StreamingIngestService {
             call.reply(IngestReply.newBuilder()
                     .setAccepted(IngestReply.Accepted.getDefaultInstance())
                     .build());
-            PacedRequests requests = new PacedRequests(call, reservation::isContended);
+            SlowClientGuard requests = new SlowClientGuard(call, reservation::isContended);
             receiveCells(requests, pipeline, start.getMaxCells());
             return commit(requests, pipeline, call, calls);
         }
@@ -145,7 +145,7 @@ final class StreamingIngestService {
         return new IngestPipeline(calls, dataset, catalog.view().federation().tiling(), settings, _ -> {});
     }
 
-    private static void receiveCells(PacedRequests requests, IngestPipeline pipeline, long maxCells) {
+    private static void receiveCells(SlowClientGuard requests, IngestPipeline pipeline, long maxCells) {
         for (IngestRequest next = requests.next(); !next.hasEnd(); next = requests.next()) {
             SlabSource source = new SlabSource(
                     expect(next, StepCase.SOURCE).getSource(),
@@ -167,7 +167,7 @@ final class StreamingIngestService {
      * {@code commit} that was sent ahead of the question says nothing of that.
      */
     private Committed commit(
-            PacedRequests requests,
+            SlowClientGuard requests,
             IngestPipeline pipeline,
             DuplexStream<IngestRequest, IngestReply> call,
             NodeIngestCalls calls) {

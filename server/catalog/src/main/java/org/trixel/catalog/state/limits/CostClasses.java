@@ -9,7 +9,7 @@ import org.trixel.catalog.v1.Proposal;
 /**
  * The classes of a multilevel feedback queue for log entries. What a command costs depends on the state that it meets,
  * so nobody knows it beforehand. A proposal therefore declares a class, which limits its {@link EntryBudget}, and by
- * which the leader admits it ({@code ProposalLanes}). An entry that needs more changes nothing, and
+ * which the leader admits it ({@code ProposalAdmission}). An entry that needs more changes nothing, and
  * {@code CommandWriter} proposes it again in the next class.
  */
 public final class CostClasses {

@@ -7,7 +7,7 @@ import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.CellCentres;
 import org.trixel.compute.scan.LocalGroups;
-import org.trixel.compute.scan.PatchPlacement;
+import org.trixel.compute.scan.PatchGrouping;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.piece.GridPatch;
@@ -20,9 +20,9 @@ import org.trixel.piece.GridPatch;
  * @param bandStarts a bit for each row whose local groups may differ from those of the row before
  * @param runStarts likewise for the columns, or 0 if that is not known
  */
-record GridPlacement(long[] inChunk, LocalGroups localGroups, int bandStarts, long runStarts) {
+record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, long runStarts) {
 
-    static GridPlacement of(Chunk chunk, PatchFootprint footprint, RectangleAxes axes) {
+    static GridGrouping of(Chunk chunk, PatchFootprint footprint, RectangleAxes axes) {
         RectangleAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
         RectangleAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
         return switch (chunk.grouping().space()) {
@@ -34,7 +34,7 @@ record GridPlacement(long[] inChunk, LocalGroups localGroups, int bandStarts, lo
         };
     }
 
-    private static GridPlacement byBandAndRun(
+    private static GridGrouping byBandAndRun(
             Chunk chunk, long[] rows, RectangleAxes.Lattice lattice, int groupsInARow) {
         int bandStarts = (int) lattice.down().starts();
         long runStarts = lattice.across().starts();
@@ -54,24 +54,24 @@ record GridPlacement(long[] inChunk, LocalGroups localGroups, int bandStarts, lo
                 int groupColumn = lattice.across().indexes()[Long.numberOfTrailingZeros(runs)];
                 long group = (long) groupRow * groupsInARow + groupColumn;
                 boolean isMet = (run & inBand) != 0 && groupColumn != RectangleAxes.OUTSIDE && chunk.holdsSpace(group);
-                groups[localGroup++] = isMet ? group : PatchPlacement.OUTSIDE;
+                groups[localGroup++] = isMet ? group : PatchGrouping.OUTSIDE;
                 columns |= isMet ? run : 0;
             }
             for (int row = first; row < end; row++) {
                 inChunk[row] = rows[row] & columns;
             }
         }
-        return new GridPlacement(inChunk, new LocalGroups(List.of(lattice.sheet()), groups), bandStarts, runStarts);
+        return new GridGrouping(inChunk, new LocalGroups(List.of(lattice.sheet()), groups), bandStarts, runStarts);
     }
 
-    private static GridPlacement cellByCell(Chunk chunk, long[] rows, int[] latitudes, int[] longitudes) {
+    private static GridGrouping cellByCell(Chunk chunk, long[] rows, int[] latitudes, int[] longitudes) {
         int count = RowBitmaps.count(rows);
         int[] places = new int[RowBitmaps.LIST_LENGTH];
         RowBitmaps.listPlaces(rows, places, 0);
         CellCentres centres = new CellCentres(new int[count], new int[count]);
         Arrays.setAll(centres.latitudes(), cell -> latitudes[places[cell] / GridPatch.COLUMNS]);
         Arrays.setAll(centres.longitudes(), cell -> longitudes[places[cell] % GridPatch.COLUMNS]);
-        PatchPlacement placement = PatchPlacement.of(chunk, centres);
+        PatchGrouping placement = PatchGrouping.of(chunk, centres);
         LocalGroups byCell = placement.localGroups();
         long[] inChunk = new long[GridPatch.ROWS];
         for (int cell : placement.cells()) {
@@ -85,6 +85,6 @@ record GridPlacement(long[] inChunk, LocalGroups localGroups, int bandStarts, lo
             }
             sheets.add(byPlace);
         }
-        return new GridPlacement(inChunk, new LocalGroups(sheets, byCell.groups()), -1, 0);
+        return new GridGrouping(inChunk, new LocalGroups(sheets, byCell.groups()), -1, 0);
     }
 }

@@ -19,13 +19,13 @@ import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
 import org.trixel.protocol.rpc.Stopwatch;
 
-class ProposalLanesTest {
+class ProposalAdmissionTest {
     private static final Duration APPLY_TIME = Duration.ofMillis(200);
 
     private final BlockingQueue<Runnable> threads = new LinkedBlockingQueue<>();
     private final List<CostClass> log = new ArrayList<>();
     private final List<CompletableFuture<ProposeReply>> applied = new ArrayList<>();
-    private final ProposalLanes lanes = new ProposalLanes(this::append, _ -> APPLY_TIME, threads::add);
+    private final ProposalAdmission lanes = new ProposalAdmission(this::append, _ -> APPLY_TIME, threads::add);
 
     @Test
     void aFullLaneHoldsUpNoOther() {
@@ -37,11 +37,11 @@ class ProposalLanesTest {
 
     @Test
     void smallEntriesAreBoundedToo() {
-        submit(CostClass.SMALL, 2 * ProposalLanes.MAX_SMALL_UNAPPLIED, ByteString.EMPTY);
-        assertThat(log).hasSize(ProposalLanes.MAX_SMALL_UNAPPLIED);
+        submit(CostClass.SMALL, 2 * ProposalAdmission.MAX_SMALL_UNAPPLIED, ByteString.EMPTY);
+        assertThat(log).hasSize(ProposalAdmission.MAX_SMALL_UNAPPLIED);
         applyFirst();
         runThreads();
-        assertThat(log).hasSize(ProposalLanes.MAX_SMALL_UNAPPLIED + 1);
+        assertThat(log).hasSize(ProposalAdmission.MAX_SMALL_UNAPPLIED + 1);
     }
 
     @Test

@@ -19,7 +19,7 @@ import org.trixel.catalog.v1.ProposeReply;
  * {@code CostClasses}, from which it can still be dropped. Small entries go many at a time. Those of each other class
  * go singly, with a duty cycle of a half, which leaves time for small ones and lets slower nodes keep up. Thread-safe.
  */
-final class ProposalLanes {
+final class ProposalAdmission {
     /** Seconds of work at most, and enough to keep a link between continents busy. */
     static final int MAX_SMALL_UNAPPLIED = 256;
 
@@ -29,7 +29,7 @@ final class ProposalLanes {
     private final Map<CostClass, ProposalQueue> lanes = new EnumMap<>(CostClass.class);
 
     /** @param lastApplyTime how long this node took over the latest entry of a class */
-    ProposalLanes(
+    ProposalAdmission(
             Function<Proposal, CompletableFuture<ProposeReply>> append,
             Function<CostClass, Duration> lastApplyTime,
             Executor threads) {

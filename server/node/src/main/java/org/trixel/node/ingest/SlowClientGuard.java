@@ -15,7 +15,7 @@ import org.trixel.protocol.v1.IngestRequest;
  * bytes received fill it. An ingest whose bucket is empty is evicted, but only if another ingest wants its memory. Ten
  * minutes of silence end an ingest in any case. Not thread-safe.
  */
-final class PacedRequests {
+final class SlowClientGuard {
     private static final Duration MAX_CREDIT = Duration.ofSeconds(20);
 
     /** A client that sends 100 kB/s keeps its place. */
@@ -28,7 +28,7 @@ final class PacedRequests {
     private final BooleanSupplier isContended;
     private long creditNanos = MAX_CREDIT.toNanos();
 
-    PacedRequests(DuplexStream<IngestRequest, ?> call, BooleanSupplier isContended) {
+    SlowClientGuard(DuplexStream<IngestRequest, ?> call, BooleanSupplier isContended) {
         this.call = call;
         this.isContended = isContended;
     }
@@ -40,7 +40,7 @@ final class PacedRequests {
             Duration waited = silence.elapsed();
             long left = creditNanos
                     - waited.toNanos()
-                    + request.map(PacedRequests::creditFor).orElse(0L);
+                    + request.map(SlowClientGuard::creditFor).orElse(0L);
             if (waited.compareTo(MAX_SILENCE) > 0 || (left <= 0 && isContended.getAsBoolean())) {
                 throw new TrixelException(
                         ErrorCode.OVERLOADED,

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.trixel.compute.scan.CellCentres;
 import org.trixel.compute.scan.LocalGroups;
-import org.trixel.compute.scan.PatchPlacement;
+import org.trixel.compute.scan.PatchGrouping;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.mesh.Box;
@@ -15,17 +15,17 @@ import org.trixel.piece.PointPatch;
 
 /**
  * Finds which cells of a patch lie in the chunk, and in which space groups, for a {@link PointScanner}. It is a faster
- * {@link PatchPlacement} for groups by degrees or no groups, which need only arithmetic, and it tests no cell of a
+ * {@link PatchGrouping} for groups by degrees or no groups, which need only arithmetic, and it tests no cell of a
  * patch that lies wholly in the chunk. Its result is valid until the next patch.
  */
-final class PointPlacement {
+final class PointGrouping {
     private final Chunk chunk;
     private final Box region;
     private final int[] sheet = new int[Patch.MAX_CELLS];
     private final int[] columns = new int[Patch.MAX_CELLS];
     private final List<int[]> sheets = List.of(sheet);
 
-    PointPlacement(Chunk chunk) {
+    PointGrouping(Chunk chunk) {
         this.chunk = chunk;
         region = chunk.grouping().region();
     }
@@ -37,7 +37,7 @@ final class PointPlacement {
         if (chunk.grouping().space() instanceof SpaceGroups.Whole) {
             Arrays.fill(sheet, 0, points.count(), 1);
             keepRegion(extent, points, cells);
-            return new LocalGroups(sheets, new long[] {PatchPlacement.OUTSIDE, 0});
+            return new LocalGroups(sheets, new long[] {PatchGrouping.OUTSIDE, 0});
         }
         if (chunk.grouping().space() instanceof SpaceGroups.Degrees degrees) {
             EvenIntervals rows = intervalsFrom(Box.WORLD.south(), extent.south(), degrees.microdegrees());
@@ -54,7 +54,7 @@ final class PointPlacement {
                 return keepChunk(groupsOf(degrees, rows, height, across, width), points.count(), cells);
             }
         }
-        PatchPlacement placement = PatchPlacement.of(chunk, centresOf(points));
+        PatchGrouping placement = PatchGrouping.of(chunk, centresOf(points));
         Arrays.fill(cells, 0);
         for (int cell : placement.cells()) {
             cells[cell / Long.SIZE] |= 1L << cell;
@@ -80,21 +80,21 @@ final class PointPlacement {
             columns[column] = degrees.columnOf(holdsEdge && region.west() < Box.WORLD.east() ? region.west() : west);
         }
         long[] groups = new long[1 + height * width];
-        groups[0] = PatchPlacement.OUTSIDE;
+        groups[0] = PatchGrouping.OUTSIDE;
         for (int box = 1, south = rows.origin(); box < groups.length; box += width, south += rows.size()) {
             boolean holdsEdge = region.south() >= south && region.south() - south < rows.size();
             long row = degrees.rowOf(holdsEdge ? region.south() : south);
             for (int column = 0; column < width; column++) {
                 long group = row * degrees.columns() + columns[column];
                 boolean isHeld = row >= 0 && columns[column] >= 0 && chunk.holdsSpace(group);
-                groups[box + column] = isHeld ? group : PatchPlacement.OUTSIDE;
+                groups[box + column] = isHeld ? group : PatchGrouping.OUTSIDE;
             }
         }
         return groups;
     }
 
     private void keepRegion(Box extent, PointBuffer points, long[] cells) {
-        if (!PatchPlacement.holdsAll(region, extent)) {
+        if (!PatchGrouping.holdsAll(region, extent)) {
             PointLoops.best().keepInside(points.latitudes(), points.longitudes(), points.count(), region, cells);
         }
     }
@@ -105,7 +105,7 @@ final class PointPlacement {
         int kept = 1;
         for (int box = 1; box < groups.length; box++) {
             groups[kept] = groups[box];
-            localGroupOfBox[box] = groups[box] == PatchPlacement.OUTSIDE ? -1 : kept++;
+            localGroupOfBox[box] = groups[box] == PatchGrouping.OUTSIDE ? -1 : kept++;
         }
         if (kept == groups.length) {
             return new LocalGroups(sheets, groups);

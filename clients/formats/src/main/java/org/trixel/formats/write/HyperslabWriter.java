@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
  * Buffers a row-major stream of values into <i>slabs</i>: n-dimensional boxes of one shape, which are the units in
  * which the NetCDF and Zarr libraries write. The last slab along a dimension may be short.
  */
-final class SlabWriter {
+final class HyperslabWriter {
     private static final int VALUES_IN_MEMORY = 1 << 22;
     private static final int MAX_SLAB = 1 << 19;
 
@@ -24,7 +24,7 @@ final class SlabWriter {
         void write(int[] origin, int[] extent, double[][] values) throws IOException;
     }
 
-    SlabWriter(int[] shape, int entries, Target target) {
+    HyperslabWriter(int[] shape, int entries, Target target) {
         this.shape = shape;
         this.slabShape = slabShape(shape, entries);
         this.origin = new int[shape.length];
@@ -48,7 +48,7 @@ final class SlabWriter {
 
     /** Gives the coordinate values of a dimension to a target, in slabs. */
     static void writeCoordinate(ResultDimension dimension, Target target) throws IOException {
-        SlabWriter slabs = new SlabWriter(new int[] {dimension.length()}, 1, target);
+        HyperslabWriter slabs = new HyperslabWriter(new int[] {dimension.length()}, 1, target);
         for (long first = 0; first < dimension.length(); first += MAX_SLAB) {
             int end = (int) Math.min(first + MAX_SLAB, dimension.length());
             slabs.append(

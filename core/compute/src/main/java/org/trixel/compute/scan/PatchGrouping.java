@@ -19,7 +19,7 @@ import org.trixel.piece.PointPatch;
  * Finds which of a patch's cells lie in a chunk, and their {@link LocalGroups}, for any geometry and any kind of
  * grouping in space. The fast scanners have quicker forms for groups by degrees, and use this class for the rest.
  */
-public final class PatchPlacement {
+public final class PatchGrouping {
     public static final long OUTSIDE = -1;
 
     /** A scan has a sheet by cell and by place, and still has that of the patch before. */
@@ -35,13 +35,13 @@ public final class PatchPlacement {
     private final List<int[]> sheets = new ArrayList<>();
     private int[] cells;
 
-    private PatchPlacement(int[] cells) {
+    private PatchGrouping(int[] cells) {
         this.cells = cells;
         groups.add(OUTSIDE);
     }
 
     /** As for the patch's centres alone, but the extent of scattered points lets it look up each group only once. */
-    public static PatchPlacement of(Chunk chunk, CellCentres centres, Patch patch) {
+    public static PatchGrouping of(Chunk chunk, CellCentres centres, Patch patch) {
         if (patch instanceof PointPatch && chunk.grouping().space() instanceof SpaceGroups.Degrees degrees) {
             DegreeBoxes boxes = new DegreeBoxes(degrees.microdegrees(), patch.extent());
             if (boxes.count() <= Patch.MAX_CELLS) {
@@ -62,7 +62,7 @@ public final class PatchPlacement {
                 && Microdegrees.eastward(region.west(), extent.west()) + extent.width() <= region.width();
     }
 
-    private static PatchPlacement ofBoxes(
+    private static PatchGrouping ofBoxes(
             Chunk chunk, CellCentres centres, SpaceGroups.Degrees degrees, DegreeBoxes boxes, boolean isInRegion) {
         Box region = chunk.grouping().region();
         int[] latitudes = centres.latitudes();
@@ -74,7 +74,7 @@ public final class PatchPlacement {
             sheet[cell] = region.contains(latitudes[cell], longitudes[cell]) ? sheet[cell] : beyondRegion;
         }
         Arrays.fill(localGroupOfBox, 0, beyondRegion, -1);
-        PatchPlacement placement = new PatchPlacement(new int[sheet.length]);
+        PatchGrouping placement = new PatchGrouping(new int[sheet.length]);
         int[] cells = placement.cells;
         int count = 0;
         for (int cell = 0; cell < sheet.length; cell++) {
@@ -92,7 +92,7 @@ public final class PatchPlacement {
         return placement;
     }
 
-    public static PatchPlacement of(Chunk chunk, CellCentres centres) {
+    public static PatchGrouping of(Chunk chunk, CellCentres centres) {
         return switch (chunk.grouping().space()) {
             case SpaceGroups.Whole _ -> of(chunk, centres, (_, _) -> 0);
             case SpaceGroups.Degrees degrees -> of(chunk, centres, degrees::groupOf);
@@ -101,7 +101,7 @@ public final class PatchPlacement {
         };
     }
 
-    private static PatchPlacement of(Chunk chunk, CellCentres centres, Locator locator) {
+    private static PatchGrouping of(Chunk chunk, CellCentres centres, Locator locator) {
         Box region = chunk.grouping().region();
         long[] groups = new long[centres.count()];
         for (int cell = 0; cell < groups.length; cell++) {
@@ -113,14 +113,14 @@ public final class PatchPlacement {
     }
 
     /** Takes each cell's one group, or {@link #OUTSIDE} if it lies outside the job's region. */
-    private static PatchPlacement of(Chunk chunk, long[] groupOfCell) {
+    private static PatchGrouping of(Chunk chunk, long[] groupOfCell) {
         int[] cells = new int[groupOfCell.length];
         int count = 0;
         for (int cell = 0; cell < cells.length; cell++) {
             cells[count] = cell;
             count += chunk.holdsSpace(groupOfCell[cell]) ? 1 : 0;
         }
-        PatchPlacement placement = new PatchPlacement(count == cells.length ? cells : Arrays.copyOf(cells, count));
+        PatchGrouping placement = new PatchGrouping(count == cells.length ? cells : Arrays.copyOf(cells, count));
         int[] sheet = new int[groupOfCell.length];
         long group = OUTSIDE;
         int localGroup = 0;
@@ -136,8 +136,8 @@ public final class PatchPlacement {
     }
 
     /** A cell in no region still belongs to the chunk, which counts it as scanned. */
-    private static PatchPlacement ofRegions(SpaceGroups.Regions regions, CellCentres centres, int[] cells) {
-        PatchPlacement placement = new PatchPlacement(cells);
+    private static PatchGrouping ofRegions(SpaceGroups.Regions regions, CellCentres centres, int[] cells) {
+        PatchGrouping placement = new PatchGrouping(cells);
         int[] depths = new int[centres.count()];
         for (int cell : cells) {
             YieldPoint.offer();
