@@ -70,7 +70,6 @@ public final class AdminServices {
                 .setVersion(catalog.view().version())
                 .setLagNanos(network.lag().toNanos())
                 .setTimeoutStretch((float) network.health().factor())
-                .setRebuilding(maintenance.repair().isRebuilding())
                 .setLargeJobsWaiting(cpu.largeJobsWaiting())
                 .build();
     }

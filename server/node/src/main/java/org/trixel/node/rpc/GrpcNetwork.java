@@ -22,8 +22,6 @@ import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
-import org.trixel.protocol.v1.ClientsGrpc;
-import org.trixel.protocol.v1.Empty;
 
 /**
  * The {@link PeerNetwork} over gRPC, with one connection to each peer, and the node's failure detector. There are no
@@ -43,7 +41,6 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final Dialer dialer;
     private final RpcRoutes routes;
     private final RepairRateLimiter repairRateLimiter;
-    private final RebuildingPeers rebuilding;
     private final Map<Member, NodeConnection> connections = new ConcurrentHashMap<>();
     private final Set<Member> beingChecked = ConcurrentHashMap.newKeySet();
     private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
@@ -71,11 +68,6 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         this.self = self;
         this.dialer = dialer;
         this.routes = routes;
-        this.rebuilding = new RebuildingPeers(
-                node -> call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance())
-                        .getRebuilding(),
-                dialer.health(),
-                task -> Thread.startVirtualThread(task));
         this.repairRateLimiter = new RepairRateLimiter(() -> repairBytesPerSecond
                 / Math.max(1, members.get().membersAt(self.site()).size()));
     }
@@ -142,16 +134,6 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         }
         check(member);
         return true;
-    }
-
-    @Override
-    public boolean isRebuilding(Member member) {
-        return rebuilding.contains(member);
-    }
-
-    @Override
-    public void noteIncomplete(Member member) {
-        rebuilding.check(member);
     }
 
     @Override

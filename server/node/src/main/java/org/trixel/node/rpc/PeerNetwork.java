@@ -28,17 +28,6 @@ public interface PeerNetwork {
     /** Whether the node has lately failed to answer. Only a hint: a wrong guess may cost time, never an answer. */
     boolean isSuspect(Member member);
 
-    /** Whether the node has lately said that it lacks much of its data. Only a hint, likewise. */
-    default boolean isRebuilding(Member member) {
-        return false;
-    }
-
-    /**
-     * Notes that a live node lacked something that it was asked for, so that it may be {@link #isRebuilding
-     * rebuilding}.
-     */
-    default void noteIncomplete(Member member) {}
-
     RepairRateLimiter repairRateLimiter();
 
     /** The delay that a shortage of processors at this node has lately added to a round trip. */

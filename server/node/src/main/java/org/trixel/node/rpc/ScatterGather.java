@@ -198,11 +198,7 @@ public final class ScatterGather<T> {
                 .filter(item -> !item.answered && item.askedBy.isEmpty())
                 .toList();
         switch (ended.failure) {
-            case null -> {
-                if (ended.offered.cardinality() < ended.items.size() && replicas.avoidsWhileRebuilding(ended.node)) {
-                    network.noteIncomplete(ended.node);
-                }
-            }
+            case null -> {}
             case TrixelException e
             when !e.code().isRefusal() -> {
                 LOG.debug("Node {} left {} items unanswered: {}", ended.node, left.size(), e.getMessage());

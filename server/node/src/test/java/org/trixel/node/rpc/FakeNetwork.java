@@ -16,8 +16,6 @@ public final class FakeNetwork implements PeerNetwork {
 
     public final RpcRoutes routes = new RpcRoutes();
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
-    final Set<Member> rebuilding = ConcurrentHashMap.newKeySet();
-    final Set<Member> incomplete = ConcurrentHashMap.newKeySet();
     final LocalHealth health = new LocalHealth();
 
     private final RepairRateLimiter repairRateLimiter;
@@ -52,16 +50,6 @@ public final class FakeNetwork implements PeerNetwork {
     @Override
     public RepairRateLimiter repairRateLimiter() {
         return repairRateLimiter;
-    }
-
-    @Override
-    public boolean isRebuilding(Member member) {
-        return rebuilding.contains(member);
-    }
-
-    @Override
-    public void noteIncomplete(Member member) {
-        incomplete.add(member);
     }
 
     @Override

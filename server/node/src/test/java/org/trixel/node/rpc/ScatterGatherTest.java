@@ -80,25 +80,6 @@ class ScatterGatherTest {
     }
 
     @Test
-    void nodesThatAreRebuildingAreSparedWhileOthersCanAnswer() {
-        network.rebuilding.addAll(List.of(A1, A2));
-        assertThat(run(Duration.ZERO, (_, items, answers) -> answer(items, items.size(), answers)))
-                .isEmpty();
-        assertThat(asked).containsExactly(B1);
-        assertThat(network.incomplete).isEmpty();
-    }
-
-    @Test
-    void nodesThatAreRebuildingAreAskedForWhatNoOtherHas() {
-        network.rebuilding.addAll(List.of(A1, A2));
-        List<Integer> left = run(
-                Duration.ZERO, (node, items, answers) -> answer(items, node.equals(A2) ? items.size() : 0, answers));
-        assertThat(left).isEmpty();
-        assertThat(used).containsExactlyInAnyOrderElementsOf(ITEMS);
-        assertThat(network.incomplete).contains(B1, B2).doesNotContain(A2);
-    }
-
-    @Test
     void whatIsSpreadComesHomeWhenTheOtherSiteFails() {
         isSpread = true;
         List<Integer> left = run(Duration.ZERO, (node, items, answers) -> {

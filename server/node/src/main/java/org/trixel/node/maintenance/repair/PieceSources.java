@@ -39,12 +39,6 @@ record PieceSources(PeerNetwork network, TileMap map, Predicate<Tile> mayCross)
         return reachable(tile, expected.batch().handoffNodes(tile).stream());
     }
 
-    /** A holder at this site may have fetched the piece already, and then it need not cross a link again. */
-    @Override
-    public boolean avoidsWhileRebuilding(Member node) {
-        return !network.isAtThisSite(node);
-    }
-
     private List<Member> reachable(Tile tile, Stream<Member> nodes) {
         return (mayCross.test(tile) ? nodes : nodes.filter(network::isAtThisSite)).toList();
     }

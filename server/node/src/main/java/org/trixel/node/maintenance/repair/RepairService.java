@@ -42,9 +42,6 @@ public final class RepairService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RepairService.class);
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
-    /** A node that lacks fewer pieces than this is worth asking, since it has nearly all. */
-    private static final int MIN_MISSING_WHILE_REBUILDING = 256;
-
     private final Catalog catalog;
     private final LocalPieces pieces;
     private final ExpectedPieces expectedPieces;
@@ -69,9 +66,6 @@ public final class RepairService implements AutoCloseable {
      */
     private volatile List<ExpectedPiece> inFlight = List.of();
 
-    private volatile boolean hasScanned;
-    private volatile boolean isRebuilding = true;
-
     public RepairService(
             Member self,
             Catalog catalog,
@@ -91,14 +85,9 @@ public final class RepairService implements AutoCloseable {
         pieces.onLoss(antiEntropyScan::noteLoss);
         Scrubber scrubber = new Scrubber(expectedPieces, pieces, replay, this::review);
         threads = List.of(
-                loop("anti-entropy-scan", delay, () -> whenDue(antiEntropyScan.due(), this::scan)),
+                loop("anti-entropy-scan", delay, () -> whenDue(antiEntropyScan.due(), antiEntropyScan::run)),
                 loop("re-replication", delay, () -> whenDue(fetchDue, this::fetch)),
                 loop("scrubber", delay, scrubber::restAndScrub));
-    }
-
-    /** True from this node's start until it is first known to have nearly all its pieces. */
-    public boolean isRebuilding() {
-        return isRebuilding;
     }
 
     /** The pieces that this node lacks at a version; empty if it cannot tell in time. */
@@ -154,20 +143,6 @@ public final class RepairService implements AutoCloseable {
         });
     }
 
-    private void scan() {
-        // A scan of a catalog that is still empty or old says nothing about the disk.
-        boolean isCurrent = catalog.isReady();
-        antiEntropyScan.run();
-        hasScanned = hasScanned || isCurrent;
-        checkRebuilt();
-    }
-
-    private void checkRebuilt() {
-        if (isRebuilding && hasScanned && missingPieces.total().pieces() < MIN_MISSING_WHILE_REBUILDING) {
-            isRebuilding = false;
-        }
-    }
-
     private void review(DatasetId dataset, StoredBatch batch) {
         if (missingPieces.isEmpty()) {
             sitePeerTimeout.progressed();
@@ -208,7 +183,6 @@ public final class RepairService implements AutoCloseable {
             }
         });
         ofSupplements.flush();
-        checkRebuilt();
         if (!missingPieces.isEmpty()) {
             InterruptibleWaits.sleep(RETRY_PAUSE);
             fetchDue.release();
