@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.v1.Command;
+import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tiling;
 import org.trixel.protocol.v1.TimeRangeProto;
 
@@ -134,6 +135,10 @@ record Mutation(List<FieldDescriptor> path, Operator operator) {
     private static Object later(Object value, int step) {
         long millis = step * Tiling.DEFAULT.bucketMillis();
         return switch (value) {
+            // The state machine skips a job whose id is not valid, so many jobs need many valid ids.
+            case String text
+            when JobId.isValid(text) ->
+                text.substring(0, 28) + "%08x".formatted(Integer.parseUnsignedInt(text.substring(28), 16) + step);
             case String text -> text + step;
             case Number number -> numberLike(number, number.longValue() + step);
             case TimeRangeProto range ->
