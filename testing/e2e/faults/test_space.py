@@ -146,6 +146,15 @@ def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, we
     disks.fill(*names)
     federation.check(MAIN_JOB)
     eventually(lambda: all(map(disks.free, names)), "the nodes have dropped their ballast")
+
+    # A write may have failed before the ballast went, and then Ratis needs a moment to start again.
+    def two_voters_write_their_logs():
+        if all(map(disks.has_preallocated_log, names[:2])):
+            return True
+        federation.check(MAIN_JOB)
+        return False
+
+    eventually(two_voters_write_their_logs, "the two voters are writing their logs", 60)
     assert not cluster.times_logged("It will not vote"), "a voter carries on in the room of its ballast"
 
     # Now the other program also takes the room that two of the nodes have made for themselves.

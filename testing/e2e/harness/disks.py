@@ -54,6 +54,12 @@ class SmallDisks:
     def free(self, name):
         return shutil.disk_usage(self.folders[name]).free
 
+    def has_preallocated_log(self, name):
+        """Ratis sets a megabyte aside when it writes its log, and gives it back when it stops."""
+        with contextlib.suppress(FileNotFoundError):
+            return any(log.stat().st_size >= MIB for log in self.folders[name].glob("catalog/**/log_inprogress_*"))
+        return False
+
 
 def _mount(folder, size):
     done = subprocess.run(
