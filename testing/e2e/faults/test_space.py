@@ -149,10 +149,9 @@ def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, we
 
     # A write may have failed before the ballast went, and then Ratis needs a moment to start again.
     def two_voters_write_their_logs():
-        if all(map(disks.has_preallocated_log, names[:2])):
-            return True
+        before = [disks.preallocated_log_time(name) for name in names[:2]]
         federation.check(MAIN_JOB)
-        return False
+        return all(0 < then < disks.preallocated_log_time(name) for name, then in zip(names[:2], before, strict=True))
 
     eventually(two_voters_write_their_logs, "the two voters are writing their logs", 60)
     assert not cluster.times_logged("It will not vote"), "a voter carries on in the room of its ballast"

@@ -112,7 +112,7 @@ public final class MembershipManager implements AutoCloseable {
             return;
         }
         if (supervisor.isOutOfRoom()) {
-            LOG.warn("The disk of {} is full. It will not vote until there is room.", node.self());
+            supervisor.reportFullDisk();
             supervisor.close();
             return;
         }

@@ -54,6 +54,7 @@ final class VoterSupervisor implements AutoCloseable {
     private final Runnable makeRoom;
     private int triesToBind;
     private boolean unfit;
+    private boolean hasReportedFullDisk;
     /** A seat that has just been drawn has no log that could be at fault if Ratis fails to start. */
     private boolean seatIsUnused;
 
@@ -84,15 +85,24 @@ final class VoterSupervisor implements AutoCloseable {
                 .mapToLong(Description::getAskerAcknowledged)
                 .reduce(node.replica().head().getAcknowledgedOrDefault(seat.id(), -1), Math::max);
         Bootstrap bootstrap = node.identity().bootstrap().orElseThrow();
-        if (lacks(FREE_BYTES_TO_START) || !reachCheckpoint(bootstrap, seatFolder) || !canBind()) {
+        if (lacks(FREE_BYTES_TO_START)) {
+            // A replica that has only stalled, with room on its disk, is about to go on.
+            if (freeBytes() < FREE_BYTES_TO_START) {
+                reportFullDisk();
+            }
+            return Verdict.UNDECIDED;
+        }
+        if (!reachCheckpoint(bootstrap, seatFolder) || !canBind()) {
             return Verdict.UNDECIDED;
         }
         try {
             node.setVoter(RaftVoter.start(settings, bootstrap, seat, seatFolder, node.replica(), acknowledged));
             seatIsUnused = false;
+            hasReportedFullDisk = false;
             return Verdict.SOUND;
         } catch (IOException e) {
             if (freeBytes() < FREE_BYTES_TO_START) {
+                reportFullDisk();
                 return Verdict.UNDECIDED;
             }
             String reason = String.valueOf(Throwables.getRootCause(e).getMessage());
@@ -112,6 +122,14 @@ final class VoterSupervisor implements AutoCloseable {
     /** Ratis must not run on a full disk: asked for a vote, it would replace the file of its term with an empty one. */
     boolean isOutOfRoom() {
         return lacks(FREE_BYTES_TO_GO_ON);
+    }
+
+    /** Logs why this node does not vote, once until Ratis next starts. */
+    void reportFullDisk() {
+        if (!hasReportedFullDisk) {
+            LOG.warn("The disk of {} is full. It will not vote until there is room.", node.self());
+        }
+        hasReportedFullDisk = true;
     }
 
     /** Forgets the verdict, since the node has a new disk incarnation. */
