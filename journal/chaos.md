@@ -257,3 +257,17 @@ The slowest recovery took 86 s, after a wipe during another site's outage. The s
 
 Not covered: loss of power, full disks, clock skew, log entries over 3 MiB, a parent budget that is known to be full, and a newcomer's two-minute timeout. In a trial on three
 nodes, one `status` that was asked without waiting said that the federation was not fully replicated. The cause was not found.
+
+## 2027-01-05: after the reshaping
+
+An independent check wrote its own workload and checker, with 8 clients on 3 x 5 processes, 40, 80 and 120 ms apart. At a967abd it made 33 faults in 30 minutes: wipes, partitions, kills, freezes,
+a rollback and corruption, beside a widening, splits, a drain and compaction. There were 1,389 ingests and 2,898 answers compared. **No promise was broken.** We ran 15 of its scenarios again at 216db1a, with
+1,154 answers compared, and none was either. (Its last audit then asked three times for a version that only the first run had reached, and was rightly refused.)
+
+It found four things, all still to do:
+
+- A job needs every piece of a batch that overlaps its time, even if all that batch's cells at that time have been replaced. With every holder of such a piece lost, which is beyond the promise,
+  12 jobs failed with `DATA_UNAVAILABLE` though their cells had been ingested again.
+- Once, with a site and two more nodes frozen, a wiped site repaired at a twentieth of its usual pace, though live nodes had most of its pieces.
+- At a wiped site that was cut off, or whose sources were frozen, jobs failed up to 17 s after their `--timeout`.
+- Once, 8 s after a rebuild, a megabyte crossed the links while all jobs' counters were 0. We do not know what it was.

@@ -46,14 +46,34 @@ Two small ones: a repeated removal gathers no proofs, and a drain wakes the one 
 - That the refill was no problem, since run 1 needed 87 s for it. A quicker run ingests and widens more before the wipe. Run 3 lacked 7,000 to 13,000 pieces and rims on each wiped node.
 - That a quicker drain shortens the run. It only brings the next `add-node` forward.
 
+## The refill after the wipe
+
+In run 4, four nodes still lacked thousands of pieces 180 s after their restart. Two changes brought that to between 110 and 175 s.
+
+- **Retries are batched.** Each call's leftovers used to be divided among all nodes again, so at a wiped site the calls multiplied at every try. They now wait up to a second for the other calls to end.
+- **A holder serves copies in slices of 250 ms** rather than 10. Each slice wakes two threads, which takes a starved machine tens of milliseconds.
+
+Lowering the priority of the optimising compiler's threads gained nothing.
+
+## Asking rebuilding nodes last
+
+Wiped nodes used twice the processor time of the others, much of it on calls. We guessed that jobs were to blame, which ask both wiped holders before they turn to another site.
+So in 4f2603e a node said in its answer to a ping that it lacked many pieces, and the others then asked it last.
+
+| seconds until whole, after the wiped nodes' start | without | with |
+|---|---|---|
+| One after the other, on a busy machine | 173 | 144 |
+| Side by side | 138 | 145 |
+
+**The guess was wrong, and we removed it.** Wiped nodes stayed nearly as busy, and a profile with the change showed why: 43% of their time was the compilers' and the JVM's own, and 8% was repair.
+The repair thread gets about a hundredth of a core, beside ten others that can run. An independent reader also found two hazards in the change. Admission did not know of it, so a job near its limit on bytes
+between sites could have failed after it had begun. And a node with a full disk could have been avoided for ever.
+
 ## Left to do
 
-- **The test still fails, in the refill after the wipe.** Run 4 began the wipe 300 s sooner than run 1, but 180 s after the restart four nodes still lacked 800 to 4,400 of 7,000 to 12,000 pieces and rims.
-  Copies came in bursts, with pauses of 40 s. In two thread dumps, the refill was waiting for a holder's reply, beside six or seven lanes that were exchanging rims. We infer, and have not shown,
-  that wiped nodes get their pieces first, then take jobs for which they lack the rims, and that those extractions crowd out the copying: both run as upkeep, in `PieceWork`.
-  A node could leave such a tile to a holder that has the rim stored.
-- In run 4, a job with a quantile and a reach of 1,200 km hung for 180 s during that refill. The slowest job of run 3 took 76 s, and of run 1, without `RimPrefetch`, 93 s. We have not ruled that change out.
-- In run 2, writes to the catalog twice stalled for 30 to 50 s while slots moved, and voters restarted Ratis. We did not find why, and saw no such stall in the first 450 s of run 3.
-- A busy node had 30 runnable threads in a quarter of a core, and Linux shares that equally among compilers, scans and Raft. We did not try thread priorities.
+- A page of 4,096 pieces takes up to eight rounds of calls, one after the other, and the next page waits for its slowest.
+- Choosing whom to ask for each piece is half of the repair thread's time.
+- A quantile with a wide exchanged halo fetches it again in every pass, and its progress shows 100% from the end of the first. Twice, such a job was not done in 180 s during the refill.
+- In run 2, writes to the catalog twice stalled for 30 to 50 s while slots moved, and voters restarted Ratis. We did not find why, and have not seen it since.
 - After a widening, each split, move and merge leaves rims to be gathered anew, and the federation is not `fully_replicated` meanwhile.
 - A cell that several tiles' rims need is still sent once for each.

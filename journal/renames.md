@@ -19,6 +19,17 @@ Javadoc. Tests now hold the result: no package cycles, no name twice, no product
 | No interface for redundancy | One policy for where to write, what is safe and where to rebuild from | Each of the three already has one home: `TileMap`, `CopyRule` and `PieceSources`. An interface would only forward, and could not hide what parity would change: the meaning of a piece, a receipt and a local scan. |
 | The Vector API still loads through a JDK internal. | `--add-modules` | [It would nearly double the cost of a node's start.](vector-module.md) |
 
+## Before and after
+
+| | bae3845 | 216db1a |
+|---|---|---|
+| The main job on one node with 8 cores, M cells/s a core; three runs each, in turn | 1,133, 1,331, 1,173 | 1,287, 1,247, 1,192 |
+| The same on 3 sites with delays, s; four runs each, in turn, on another machine | 0.088, 0.160, 0.085, 0.210 | 0.160, 0.137, 0.209, 0.136 |
+| Java test methods; Python test functions | 791; 336 | 822; 341 |
+| A whole run, with the real files | | 1,420 Java cases, with only the simulation's opt-in replay skipped; 601 Python cases, none skipped |
+
+The runs with delays vary twofold within each commit, probably with the round trip to the catalog's leader, so they show little. `./trixel test fast` takes 93 s on 16 cores after an edit in `node`, and 128 s if all must be compiled.
+
 ## What it found
 
 - **`LogFuzzTest` could not start**, since a kind of command had been added without a sample. No full run had been made since.

@@ -122,9 +122,37 @@ The violation on 8 cores was a bug of its own: `split` exited with 2, as for bad
 - That lazy compilation suits every `run`. A large CSV file took 5.4 s instead of 4.2, so only NetCDF results get it.
 - That more flags would make commands cheaper. Without verification, epoll or picocli's extras, they cost the same.
 
+## Later runs
+
+The work went on in [the catalog under starvation](starved-catalog.md), [a node's warm-up](node-warm-up.md) and [start](node-start.md), [commands](short-commands.md) and
+[the test's chain of waits](critical-path.md), which have runs of their own. These are the latest, with the test's faults and seed. We leave out those that were only for profiling or were cut short.
+*Pinned* is on a 32-core EPYC. `./trixel chaos` is the test's command without its limit of 600 s.
+
+| code | cores | run as | outcome |
+|---|---|---|---|
+| a31ba27 | 4 pinned, the rest busy | the test | **Not done in 600 s** |
+| With batched retries | The same | `./trixel chaos` | **Not whole 185 s after the wipe** |
+| a862cb1 | The same | The same | Every promise held, in 750 s |
+| bae3845 | 4 pinned, the rest lightly used | the test | **Not done in 600 s**; in the last audit |
+| 7c95ce7, with extra logging | 4 pinned, the rest busy | `./trixel chaos` | Held, in 696 s |
+| With [rebuilding nodes asked last](critical-path.md#asking-rebuilding-nodes-last) | The same | The same | Held, in 714 s |
+| 37fbce7, which has that change | The same | The same | 649 s, and **one job was not done in 180 s** |
+| 37fbce7, with it switched off | The same, at the same time | The same | Held, in 735 s |
+| 216db1a | 4 pinned, the rest idle | the test | **Passed, in 527 s** |
+| 216db1a | A VM of 4 | the test | **Not done in 600 s**; the audit had just ended |
+| 216db1a | A VM of 8 | the test | **Passed, in 319 s** |
+
+The one pass on four cores is no cure: that code does the same work as bae3845, and the machine was quieter. The unfinished job was a quantile that exchanged a halo of 915 km. Its client knew only the
+site that was wiped, so it stood still for some 70 s, and it was past its first pass when the workload gave up.
+
+**The rest of the suite** ran at 216db1a on ten VMs of 4 cores, without the real files. The Java tests passed in 16 minutes, and all Python tests but one.
+`test_disks_that_another_program_fills_to_the_last_byte` filled a disk for the second time while Ratis was still restarting from the first, and then waited for Ratis to free its log's preallocated megabyte.
+An independent reader agreed that the test raced its own set-up. It now waits until those voters write their logs. A node that declined to start Ratis on a full disk was silent, and now says so;
+no test provokes that case on purpose.
+
 ## Left to do
 
-- **The test still fails on 4 cores.** Nodes and commands must become cheaper, and the catalog's leader must keep working when it is starved. Do not lengthen the test's limit.
-- A repeat of a piece that a holder has is written again, to keep pieces write-once, so an ingest that waits for copies wears its holders' disks.
-- Each of a tile's six holders still gathers its own rim, and `halo: exchange` makes calls tile by tile.
-- A drain moves at most 256 slots a round to a node, however small they are, and every round makes nodes survey all they hold.
+- **The chaos test does not reliably pass on 4 cores.** It must become about a fifth quicker there. The profile is flat: the JIT compilers take 40% of the nodes' time, over 20,000 methods in each JVM, and commands take a
+  third of the cores. Do not lengthen the test's limit.
+- The whole suite has not been run on one small machine in one go.
+- Each round of a drain moves at most 256 slots to a node, however small they are, and makes nodes compare all that they hold with the catalog.
