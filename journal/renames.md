@@ -43,6 +43,8 @@ A reader who had only the class names, their opening Javadoc and the documents f
 `RepairService` on, but had to guess how a wiped node gets there. They also found ten contradictions, the worst being the order of a job's admission, and a dozen words with two senses.
 We mended the chain and the contradictions, and renamed six more classes. The second senses are now in the glossary, rather than renamed away.
 
+A second reader, given the mended text, followed all three and could say what every class does. They still guessed at a few links, such as who calls `ExpectedPiecePages` and who starts `JobLeaseRenewer`.
+
 ## What went wrong
 
 **Names in strings do not follow a rename.** The simulation's `Rewriter` silently stopped rewriting two classes, which cost it its determinism, and `bench peers` would have started a class that no longer
