@@ -29,6 +29,7 @@ Javadoc. Tests now hold the result: no package cycles, no name twice, no product
 | A whole run, with the real files | | 1,420 Java cases, with only the simulation's opt-in replay skipped; 601 Python cases, none skipped |
 
 The runs with delays vary twofold within each commit, probably with the round trip to the catalog's leader, so they show little. `./trixel test fast` takes 93 s on 16 cores after an edit in `node`, and 128 s if all must be compiled.
+On 32 cores it took 69 s with nothing to compile, and **181 s** once, as the first run after other builds. So it keeps to two minutes only when little must be compiled.
 
 ## What it found
 
