@@ -104,3 +104,10 @@ paths of their time, so read them with [the table of old and new names](renames.
 | [suite-time](suite-time.md) | How does the suite fit in 25 minutes? |
 | [small-machines](small-machines.md), [critical-path](critical-path.md) | Does it pass on four cores, and what does the chaos test wait for there? |
 | [renames](renames.md) | How was the code reshaped, and what were things called before? |
+
+## Bugs
+
+One page for each bug: how it showed, what caused it, how it was fixed and which test shows it. Those still open are in [the README](../README.md#known-issues).
+
+| page | bug |
+|---|---|
