@@ -97,6 +97,7 @@ paths of their time, so read them with [the table of old and new names](renames.
 | page | question |
 |---|---|
 | [reference](reference.md) | How are answers checked? |
+| [promises](promises.md) | What was promised at `1cf62f64`? A frozen list, to which the checks under faults refer by number. |
 | [chaos](chaos.md) | How are the promises checked under faults? |
 | [simulation](simulation.md), [simulation-determinism](simulation-determinism.md) | How does the real code run in virtual time, and why did it twice not repeat? |
 | [local-cluster](local-cluster.md) | How does a federation run on one machine? |
