@@ -112,3 +112,5 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 
 | page | bug |
 |---|---|
+| [b28-any-user-erases-history](b28-any-user-erases-history.md) | Any user could erase old versions, drop datasets and remove nodes. |
+| [b29-any-user-uses-up-splits](b29-any-user-uses-up-splits.md) | Any user could use up all splits, for good. |

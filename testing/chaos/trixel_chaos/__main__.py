@@ -82,7 +82,11 @@ def _federation(sites, parser):
         parser.error("write --site NAME=URL,URL")
     urls = {name: urls.split(",") for name, urls in (site.split("=", 1) for site in sites)}
     return Federation(
-        os.environ["TRIXEL_TOKEN"], os.environ["TRIXEL_URL"].split(","), urls, os.environ.get("TRIXEL_LOADER_TOKEN", "")
+        os.environ["TRIXEL_TOKEN"],
+        os.environ["TRIXEL_URL"].split(","),
+        urls,
+        os.environ.get("TRIXEL_LOADER_TOKEN", ""),
+        os.environ.get("TRIXEL_OPERATOR_TOKEN", ""),
     )
 
 

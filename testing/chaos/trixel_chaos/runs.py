@@ -27,7 +27,11 @@ def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, flood=None, 
         urls = {site: [cluster.node(name)["url"] for name in names] for site, names in sites.items()}
         env = cluster.env()
         federation = Federation(
-            env["TRIXEL_TOKEN"], [node["url"] for node in cluster.nodes()], urls, env["TRIXEL_LOADER_TOKEN"]
+            env["TRIXEL_TOKEN"],
+            [node["url"] for node in cluster.nodes()],
+            urls,
+            env["TRIXEL_LOADER_TOKEN"],
+            env["TRIXEL_OPERATOR_TOKEN"],
         )
         workload = Workload(federation, history, seed)
         operators = Operators(mode, workload, cluster)

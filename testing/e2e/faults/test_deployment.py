@@ -34,8 +34,8 @@ def test_configured_nodes_bootstrap_a_federation_and_another_joins(tmp_path):
         "configure", hosts, "-o", tmp_path / "out", data="data", port=port, allow_small=True, keep_versions="30d"
     ).succeeded()
     exports = (tmp_path / "out/lima.env").read_text()
-    assert "LOADER" not in exports
-    exports += (tmp_path / "out/loader.token.env").read_text()
+    assert "LOADER" not in exports and "OPERATOR" not in exports
+    exports += (tmp_path / "out/loader.token.env").read_text() + (tmp_path / "out/operator.token.env").read_text()
     env = dict(word.split("=", 1) for word in shlex.split(exports) if "=" in word)
 
     nodes = []
@@ -56,6 +56,7 @@ def test_configured_nodes_bootstrap_a_federation_and_another_joins(tmp_path):
         eventually(whole, "the three nodes have bootstrapped their federation")
         assert trixel("status", json=True, env=env).json()["survives"] == "the loss of one whole site"
         eventually(lambda: trixel("retention", json=True, env=env).json()["keep_versions"] == "30d", "it is set")
+        assert trixel("retention", keep_jobs="2d", json=True, env=env).json()["keep_jobs"] == "2d"
 
         assert "trixel configure" in trixel("member", "join", "oslo", "127.0.77.4", folder=tmp_path).failed()
         trixel("member", "join", "oslo", "127.0.77.4", folder=tmp_path / "out", weight=3).succeeded()
@@ -67,6 +68,8 @@ def test_configured_nodes_bootstrap_a_federation_and_another_joins(tmp_path):
             return whole() and (last["name"], last["weight"]) == ("oslo-2", 3) and last["slots"] > 0
 
         eventually(has_joined, "the new node has joined")
+        secrets = [*(tmp_path / "out").glob("*.env"), *(tmp_path / "out").glob("*/*.key")]
+        assert [file for file in secrets if file.stat().st_mode & 0o077] == []
     finally:
         for node in nodes:
             node.kill()

@@ -38,6 +38,7 @@ class RawConnection:
         self._tokens = [
             ("authorization", f"Bearer {cluster.env()['TRIXEL_TOKEN']}"),
             ("trixel-loader-token", cluster.env()["TRIXEL_LOADER_TOKEN"]),
+            ("trixel-operator-token", cluster.env()["TRIXEL_OPERATOR_TOKEN"]),
         ]
         self._outcomes = {}
         self.http2 = h2.connection.H2Connection()

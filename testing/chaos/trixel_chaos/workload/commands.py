@@ -35,6 +35,7 @@ class Federation:
     urls: list[str]
     sites: dict[str, list[str]]
     loader_token: str = ""
+    operator_token: str = ""
 
     def meet(self, nodes):
         """From now on clients know these nodes of `cluster.json`, and no others."""
@@ -72,7 +73,11 @@ class Commands:
     def execute(self, command):
         kill_after = command.get("kill_after")
         loader_token = "" if command.get("streamed") else self.federation.loader_token
-        tokens = {"TRIXEL_TOKEN": self.federation.token, "TRIXEL_LOADER_TOKEN": loader_token}
+        tokens = {
+            "TRIXEL_TOKEN": self.federation.token,
+            "TRIXEL_LOADER_TOKEN": loader_token,
+            "TRIXEL_OPERATOR_TOKEN": self.federation.operator_token,
+        }
         process = subprocess.Popen(
             [REPOSITORY / "trixel", *command["arguments"]],
             env=os.environ | tokens | {"TRIXEL_URL": ",".join(command["urls"])},

@@ -71,6 +71,7 @@ public record NodeConfig(
             String sealKey,
             String tokenSha256,
             String loaderTokenSha256,
+            @Nullable String operatorTokenSha256,
             @Nullable Integer tileLevel,
             @Nullable String bucket,
             @Nullable Long maxResultBytes,
@@ -180,7 +181,8 @@ public record NodeConfig(
                         folder.resolve(required("seal_key", file.sealKey()))),
                 new TokenHashes(
                         required("token_sha256", file.tokenSha256()),
-                        required("loader_token_sha256", file.loaderTokenSha256())),
+                        required("loader_token_sha256", file.loaderTokenSha256()),
+                        Objects.requireNonNullElse(file.operatorTokenSha256(), "")),
                 new JobLimits(
                         Objects.requireNonNullElse(file.maxResultBytes(), JobLimits.DEFAULT.resultBytes()),
                         Objects.requireNonNullElse(file.maxCrossSiteBytes(), JobLimits.DEFAULT.crossSiteBytes())),
@@ -205,6 +207,7 @@ public record NodeConfig(
                         credentials.sealKey().toString(),
                         tokens.token(),
                         tokens.loaderToken(),
+                        tokens.operatorToken(),
                         members.initialMembers().tiling().level(),
                         Durations.format(members.initialMembers().tiling().bucketMillis()),
                         limits.resultBytes(),

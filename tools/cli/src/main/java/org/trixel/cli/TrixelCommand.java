@@ -59,6 +59,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "  TRIXEL_USER   Whose share of the federation jobs use (default: your login name).",
             "  TRIXEL_TOKEN  The federation's token.",
             "  TRIXEL_LOADER_TOKEN  A bulk loader's second token, to cut pieces in the client.",
+            "  TRIXEL_OPERATOR_TOKEN  An operator's, to change members or settings, split or drop.",
             "  TRIXEL_HEAP   This command's heap (default: 1g).",
             "  TRIXEL_LOG    Logs to standard error at this level: warn, info or debug.",
             "  TRIXEL_LOG_FILE  A node logs to this file instead, and rotates it.",

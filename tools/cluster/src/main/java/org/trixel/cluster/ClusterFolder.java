@@ -98,6 +98,10 @@ record ClusterFolder(Path root) {
         return secrets().resolve("loader-token");
     }
 
+    Path operatorTokenFile() {
+        return secrets().resolve("operator-token");
+    }
+
     Path logs() {
         return root.resolve("logs");
     }
@@ -124,7 +128,11 @@ record ClusterFolder(Path root) {
     }
 
     ClientTokens tokens() {
-        return new ClientTokens(readToken(tokenFile()), Optional.of(readToken(loaderTokenFile())));
+        return new ClientTokens(
+                readToken(tokenFile()),
+                Optional.of(readToken(loaderTokenFile())),
+                // A cluster from before there was an operator's token has none.
+                Optional.of(operatorTokenFile()).filter(Files::exists).map(ClusterFolder::readToken));
     }
 
     private static AccessToken readToken(Path file) {

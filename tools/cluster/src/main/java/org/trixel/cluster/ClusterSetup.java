@@ -5,7 +5,6 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +38,9 @@ final class ClusterSetup {
         var authority = new CertificateAuthority();
         authority.saveTo(folder.secrets());
         TokenHashes tokens = TokenHashes.of(
-                writeNewToken(authority, folder.tokenFile()), writeNewToken(authority, folder.loaderTokenFile()));
+                writeNewToken(authority, folder.tokenFile()),
+                writeNewToken(authority, folder.loaderTokenFile()),
+                writeNewToken(authority, folder.operatorTokenFile()));
 
         // Asking for a small cluster is how its nodes are told that they may start.
         boolean allowSmall = !CopyRule.of(federation).isFullSize();
@@ -71,8 +72,7 @@ final class ClusterSetup {
 
     private static AccessToken writeNewToken(CertificateAuthority authority, Path file) throws IOException {
         AccessToken token = authority.newToken();
-        Files.writeString(file, token.text());
-        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+        PrivateFolders.write(file, token.text());
         return token;
     }
 

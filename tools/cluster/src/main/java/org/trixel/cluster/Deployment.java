@@ -27,6 +27,7 @@ import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.ClientTokens;
 import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.security.PrivateFolders;
 import org.trixel.protocol.security.TokenHashes;
 
 /**
@@ -39,6 +40,8 @@ import org.trixel.protocol.security.TokenHashes;
 public record Deployment(Federation federation, Path data, RetentionPolicy retention, boolean allowSmall) {
     /** Apart from the sites' files, which every user gets. No site has a dot in its name. */
     public static final String LOADER_ENVIRONMENT = "loader.token.env";
+
+    public static final String OPERATOR_ENVIRONMENT = "operator.token.env";
 
     private static final String CONFIG = "node.yaml";
 
@@ -90,17 +93,21 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             authority.saveTo(folder);
             AccessToken token = authority.newToken();
             AccessToken loaderToken = authority.newToken();
+            AccessToken operatorToken = authority.newToken();
             for (Member member : federation.members()) {
-                writeNode(member, authority, TokenHashes.of(token, loaderToken), folder.resolve(member.name()));
+                writeNode(
+                        member,
+                        authority,
+                        TokenHashes.of(token, loaderToken, operatorToken),
+                        folder.resolve(member.name()));
             }
             BootstrapPermit.beside(folder.resolve(
                                     InitialVoters.bootstrapNode(federation).name())
                             .resolve(CONFIG))
                     .issue();
             writeEnvironments(folder, federation.members(), token);
-            Files.writeString(
-                    folder.resolve(LOADER_ENVIRONMENT),
-                    "export %s=%s\n".formatted(ClientTokens.LOADER_VARIABLE, loaderToken.text()));
+            writeExport(folder.resolve(LOADER_ENVIRONMENT), ClientTokens.LOADER_VARIABLE, loaderToken);
+            writeExport(folder.resolve(OPERATOR_ENVIRONMENT), ClientTokens.OPERATOR_VARIABLE, operatorToken);
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot write to %s: %s", folder, e).causedBy(e);
         }
@@ -164,9 +171,13 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
         return AccessToken.parse(Files.readString(environment).replaceFirst("(?s).*TRIXEL_TOKEN=(\\S*).*", "$1"));
     }
 
+    private static void writeExport(Path file, String variable, AccessToken token) throws IOException {
+        PrivateFolders.write(file, "export %s=%s\n".formatted(variable, token.text()));
+    }
+
     private static void writeEnvironments(Path folder, List<Member> members, AccessToken token) throws IOException {
         for (String site : members.stream().map(Member::site).distinct().toList()) {
-            Files.writeString(folder.resolve(site + ".env"), environment(members, site, token));
+            PrivateFolders.write(folder.resolve(site + ".env"), environment(members, site, token));
         }
     }
 

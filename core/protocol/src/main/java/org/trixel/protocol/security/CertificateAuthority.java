@@ -8,7 +8,6 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
@@ -97,7 +96,7 @@ public final class CertificateAuthority {
     }
 
     public void saveTo(Path folder) throws IOException {
-        writePrivately(
+        PrivateFolders.write(
                 folder.resolve(KEY_FILE), pem("PRIVATE KEY", key.getEncoded()) + pem("CERTIFICATE", certificate));
     }
 
@@ -128,11 +127,12 @@ public final class CertificateAuthority {
                 folder.resolve(node + ".pem"),
                 folder.resolve(node + ".key"),
                 folder.resolve("seal.key"));
-        Files.createDirectories(folder);
+        PrivateFolders.create(folder);
         Files.writeString(files.authority(), pem("CERTIFICATE", certificate));
         Files.writeString(files.certificate(), pem("CERTIFICATE", nodeCertificate) + pem("CERTIFICATE", certificate));
-        writePrivately(files.key(), pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
-        writePrivately(files.sealKey(), sealKey() + "\n");
+        PrivateFolders.write(
+                files.key(), pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
+        PrivateFolders.write(files.sealKey(), sealKey() + "\n");
         return files;
     }
 
@@ -141,12 +141,6 @@ public final class CertificateAuthority {
         return Hashing.hmacSha256(((RSAPrivateKey) key).getPrivateExponent().toByteArray())
                 .hashString("Trixel seal key", StandardCharsets.UTF_8)
                 .toString();
-    }
-
-    private static void writePrivately(Path file, String text) throws IOException {
-        Files.deleteIfExists(file);
-        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        Files.writeString(file, text);
     }
 
     private interface Extensions {

@@ -11,33 +11,36 @@ import org.trixel.model.error.TrixelException;
  *
  * @param token every client has it
  * @param loaderToken a bulk loader has this one too, which lets it cut and commit pieces itself
+ * @param operatorToken an operator has this one too, which lets it do what cannot be undone, and change settings
  */
-public record ClientTokens(AccessToken token, Optional<AccessToken> loaderToken) {
+public record ClientTokens(AccessToken token, Optional<AccessToken> loaderToken, Optional<AccessToken> operatorToken) {
     public static final String TOKEN_VARIABLE = "TRIXEL_TOKEN";
     public static final String LOADER_VARIABLE = "TRIXEL_LOADER_TOKEN";
+    public static final String OPERATOR_VARIABLE = "TRIXEL_OPERATOR_TOKEN";
 
-    /** Without a loader's token. */
+    /** Without a loader's or an operator's token. */
     public static ClientTokens of(AccessToken token) {
-        return new ClientTokens(token, Optional.empty());
+        return new ClientTokens(token, Optional.empty(), Optional.empty());
     }
 
     /** An empty variable counts as unset. */
     public static ClientTokens fromEnvironment(Map<String, String> environment) {
         return new ClientTokens(
                 AccessToken.parse(environment.getOrDefault(TOKEN_VARIABLE, "")),
-                Optional.ofNullable(environment.get(LOADER_VARIABLE))
-                        .filter(text -> !text.isBlank())
-                        .map(ClientTokens::parseLoaderToken));
+                furtherToken(environment, LOADER_VARIABLE),
+                furtherToken(environment, OPERATOR_VARIABLE));
     }
 
-    private static AccessToken parseLoaderToken(String text) {
+    private static Optional<AccessToken> furtherToken(Map<String, String> environment, String variable) {
         try {
-            return AccessToken.parse(text);
+            return Optional.ofNullable(environment.get(variable))
+                    .filter(text -> !text.isBlank())
+                    .map(AccessToken::parse);
         } catch (TrixelException _) {
             throw new TrixelException(
                     ErrorCode.BAD_TOKEN,
-                    "%s does not hold a Trixel token. Unset it, or ask your federation's operator for the loader's token.",
-                    LOADER_VARIABLE);
+                    "%s does not hold a Trixel token. Unset it, or ask your federation's operator for the right one.",
+                    variable);
         }
     }
 
@@ -46,6 +49,7 @@ public record ClientTokens(AccessToken token, Optional<AccessToken> loaderToken)
         Map<String, String> variables = new LinkedHashMap<>();
         variables.put(TOKEN_VARIABLE, token.text());
         loaderToken.ifPresent(loader -> variables.put(LOADER_VARIABLE, loader.text()));
+        operatorToken.ifPresent(operator -> variables.put(OPERATOR_VARIABLE, operator.text()));
         return variables;
     }
 }

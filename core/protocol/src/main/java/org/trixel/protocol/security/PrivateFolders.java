@@ -3,6 +3,7 @@ package org.trixel.protocol.security;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /**
@@ -16,5 +17,14 @@ public final class PrivateFolders {
     public static Path create(Path folder) throws IOException {
         return Files.setPosixFilePermissions(
                 Files.createDirectories(folder), PosixFilePermissions.fromString("rwx------"));
+    }
+
+    /** Writes a token or a key for its owner alone, as a copy of the file will be too. Replaces it atomically. */
+    public static void write(Path file, String secret) throws IOException {
+        Path draft = file.resolveSibling("." + file.getFileName() + ".new");
+        Files.deleteIfExists(draft);
+        Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(draft, secret);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

@@ -21,6 +21,8 @@ public final class TlsContexts {
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
     public static final Metadata.Key<String> LOADER_TOKEN =
             Metadata.Key.of("trixel-loader-token", Metadata.ASCII_STRING_MARSHALLER);
+    public static final Metadata.Key<String> OPERATOR_TOKEN =
+            Metadata.Key.of("trixel-operator-token", Metadata.ASCII_STRING_MARSHALLER);
     public static final String BEARER = "Bearer ";
 
     private TlsContexts() {}
@@ -59,6 +61,7 @@ public final class TlsContexts {
                 Metadata headers = new Metadata();
                 headers.put(AUTHORIZATION, BEARER + token.text());
                 tokens.loaderToken().ifPresent(loader -> headers.put(LOADER_TOKEN, loader.text()));
+                tokens.operatorToken().ifPresent(operator -> headers.put(OPERATOR_TOKEN, operator.text()));
                 applier.apply(headers);
             }
         });

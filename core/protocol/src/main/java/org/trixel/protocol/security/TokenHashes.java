@@ -3,9 +3,11 @@ package org.trixel.protocol.security;
 /**
  * The {@link AccessToken#sha256} hashes of the {@link ClientTokens}, against which a node checks its callers. Nodes
  * keep only these, so that their configuration files give no access.
+ *
+ * @param operatorToken empty in a configuration from before there was one. Then nobody is an operator.
  */
-public record TokenHashes(String token, String loaderToken) {
-    public static TokenHashes of(AccessToken token, AccessToken loaderToken) {
-        return new TokenHashes(token.sha256(), loaderToken.sha256());
+public record TokenHashes(String token, String loaderToken, String operatorToken) {
+    public static TokenHashes of(AccessToken token, AccessToken loaderToken, AccessToken operatorToken) {
+        return new TokenHashes(token.sha256(), loaderToken.sha256(), operatorToken.sha256());
     }
 }

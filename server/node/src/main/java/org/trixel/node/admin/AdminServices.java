@@ -1,6 +1,7 @@
 package org.trixel.node.admin;
 
 import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.OPERATOR;
 import static org.trixel.node.rpc.AccessRole.PEER;
 
 import java.time.Duration;
@@ -56,7 +57,7 @@ public final class AdminServices {
         routes.unary(PeersGrpc.getHealthMethod(), PEER, status::health);
         routes.unary(
                 ClientsGrpc.getChangeMembersMethod(),
-                CLIENT,
+                OPERATOR,
                 new MembersService(network, catalog, new CompletenessCollector(network, catalog))::change);
         routes.unary(ClientsGrpc.getCreateDatasetMethod(), CLIENT, this::createDataset);
         routes.unary(ClientsGrpc.getDescribeDatasetsMethod(), CLIENT, this::describeDatasets);

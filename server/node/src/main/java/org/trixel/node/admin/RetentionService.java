@@ -1,6 +1,6 @@
 package org.trixel.node.admin;
 
-import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.OPERATOR;
 
 import java.time.Duration;
 import java.util.UUID;
@@ -20,8 +20,8 @@ import org.trixel.protocol.v1.RetentionStatus;
  */
 record RetentionService(Catalog catalog) {
     void route(RpcRoutes routes) {
-        routes.unary(ClientsGrpc.getDropDatasetMethod(), CLIENT, this::drop);
-        routes.unary(ClientsGrpc.getRetainMethod(), CLIENT, this::retain);
+        routes.unary(ClientsGrpc.getDropDatasetMethod(), OPERATOR, this::drop);
+        routes.settings(ClientsGrpc.getRetainMethod(), RetainRequest::hasWanted, this::retain);
     }
 
     private Committed drop(DropRequest request) {

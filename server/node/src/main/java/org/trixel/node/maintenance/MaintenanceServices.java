@@ -1,6 +1,7 @@
 package org.trixel.node.maintenance;
 
 import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.OPERATOR;
 import static org.trixel.node.rpc.AccessRole.PEER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
@@ -36,6 +37,8 @@ import org.trixel.node.scheduler.MaintenanceDelay;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.SplitSettingsProto;
+import org.trixel.protocol.v1.SplittingRequest;
 
 /**
  * Builds the node's background maintenance, starts it, and registers its RPCs: repair, garbage collection, compaction,
@@ -116,7 +119,7 @@ public final class MaintenanceServices implements AutoCloseable {
     }
 
     private void routeCompaction(RpcRoutes routes) {
-        routes.unary(ClientsGrpc.getCompactionMethod(), CLIENT, compactor::configure);
+        routes.settings(ClientsGrpc.getCompactionMethod(), Compactor::isChange, compactor::configure);
         routes.unary(
                 PeersGrpc.getBuildCompactedMethod(),
                 PEER,
@@ -135,12 +138,23 @@ public final class MaintenanceServices implements AutoCloseable {
         routes.unary(ClientsGrpc.getShowMapMethod(), CLIENT, new TileMapService(network, catalog)::show);
         routes.stream(
                 ClientsGrpc.getSplitTilesMethod(),
-                CLIENT,
+                OPERATOR,
                 (_, request, replies) -> new ManualSplit(network, catalog, request).run(replies));
-        routes.unary(ClientsGrpc.getSetSplittingMethod(), CLIENT, request -> {
-            catalog.setSplitting(request.getChange(), Duration.ofMillis(request.getTimeoutMillis()));
-            return catalog.view().splitting().encode();
-        });
+        routes.settings(ClientsGrpc.getSetSplittingMethod(), MaintenanceServices::isChange, this::setSplitting);
+    }
+
+    private static boolean isChange(SplittingRequest request) {
+        return !request.getChange().equals(SplitSettingsProto.getDefaultInstance());
+    }
+
+    private SplitSettingsProto setSplitting(SplittingRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        if (isChange(request)) {
+            catalog.setSplitting(request.getChange(), timeout);
+        } else {
+            catalog.sync(timeout);
+        }
+        return catalog.view().splitting().encode();
     }
 
     public RepairService repair() {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -26,9 +27,8 @@ import org.trixel.protocol.security.TokenHashes;
 
 /**
  * Authenticates each incoming call and authorises it, before its request is read. A node is known by its TLS
- * certificate, a client by the access token, and a bulk loader by the loader's token as well. The resulting {@link
- * Principal} must be admitted by the {@link AccessRole} that the method was registered with in {@link RpcRoutes}. This
- * is the one place where that is checked.
+ * certificate, a client by the access token, and a bulk loader or an operator by its own token as well. The resulting {@link
+ * Principal} must be admitted by the {@link AccessRole} that the method was registered with in {@link RpcRoutes}.
  */
 public final class AuthInterceptor implements ServerInterceptor {
     private static final Context.Key<Principal> CALLER = Context.key("caller");
@@ -77,7 +77,8 @@ public final class AuthInterceptor implements ServerInterceptor {
         }
         AccessRole role = routes.roleOf(method);
         if (caller.isEmpty() || !role.admits(caller.get())) {
-            return refuse(call, ErrorCode.BAD_TOKEN, refusal(role, caller));
+            AccessRole lacking = caller.isEmpty() && role != AccessRole.PEER ? AccessRole.CLIENT : role;
+            return refuse(call, ErrorCode.BAD_TOKEN, lacking.refusal());
         }
         return Contexts.interceptCall(Context.current().withValue(CALLER, caller.get()), call, headers, next);
     }
@@ -86,17 +87,9 @@ public final class AuthInterceptor implements ServerInterceptor {
         if (!hasToken(headers)) {
             return Optional.empty();
         }
-        return Optional.of(hasLoaderToken(headers) ? new Principal.BulkLoader() : new Principal.Client());
-    }
-
-    private static String refusal(AccessRole role, Optional<Principal> caller) {
-        if (role == AccessRole.PEER) {
-            return "Only the federation's own nodes may make this call.";
-        }
-        return caller.isEmpty()
-                ? "The federation does not know this token. Check TRIXEL_TOKEN, or ask the operator for a new one."
-                : "Only a bulk loader may send pieces that it has cut itself, and the federation does not know this"
-                        + " client as one. Check TRIXEL_LOADER_TOKEN, or ask the operator for the loader's token.";
+        return Optional.of(new Principal.Client(
+                matches(headers.get(TlsContexts.LOADER_TOKEN), tokens.loaderToken()),
+                matches(headers.get(TlsContexts.OPERATOR_TOKEN), tokens.operatorToken())));
     }
 
     /** A newcomer needs the catalog in order to join. A node that has left may only ask, and is told so. */
@@ -126,9 +119,8 @@ public final class AuthInterceptor implements ServerInterceptor {
                 && AccessToken.matches(header.substring(TlsContexts.BEARER.length()), tokens.token());
     }
 
-    private boolean hasLoaderToken(Metadata headers) {
-        String header = headers.get(TlsContexts.LOADER_TOKEN);
-        return header != null && AccessToken.matches(header, tokens.loaderToken());
+    private static boolean matches(@Nullable String header, String sha256) {
+        return header != null && AccessToken.matches(header, sha256);
     }
 
     private static <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, ErrorCode code, String reason) {

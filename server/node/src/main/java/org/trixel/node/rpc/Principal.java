@@ -11,9 +11,11 @@ public sealed interface Principal {
     /** A member of the federation, known by its TLS certificate. A node that calls itself is its own peer. */
     record Peer(Member member) implements Principal {}
 
-    /** A program that showed the federation's access token. All clients share that token, so they have no names. */
-    record Client() implements Principal {}
-
-    /** A client that also showed the loader's token, which lets it send pieces that it has cut itself. */
-    record BulkLoader() implements Principal {}
+    /**
+     * A program that showed the federation's access token. All clients share that token, so they have no names.
+     *
+     * @param isLoader it also showed the loader's token, which lets it send pieces that it has cut itself
+     * @param isOperator it also showed the operator's token
+     */
+    record Client(boolean isLoader, boolean isOperator) implements Principal {}
 }

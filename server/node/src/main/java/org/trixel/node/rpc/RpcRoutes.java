@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.trixel.model.federation.Member;
 
 /**
@@ -61,6 +62,16 @@ public final class RpcRoutes {
         stream(method, role, (_, request, replies) -> replies.accept(answer.apply(request)));
     }
 
+    /** Registers a method that shows settings to any client, and changes them only for an operator. */
+    public <Q, R> void settings(MethodDescriptor<Q, R> method, Predicate<Q> isChange, Function<Q, R> answer) {
+        stream(method, AccessRole.CLIENT, (caller, request, replies) -> {
+            if (isChange.test(request)) {
+                AccessRole.OPERATOR.check(caller);
+            }
+            replies.accept(answer.apply(request));
+        });
+    }
+
     /** Registers a method that streams both ways. Its handler runs as a {@link Handler} does. */
     public <Q, R> void duplex(
             MethodDescriptor<Q, R> method, AccessRole role, BiConsumer<Principal, DuplexStream<Q, R>> handler) {
@@ -88,7 +99,7 @@ public final class RpcRoutes {
         return new ServedCall<>(call, caller, handlerOf(method));
     }
 
-    /** Answers a node's request on this thread. Every role admits a peer, so there is nothing to check. */
+    /** Answers a node's request on this thread. Only for the methods that nodes ask of each other, which admit any peer. */
     public <Q, R> void answerPeer(Member caller, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         handlerOf(method).handle(new Principal.Peer(caller), request, replies);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.node.rpc.AccessRole.BULK_LOADER;
 import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.OPERATOR;
 import static org.trixel.node.rpc.AccessRole.PEER;
 
 import io.grpc.ChannelCredentials;
@@ -55,6 +56,7 @@ import org.trixel.protocol.security.TlsContexts;
 import org.trixel.protocol.security.TokenHashes;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.CommitRequest;
+import org.trixel.protocol.v1.DropRequest;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.HealthRequest;
 import org.trixel.protocol.v1.LeaseRequest;
@@ -76,6 +78,7 @@ class AuthInterceptorTest {
     private final CertificateAuthority authority = new CertificateAuthority();
     private final AccessToken token = authority.newToken();
     private final AccessToken loaderToken = authority.newToken();
+    private final AccessToken operatorToken = authority.newToken();
     private final RpcRoutes routes = new RpcRoutes();
     private Member self;
     private NodeCredentials credentials;
@@ -105,7 +108,7 @@ class AuthInterceptorTest {
                 self,
                 () -> federation,
                 credentials,
-                TokenHashes.of(token, loaderToken),
+                TokenHashes.of(token, loaderToken, operatorToken),
                 routes,
                 wanScheduler,
                 ParentBudget.ofThisHeap(() -> 0),
@@ -200,6 +203,9 @@ class AuthInterceptorTest {
         if (!ClientsGrpc.SERVICE_NAME.equals(method.getServiceName())) {
             return PEER;
         }
+        if (Set.of("ChangeMembers", "DropDataset", "SplitTiles").contains(method.getBareMethodName())) {
+            return OPERATOR;
+        }
         return Set.of("Replicate", "MergeSeals", "Renew", "Abandon", "Commit").contains(method.getBareMethodName())
                 ? BULK_LOADER
                 : CLIENT;
@@ -224,8 +230,29 @@ class AuthInterceptorTest {
         assertThat(methodsThatAdmit(TlsContexts.forClient(new AccessToken(token.authority(), loaderToken.secret()))))
                 .isEmpty();
         assertThat(methodsThatAdmit(TlsContexts.forClient(token))).isEqualTo(methodsFor(CLIENT));
-        assertThat(methodsThatAdmit(TlsContexts.forClient(new ClientTokens(token, Optional.of(loaderToken)))))
+        assertThat(methodsThatAdmit(
+                        TlsContexts.forClient(new ClientTokens(token, Optional.of(loaderToken), Optional.empty()))))
                 .isEqualTo(methodsFor(CLIENT, BULK_LOADER));
+    }
+
+    @Test
+    void anOperatorsCallsNeedBothTokens() {
+        assertThat(methodsThatAdmit(withOperatorToken(token, operatorToken))).isEqualTo(methodsFor(CLIENT, OPERATOR));
+        assertThat(methodsThatAdmit(withOperatorToken(token, token))).isEqualTo(methodsFor(CLIENT));
+        assertThat(methodsThatAdmit(withOperatorToken(token, loaderToken))).isEqualTo(methodsFor(CLIENT));
+        assertThat(methodsThatAdmit(withOperatorToken(operatorToken, operatorToken)))
+                .isEmpty();
+    }
+
+    private static ChannelCredentials withOperatorToken(AccessToken token, AccessToken operatorToken) {
+        return TlsContexts.forClient(new ClientTokens(token, Optional.empty(), Optional.of(operatorToken)));
+    }
+
+    @Test
+    void aNodeIsNoOperator() throws IOException {
+        ChannelCredentials peer = TlsContexts.forPeer(authority.issue("peer", List.of(HOST), folder));
+        DropRequest drop = DropRequest.getDefaultInstance();
+        assertFails(() -> call(peer, ClientsGrpc.getDropDatasetMethod(), drop), ErrorCode.BAD_TOKEN);
     }
 
     @Test
@@ -242,8 +269,8 @@ class AuthInterceptorTest {
                 .build();
         for (ClientTokens tokens : List.of(
                 ClientTokens.of(token),
-                new ClientTokens(token, Optional.of(token)),
-                new ClientTokens(loaderToken, Optional.of(loaderToken)))) {
+                new ClientTokens(token, Optional.of(token), Optional.empty()),
+                new ClientTokens(loaderToken, Optional.of(loaderToken), Optional.empty()))) {
             ChannelCredentials who = TlsContexts.forClient(tokens);
             assertFails(
                     () -> call(who, ClientsGrpc.getReplicateMethod(), ReplicateRequest.getDefaultInstance()),
@@ -257,7 +284,8 @@ class AuthInterceptorTest {
             assertFails(() -> call(who, ClientsGrpc.getRenewMethod(), lease), ErrorCode.BAD_TOKEN);
             assertFails(() -> call(who, ClientsGrpc.getAbandonMethod(), lease), ErrorCode.BAD_TOKEN);
         }
-        ChannelCredentials loader = TlsContexts.forClient(new ClientTokens(token, Optional.of(loaderToken)));
+        ChannelCredentials loader =
+                TlsContexts.forClient(new ClientTokens(token, Optional.of(loaderToken), Optional.empty()));
         assertThat(call(loader, ClientsGrpc.getAbandonMethod(), lease)).isNotNull();
         assertFails(() -> health(loader), ErrorCode.BAD_TOKEN);
     }

@@ -79,7 +79,7 @@ class PacedCallTest {
                 far,
                 () -> federation,
                 farCredentials,
-                TokenHashes.of(authority.newToken(), authority.newToken()),
+                TokenHashes.of(authority.newToken(), authority.newToken(), authority.newToken()),
                 routes,
                 own(new WanScheduler(() -> federation, far, dialer)),
                 ParentBudget.ofThisHeap(() -> 0),

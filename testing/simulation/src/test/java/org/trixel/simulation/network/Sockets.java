@@ -50,10 +50,12 @@ public final class Sockets {
         listeners.put(host.name(), new Listener(member, host, routes));
     }
 
-    /** A host that does not listen is a user's, and simulated users have the loader's token too. */
+    /** A host that does not listen is a user's, and simulated users have every token. */
     Principal callerOf(Host client) {
         Listener node = listeners.get(client.name());
-        return node == null ? new Principal.BulkLoader() : new Principal.Peer(node.member());
+        return node == null
+                ? new Principal.Client(/* isLoader= */ true, /* isOperator= */ true)
+                : new Principal.Peer(node.member());
     }
 
     /** Returns what removes it. */

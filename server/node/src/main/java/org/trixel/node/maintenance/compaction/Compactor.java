@@ -54,12 +54,16 @@ public final class Compactor implements AutoCloseable {
     /** Answers {@code trixel compaction}. */
     public CompactionState configure(CompactionRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        if (request.getChange().equals(CompactionSettings.getDefaultInstance())) {
-            catalog.sync(timeout);
-        } else {
+        if (isChange(request)) {
             catalog.compactions().configure(request.getChange(), timeout);
+        } else {
+            catalog.sync(timeout);
         }
         return catalog.compactions().state();
+    }
+
+    public static boolean isChange(CompactionRequest request) {
+        return !request.getChange().equals(CompactionSettings.getDefaultInstance());
     }
 
     private void compactSmall() {
