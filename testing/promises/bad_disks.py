@@ -1,0 +1,98 @@
+"""Scenarios in which a disk fails while its node lives."""
+
+import time
+
+import data
+from judge import DISK_NOTICED
+from lab import wait_for
+from scenarios import scenario, scenario_on
+from second_events import lose_and_return, settle
+
+
+def _holders_by_site(faults, recorder):
+    """One tile's holders: two at each site."""
+    tile = recorder.command("map", "--at=25,-80", "--time", data.iso(3 * data.DAY))["reply"]["tiles"][0]
+    return [[name for name in faults.of(site) if name in tile["holders"]] for site in faults.sites()]
+
+
+@scenario
+def read_errors_on_last_copies(faults, recorder, clients):
+    """A covered loss leaves a tile two copies. Reads of both fail, also as the lost nodes return. Needs `strace`."""
+    lost, two, last = _holders_by_site(faults, recorder)
+    wiped = faults.of(faults.lab.nodes()[lost[0]]["site"]) + two
+    faults.wipe(*wiped)
+    with faults.beyond_the_promise():
+        with faults.read_errors(*last):
+            time.sleep(25)
+            faults.start(*wiped)
+            time.sleep(10)
+        faults.kill(*last)
+        faults.mend_all()
+        faults.whole_within(90)
+
+
+@scenario
+def vanished_and_rotten_pieces(faults, recorder, clients):
+    """Of a tile's two holders at a site, one has its files deleted and one has bits flipped, as they run. They must
+    mend that unaided, since the four other copies are then lost."""
+
+    def copied():
+        return {node["name"]: node["repaired"]["pieces"] for node in faults.status().get("nodes", [])}
+
+    lost, two, (robbed, rotten) = _holders_by_site(faults, recorder)
+    settle(faults, clients)
+    before = copied()
+    recorder.note(type="fault", what="delete and rot the pieces of", nodes=[robbed, rotten], began=recorder.now())
+    for segment in faults.segments(robbed):
+        segment.unlink()
+    for segment in faults.segments(rotten):
+        with segment.open("r+b") as file:
+            for offset in [faults.draw.randrange(size) for size in [segment.stat().st_size] * 20 if size]:
+                file.seek(offset)
+                byte = file.read(1)[0]
+                file.seek(offset)
+                file.write(bytes([byte ^ 1]))
+    clients.working.set()
+    mended = wait_for(lambda: all(copied().get(name, 0) > before[name] for name in (robbed, rotten)), 120, 2)
+    recorder.measure("P11", "times that damaged pieces were not copied again within 120 s", int(not mended), 0)
+    faults.let_work(45)  # two more rounds of the scrub
+    if mended and faults.whole_within(120):
+        lose_and_return(faults, recorder, faults.of(faults.lab.nodes()[lost[0]]["site"]) + two)
+
+
+def _outlast(faults):
+    time.sleep(DISK_NOTICED + 1)
+    faults.status()
+    time.sleep(5)
+
+
+def _follower(faults):
+    leader = faults.leader()
+    return faults.draw.choice([name for name in faults.lab.nodes() if name != leader])
+
+
+@scenario
+def dead_disk(faults, recorder, clients):
+    """A follower's disk gives only errors for over a minute. Work must go on, and `status` must know. Needs root."""
+    victim = _follower(faults)
+    faults.give_volumes(victim)
+    with faults.dead_volume(victim):
+        _outlast(faults)
+
+
+@scenario
+def hung_disk(faults, recorder, clients):
+    """A follower's disk hangs for over a minute. Work must go on, and `status` must know. Needs root."""
+    victim = _follower(faults)
+    faults.give_volumes(victim)
+    with faults.hung_volume(victim):
+        _outlast(faults)
+
+
+@scenario_on(3, 1, "--round-trip-ms", 40)
+def hung_leader_disk(faults, recorder, clients):
+    """The leader's disk hangs for over a minute. Work must go on, and `status` must know. Needs root."""
+    for name in faults.lab.nodes():
+        faults.give_volumes(name)
+    with faults.hung_volume(faults.leader()):
+        _outlast(faults)

@@ -1,0 +1,318 @@
+"""Sends commands, and writes down all that was sent and came back. It judges nothing."""
+
+import csv
+import hashlib
+import itertools
+import json
+import os
+import random
+import shutil
+import threading
+import time
+import traceback
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import netCDF4
+import numpy as np
+import zarr
+
+import data
+import jobs
+from data import DATASETS
+
+TIMEOUT = 60  # the commands' default
+GRACE = 120  # a command that runs this much longer than its timeout is killed, and counts as hung
+LOADED = [name for name in DATASETS if name != "p"]
+BEFORE = b"an earlier result"
+OPERATORS = ("member", "split", "splitting", "compaction", "retention", "recover")
+
+
+def in_parallel(function, items, threads=5):
+    with ThreadPoolExecutor(threads) as pool:
+        return list(pool.map(function, items))
+
+
+class Recorder:
+    """Each command takes `via` (the nodes that its client knows), `timeout`, and `expect` (see judge.py)."""
+
+    def __init__(self, lab, path):
+        self.lab, self.file = lab, path.open("w")
+        self.tokens = lab.environment(loader=True)
+        self.history, self.lock, self.numbers = [], threading.Lock(), itertools.count(1)
+        self.zero, self.scenario = time.monotonic(), "set-up"
+        self.versions, self.submitted, self.widened = [], [], False
+
+    def now(self):
+        return round(time.monotonic() - self.zero, 3)
+
+    def note(self, **record):
+        record = {"scenario": self.scenario, "clock": time.strftime("%H:%M:%S", time.gmtime())} | record
+        record["load"] = round(os.getloadavg()[0])
+        with self.lock:
+            self.history.append(record)
+            print(json.dumps(record), file=self.file, flush=True)
+        return record
+
+    def measure(self, promise, what, value, limit):
+        """A figure that breaks the promise if it is above its limit."""
+        print(f"    {what}: {value:.6g} (limit {limit:.6g})", flush=True)
+        self.note(type="measure", promise=promise, what=what, value=value, limit=limit, ended=self.now())
+
+    def _send(self, op, arguments, via=None, timeout=TIMEOUT, kill_after=None, loader=False, expect=None, tokens=None):
+        nodes = self.lab.nodes()
+        via = [name for name in via or nodes if name in nodes]
+        env = {"TRIXEL_URL": ",".join(nodes[name]["url"] for name in via), "TRIXEL_TOKEN": self.tokens["TRIXEL_TOKEN"]}
+        if loader:
+            env["TRIXEL_LOADER_TOKEN"] = self.tokens["TRIXEL_LOADER_TOKEN"]
+        if op in OPERATORS and "TRIXEL_OPERATOR_TOKEN" in self.tokens:
+            env["TRIXEL_OPERATOR_TOKEN"] = self.tokens["TRIXEL_OPERATOR_TOKEN"]
+        if tokens is not None:
+            env = {key: env[key] for key in ("TRIXEL_URL", "TRIXEL_TOKEN")} | tokens
+        began = self.now()
+        reply = self.lab.run(*arguments, "--timeout", f"{timeout}s", env=env, limit=kill_after or timeout + GRACE)
+        return dict(
+            type="command",
+            op=op,
+            arguments=list(map(str, arguments)),
+            via=via,
+            timeout=timeout,
+            loader=loader,
+            killed=bool(kill_after),
+            expect=expect,
+            began=began,
+            ended=self.now(),
+            exit=reply.status,
+            reply=reply.json,
+            stderr=reply.stderr[:3000],
+        )
+
+    def command(self, *arguments, **how):
+        """Any command that neither writes cells nor reads them."""
+        return self.note(**self._send(arguments[0], arguments, **how))
+
+    def _write(self, op, arguments, how, **what):
+        record = self.note(**self._send(op, arguments, **how), **what)
+        if record["exit"] == 0:
+            self.versions.append(record["reply"]["version"])
+        return record
+
+    def write_aside(self, *arguments, **how):
+        """A write to a dataset that the judge does not follow."""
+        return self._write("aside", arguments, how)
+
+    def create(self, name):
+        sample = data.write_files(self.lab.dir / f"like-{name}", name, [0], 0)[0]
+        return self.command("dataset", "create", name, "--like", sample, *DATASETS[name].options)
+
+    def ingest(self, name, units, spoil=None, **how):
+        tag = next(self.numbers)
+        folder = self.lab.dir / f"ingest-{tag}"
+        files = data.write_files(folder, name, units, tag)
+        if spoil == "truncated":
+            files[-1].write_bytes(files[-1].read_bytes()[:-500])
+        elif spoil == "twice":
+            files += data.write_files(folder / "again", name, units[:1], tag)
+        record = self._write("ingest", ["ingest", name, *files], how, dataset=name, units=units, tag=tag)
+        shutil.rmtree(folder)
+        return record
+
+    def delete(self, name, units, **how):
+        """A granule, or consecutive steps."""
+        times = (
+            [data.iso(data.step_time(name, unit)) for unit in (units[0], units[-1] + 1)]
+            if DATASETS[name].geometry == "grid"
+            else None
+        )
+        which = ["--time", *times] if times else ["--granule", data.granule_name(units[0])]
+        return self._write("delete", ["delete", name, *which], how, dataset=name, units=units, tag=None)
+
+    def _job_arguments(self, job, snapshot):
+        path = self.lab.dir / f"job-{next(self.numbers)}.json"
+        path.write_text(jobs.text(job))
+        return [path, *(["--snapshot", snapshot] if snapshot else [])]
+
+    def _fetch(self, op, arguments, how, **what):
+        number = next(self.numbers)
+        path, existed = self.lab.dir / f"result-{number}.nc", number % 2 == 0
+        if existed:
+            path.write_bytes(BEFORE)
+        record = self._send(op, [op, *arguments, "-o", path], **how)
+        untouched = path.exists() and path.read_bytes() == BEFORE if existed else not path.exists()
+        record = self.note(**record, **what, untouched=untouched, output=None if untouched else _read_result(path))
+        path.unlink(missing_ok=True)
+        return record
+
+    def run(self, job, snapshot=None, **how):
+        return self._fetch("run", self._job_arguments(job, snapshot), how, job=job, asked=snapshot)
+
+    def run_over(self, job, path, **how):
+        """Runs a job onto a path that may hold an earlier result, in the format of its ending."""
+        before = _digest(path)
+        record = self._send("run", ["run", *self._job_arguments(job, None), "-o", path], **how)
+        untouched = _digest(path) == before
+        output = None if untouched and record["exit"] != 0 else _read_result(path)
+        return self.note(**record, job=job, asked=None, untouched=untouched, output=output)
+
+    def submit(self, job, snapshot=None, **how):
+        arguments = ["submit", *self._job_arguments(job, snapshot)]
+        record = self.note(**self._send("submit", arguments, **how), job=job, asked=snapshot)
+        if record["exit"] == 0:
+            self.submitted.append(record)
+        return record
+
+    def result(self, submitted, **how):
+        return self._fetch(
+            "result", [submitted["reply"]["job"]], how, job=submitted["job"], asked=submitted["reply"]["snapshot"]
+        )
+
+    def audit(self):
+        """Reads what every write left: all datasets at each version that no reply named, and each acknowledged unit."""
+        self.scenario = "audit"
+        newest = self.run(jobs.job("census-m"), expect="goes on P3")["reply"].get("snapshot")
+        if newest is None:
+            return
+        writes = sorted(
+            (r for r in self.history if r.get("op") in ("ingest", "delete") and r["exit"] == 0),
+            key=lambda write: write["reply"]["version"],
+        )
+        reads = {
+            (name, version)
+            for name in DATASETS
+            for version in range(1, newest + 1)
+            if version == newest or version not in self.versions
+        }
+        unread = {name: set() for name in DATASETS}
+        for write in writes:
+            name, version = write["dataset"], write["reply"]["version"]
+            if unread[name] & set(write["units"]) and version - 1 <= newest:
+                reads.add((name, version - 1))
+                unread[name].clear()
+            unread[name] |= set(write["units"])
+        failures = []
+
+        def read(name, version):
+            """Each failure takes a whole timeout, and ten say enough."""
+            if len(failures) < 10 and self.run(jobs.job(f"census-{name}"), version, expect="saved")["exit"] != 0:
+                failures.append(version)
+
+        in_parallel(lambda asked: read(*asked), sorted(reads))
+        in_parallel(self.result, self.submitted[:5])
+
+
+def _digest(path):
+    files = [file for file in [path, *sorted(path.rglob("*"))] if file.is_file()]
+    return [(file, hashlib.sha256(file.read_bytes()).digest()) for file in files]
+
+
+def _numbers(values):
+    return [None if np.isnan(value) else float(value) for value in np.ravel(values)]
+
+
+def _read_result(path):
+    try:
+        if path.suffix == ".csv":
+            rows = list(csv.DictReader(path.read_text().splitlines()))
+            entries = rows[0].keys() - {"time", "lat", "lon"}
+            return dict(values={name: _numbers([float(row[name] or "nan") for row in rows]) for name in entries})
+        if path.suffix == ".zarr":
+            group = zarr.open_group(path, mode="r")
+            values = {name: _numbers(array[...]) for name, array in group.arrays()}
+            return dict(values=values, snapshot=int(group.attrs["snapshot"]), job=group.attrs["job"])
+        with data.NETCDF, netCDF4.Dataset(path) as file:
+            file.set_auto_mask(False)
+            values = {
+                name: _numbers(variable[...])
+                for name, variable in file.variables.items()
+                if name not in file.dimensions
+            }
+            return dict(values=values, snapshot=int(file.snapshot), job=file.job)
+    except Exception as failure:  # each library has its own
+        return dict(unreadable=repr(failure))
+
+
+class Clients:
+    """Clients that write, read and ask for `status` without a pause. They know of no faults."""
+
+    def __init__(self, recorder, seed, count):
+        self.recorder, self.working = recorder, threading.Event()
+        self.busy = [threading.Lock() for _ in range(count)]
+        self.threads = [
+            threading.Thread(target=self._work, args=(n, random.Random(f"{seed}/{n}")), daemon=True)
+            for n in range(count)
+        ]
+        for thread in self.threads:
+            thread.start()
+
+    def pause(self):
+        self.working.clear()
+        for busy in self.busy:
+            with busy:
+                pass
+
+    @contextmanager
+    def paused(self):
+        self.pause()
+        try:
+            yield
+        finally:
+            self.working.set()
+
+    def _work(self, number, draw):
+        while self.working.wait():
+            with self.busy[number]:
+                try:
+                    if self.working.is_set():
+                        self._one_command(number, draw)
+                except Exception:
+                    self.recorder.note(type="mishap", what=traceback.format_exc())
+            time.sleep(draw.uniform(0, 0.5))
+
+    def _one_command(self, number, draw):
+        recorder, nodes = self.recorder, self.recorder.lab.nodes()
+        sites = sorted({node["site"] for node in nodes.values()})
+        home = sites[number % len(sites)]
+        via = sorted(draw.sample(sorted(nodes), len(nodes)), key=lambda name: nodes[name]["site"] != home)
+        how, luck = dict(via=via), draw.random()
+        if luck < 0.25:
+            how = dict(via=[name for name in via if nodes[name]["site"] == home], timeout=draw.choice([3, 8]))
+        elif luck < 0.33:
+            how["kill_after"] = draw.uniform(1, 3.5)
+
+        name = draw.choices(LOADED, [5, 4, 3, 1])[0]
+        units = range(DATASETS[name].units)
+        first = draw.choice(units)
+        kind = draw.choice([kind for kind in jobs.KINDS if kind not in jobs.ONLY_IN_SCENARIOS])
+        day = draw.randrange(data.DAYS - 2)
+        job = jobs.job(kind) if "census" in kind else jobs.job(kind, (day, day + 3))
+        if kind == "window" and recorder.widened:
+            job["exchange"] = False
+        snapshot = draw.choice(recorder.versions) if draw.random() < 0.25 else None
+
+        action = draw.choices(
+            ["ingest", "delete", "run", "submit", "result", "status", "bad"], [30, 5, 35, 8, 10, 7, 3]
+        )[0]
+        if action == "delete" and name != "m":
+            recorder.delete(name, [first] if name == "s" else list(units[first : first + 2]), **how)
+        elif action in ("ingest", "delete"):
+            chosen = sorted({first, *draw.choices(units, k=draw.randrange(4))})
+            recorder.ingest(name, chosen, loader=draw.random() < 0.5, **how)
+        elif action == "run":
+            recorder.run(job, snapshot, **how)
+        elif action == "result" and recorder.submitted:
+            recorder.result(draw.choice(recorder.submitted[-draw.choice([3, 1000]) :]), **how)
+        elif action in ("submit", "result"):
+            recorder.submit(job, snapshot, **how)
+        elif action == "status":
+            recorder.command("status", **how)
+        else:
+            draw.choice(
+                [
+                    lambda: recorder.ingest(name, [first], spoil="truncated", expect="refused P22", **how),
+                    lambda: recorder.ingest(name, [first], spoil="twice", expect="refused P22", **how),
+                    lambda: recorder.run(job, 10**9, expect="refused P40", **how),
+                    lambda: recorder.run(jobs.job("quantile", exchange=False), expect="refused P29", **how),
+                    lambda: recorder.command("result", uuid.uuid4(), "-o", "unknown.nc", expect="refused P23", **how),
+                ]
+            )()
