@@ -98,6 +98,7 @@ paths of their time, so read them with [the table of old and new names](renames.
 |---|---|
 | [reference](reference.md) | How are answers checked? |
 | [promises](promises.md) | What was promised at `1cf62f64`? A frozen list, to which the checks under faults refer by number. |
+| [promise-checks](promise-checks.md) | What does that list lack, and what did each independent check of it find? |
 | [chaos](chaos.md) | How are the promises checked under faults? |
 | [simulation](simulation.md), [simulation-determinism](simulation-determinism.md) | How does the real code run in virtual time, and why did it twice not repeat? |
 | [local-cluster](local-cluster.md) | How does a federation run on one machine? |
