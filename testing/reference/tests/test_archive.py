@@ -76,6 +76,14 @@ def test_reductions(archive, tmp_path, join, expected):
     assert partner_of_origin(archive, tmp_path, within="1h", reduce="sum", **join) == expected
 
 
+@pytest.mark.parametrize("line", ["where: ! grid.x > 1", "where: &a grid.x > 1", "where:", "from: grid"])
+def test_nothing_in_a_job_is_dropped(archive, line):
+    job = "from: grid\ntime: [2016-01-01, 2016-01-02]\ncompute: {x: sum(grid.x)}\n"
+    archive.run(job)
+    with pytest.raises(Refused):
+        archive.run(job + line)
+
+
 def test_versions_replace_and_delete(archive, tmp_path):
     assert archive.ingest("grid", steps(tmp_path / "again.nc", [3], [1]))["replaced"] == 1
     archive.delete("grid", time=("2016-01-01T01:00", "2016-01-01T03:00"))

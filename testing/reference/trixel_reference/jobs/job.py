@@ -50,12 +50,25 @@ def parse_job(source, find_dataset):
     return Job(alias, driver, joins, time, region, where, *groups, entries, aggregates, levels)
 
 
+class _PlainLoader(yaml.BaseLoader):
+    """Refuses what YAML would leave out of a job: tags, anchors, keys without a value, and keys that come twice."""
+
+    def compose_node(self, parent, index):
+        event = self.peek_event()
+        require(event.anchor is None and event.tag is None, "tags, anchors and aliases are not accepted")
+        node = super().compose_node(parent, index)
+        if isinstance(node, yaml.MappingNode):
+            require(len({str(key.value) for key, _ in node.value}) == len(node.value), "a key is given twice")
+        require(node.value != "", "a key has no value")
+        return node
+
+
 def _load(source):
     if isinstance(source, dict):
         return source
     try:
         # Every scalar stays text: 2015-02-30 is a date in some calendars, but not in YAML's.
-        return yaml.load(source.read_text() if isinstance(source, Path) else source, yaml.BaseLoader)
+        return yaml.load(source.read_text() if isinstance(source, Path) else source, _PlainLoader)
     except (OSError, yaml.YAMLError) as error:
         raise Refused(f"cannot read the job: {error}") from error
 

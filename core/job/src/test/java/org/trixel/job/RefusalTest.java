@@ -39,6 +39,29 @@ class RefusalTest {
             compute: {}                                                        | from 1 to 1000 entries
             compute: {a: max(lat), a: min(lat)}                                | given twice
             compute: {a: &x max(lat), b: *x}                                   | aliases
+            where: ! rain.rate > 1                                             | write 'not'
+            where: !rain.rate +1                                               | write 'not'
+            where: !(rain.rate) -1                                             | write 'not'
+            where: !!str rain.rate > 1                                         | tags are not accepted
+            where: ! "rain.rate > 1"                                           | write 'not'
+            ! where: rain.rate > 1                                             | write 'not'
+            region: ! {south: 0, north: 5, west: 0, east: 1}                   | tags are not accepted
+            time: ! [2015-01-01, 2016-01-01]                                   | tags are not accepted
+            time: [! 2015-01-01, 2016-01-01]                                   | tags are not accepted
+            where: &lat rain.rate > 1                                          | anchors
+            &x where: rain.rate > 1                                            | anchors
+            region: &x {south: 0, north: 5, west: 0, east: 1}                  | anchors
+            time: &x [2015-01-01, 2016-01-01]                                  | anchors
+            where:                                                             | 'where': this is missing its value
+            where: # rain.rate > 1                                             | 'where': this is missing its value
+            where: null                                                        | 'where': this is missing its value
+            where: ""                                                          | 'where'
+            where: >1                                                          | 'where'
+            region:                                                            | 'region': this is missing its value
+            group: {degrees: 1, time: }                                        | 'group.time': this is missing its value
+            group: {degrees}                                                   | missing its value
+            join: {cloud: {match: cell, within: ~}}                            | missing its value
+            compute: {zarr.json: max(lat)}                                     | cannot hold a variable
             compute: {a/b: max(lat)}                                           | cannot hold a variable
             compute: {a b: max(lat)}                                           | cannot hold a variable
             compute: {a: 1}                                                    | has no aggregate

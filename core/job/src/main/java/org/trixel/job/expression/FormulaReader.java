@@ -30,7 +30,7 @@ public final class FormulaReader {
         List<Aggregate> aggregates = new ArrayList<>();
         List<ComputeEntry> entries = new ArrayList<>();
         compute.members().forEach((name, field) -> {
-            checkName(name, field.required("Give a formula, as in sum(rain.rate)."));
+            checkName(name, field);
             entries.add(new ComputeEntry(
                     name, field.text(), new ExpressionBuilder(field, nameResolver, aggregates).entry()));
             if (aggregates.size() > MAX_AGGREGATES) {
@@ -51,6 +51,7 @@ public final class FormulaReader {
     private static void checkName(String name, JobField field) {
         if (name.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES
                 || !NAME.matcher(name).matches()
+                || name.equalsIgnoreCase("zarr.json")
                 || !Normalizer.isNormalized(name, Normalizer.Form.NFC)) {
             throw field.refusal(
                     "a result file cannot hold a variable of this name. Use up to %d letters, digits and _.",

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.mesh.Microdegrees;
@@ -32,11 +34,14 @@ record GeoJson(
     private static final int MAX_STRING_LENGTH = 1 << 20;
     private static final int BYTES_PER_PART = 100;
     private static final int POSITIONS_PER_CHARGE = 1024;
+    private static final Set<String> SHAPE_KEYS = Set.of("type", "geometry", "features", "geometries", "coordinates");
 
     /** Two ints in the ring, and as many in its builder. */
     private static final int BYTES_PER_POSITION = 16;
 
     private static final JsonFactory JSON = JsonFactory.builder()
+            // Otherwise the factory keeps the keys of every file that it has read.
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(64)
                     .maxStringLength(MAX_STRING_LENGTH)
@@ -71,8 +76,12 @@ record GeoJson(
             String id = "";
             List<GeoJson> children = new ArrayList<>();
             Object coordinates = null;
+            Set<String> seen = new HashSet<>();
             while (parser.nextToken() == JsonToken.FIELD_NAME) {
                 String key = parser.currentName();
+                if (SHAPE_KEYS.contains(key) && !seen.add(key)) {
+                    throw new IOException("an object has the key '%s' twice".formatted(key));
+                }
                 if (parser.nextToken() == JsonToken.VALUE_NULL) {
                     continue;
                 }

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import com.google.common.base.Ascii;
 import java.io.IOException;
+import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -18,13 +19,20 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.events.Event;
+import org.yaml.snakeyaml.events.NodeEvent;
 
 /** Reads YAML or JSON into {@link JobField}s, in bounded time and memory whatever the text. */
 public final class JobTextParser {
     private static final int MAX_TEXT = 256 * 1024;
     private static final int MAX_NESTING = 8;
     private static final int BYTES_PER_FIELD = 200;
-    private static final JsonFactory JSON = new JsonFactory();
+    /** A factory that canonicalises keys keeps those of every job that it has read. */
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .build();
+
     private static final YAMLFactory YAML = new YAMLFactory();
 
     private JobTextParser() {}
@@ -54,7 +62,21 @@ public final class JobTextParser {
                 // YAML may start with a brace too.
             }
         }
-        return readDocument(YAML, text);
+        JobField root = readDocument(YAML, text);
+        if (text.contains("&")) {
+            checkHasNoAnchor(text, root);
+        }
+        return root;
+    }
+
+    /** An anchor is left out of the text as a tag is, and Jackson does not report that of a scalar. */
+    private static void checkHasNoAnchor(String text, JobField root) {
+        for (Event event : new Yaml().parse(new StringReader(text))) {
+            YieldPoint.offer();
+            if (event instanceof NodeEvent node && node.getAnchor() != null) {
+                throw root.refusal("YAML anchors (&%s) are not accepted.", shortened(node.getAnchor()));
+            }
+        }
     }
 
     private static JobField readDocument(JsonFactory format, String text) throws IOException {
@@ -75,24 +97,39 @@ public final class JobTextParser {
         if (depth > MAX_NESTING) {
             throw absent.refusal("this is nested more deeply than any part of a job. Check the indentation.");
         }
-        if (parser instanceof YAMLParser yaml && yaml.isCurrentAlias()) {
-            throw absent.refusal("YAML aliases (*%s) are not accepted. Write the value out.", parser.getText());
-        }
+        checkIsPlain(parser, absent);
         return switch (parser.currentToken()) {
             case null -> absent;
-            case VALUE_NULL -> absent;
+            case VALUE_NULL ->
+                throw absent.refusal("this is missing its value. Give one, or remove the key. If it is the rest of a"
+                        + " formula inside braces, put it in quotes.");
             case START_OBJECT -> new JobField(path, readMembers(parser, path, depth));
             case START_ARRAY -> new JobField(path, readItems(parser, path, depth));
             default -> new JobField(path, parser.getText());
         };
     }
 
+    /** YAML takes a first word that begins with ! for a tag, and leaves it out of the text. */
+    private static void checkIsPlain(JsonParser parser, JobField place) throws IOException {
+        if (!(parser instanceof YAMLParser yaml)) {
+            return;
+        }
+        if (yaml.getTypeId() != null) {
+            throw place.refusal("'!' begins a YAML tag, and tags are not accepted. For a negation, write 'not'.");
+        }
+        if (yaml.isCurrentAlias()) {
+            throw place.refusal("YAML aliases (*%s) are not accepted. Write the value out.", parser.getText());
+        }
+    }
+
     private static Map<String, JobField> readMembers(JsonParser parser, String path, int depth) throws IOException {
         Map<String, JobField> members = new LinkedHashMap<>();
         while (parser.nextToken() == JsonToken.FIELD_NAME) {
             String key = parser.currentName();
+            String memberPath = JobField.pathTo(path, shortened(key));
+            checkIsPlain(parser, new JobField(memberPath, null));
             parser.nextToken();
-            JobField member = readValue(parser, JobField.pathTo(path, shortened(key)), depth + 1);
+            JobField member = readValue(parser, memberPath, depth + 1);
             if (members.put(key, member) != null) {
                 throw member.refusal("this key is given twice. Remove or rename one.");
             }

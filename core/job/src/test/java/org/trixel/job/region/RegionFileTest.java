@@ -76,6 +76,13 @@ class RegionFileTest {
         }
     }
 
+    @Test
+    void refusesAShapeThatIsGivenTwice() {
+        String ring = "\"coordinates\": [[[0, 0], [1, 0], [1, 1]]]";
+        assertThatThrownBy(() -> RegionFile.read("x", "{\"type\": \"Polygon\", %s, %s}".formatted(ring, ring)))
+                .hasMessageContaining("twice");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
