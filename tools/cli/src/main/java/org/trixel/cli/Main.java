@@ -38,6 +38,10 @@ public final class Main {
         var out = new PrintWriter(System.out, true, System.out.charset());
         var err = new PrintWriter(System.err, true, System.err.charset());
         int status = new TrixelCommand(out, err, TrixelClient::fromEnvironment, externalCommands).execute(arguments);
+        if (status == 0 && out.checkError()) {
+            err.println("trixel: The command was carried out, but its answer could not be written in full.");
+            status = 1;
+        }
         finished.countDown();
         System.exit(status);
     }

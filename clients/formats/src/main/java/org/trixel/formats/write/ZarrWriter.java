@@ -1,5 +1,8 @@
 package org.trixel.formats.write;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,6 +11,7 @@ import com.github.luben.zstd.Zstd;
 import com.google.common.base.Throwables;
 import dev.zarr.zarrjava.ZarrException;
 import dev.zarr.zarrjava.core.Attributes;
+import dev.zarr.zarrjava.store.FilesystemStore;
 import dev.zarr.zarrjava.v3.Array;
 import dev.zarr.zarrjava.v3.DataType;
 import dev.zarr.zarrjava.v3.Group;
@@ -16,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -40,13 +45,39 @@ final class ZarrWriter implements TableWriter {
     private static final int ZSTD_LEVEL = 1;
     private static final int CHUNKS_AT_ONCE = 6;
 
+    /** The library's own store takes a short write, as on a disk that has just filled, for a whole one. */
+    private static final class WholeWriteStore extends FilesystemStore {
+        private final Path root;
+
+        WholeWriteStore(Path root) {
+            super(root);
+            this.root = root;
+        }
+
+        @Override
+        public void set(String[] keys, ByteBuffer bytes) {
+            Path file = root.resolve(String.join("/", keys));
+            try {
+                Files.createDirectories(requireNonNull(file.getParent()));
+                try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE)) {
+                    while (bytes.hasRemaining()) {
+                        channel.write(bytes);
+                    }
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e.getMessage(), e);
+            }
+        }
+    }
+
     private final Group group;
     private final List<Array> entries = new ArrayList<>();
     private final HyperslabWriter slabs;
     private final Queue<CompletableFuture<Void>> underWay = new ArrayDeque<>();
 
     private ZarrWriter(Path path, ResultTable table) throws IOException, ZarrException {
-        this.group = Group.create(path, new GroupMetadata(attributes(table.attributes())));
+        this.group =
+                Group.create(new WholeWriteStore(path).resolve(), new GroupMetadata(attributes(table.attributes())));
         this.slabs = new HyperslabWriter(
                 table.shape(), table.entries().size(), (origin, _, values) -> writeSlab(origin, values));
     }
@@ -152,7 +183,6 @@ final class ZarrWriter implements TableWriter {
                 array.writeChunk(chunk, ucar.ma2.Array.factory(ucar.ma2.DataType.DOUBLE, shape, values));
             }
         } catch (ZarrException | RuntimeException e) {
-            // The library wraps a full disk in a plain RuntimeException.
             throw new UncheckedIOException(e.getMessage(), new IOException(e));
         }
     }
@@ -181,7 +211,7 @@ final class ZarrWriter implements TableWriter {
                         json.readTree(array.resolve(METADATA).toFile()));
             }
         }
-        json.writeValue(store.resolve(METADATA).toFile(), root);
+        Files.write(store.resolve(METADATA), json.writeValueAsBytes(root));
     }
 
     private static Attributes attributes(Map<String, Object> values) {

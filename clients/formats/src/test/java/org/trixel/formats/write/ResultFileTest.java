@@ -2,8 +2,10 @@ package org.trixel.formats.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.zarr.zarrjava.v3.Array;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
@@ -30,6 +33,8 @@ class ResultFileTest {
             new ResultLayout.Entry("n", "count(x.y)", "", true, 0));
     private static final ResultAxis DAYS =
             new ResultAxis.Time(Calendar.DAY_360, new long[] {-Calendar.DAY_MILLIS, 0, 59 * Calendar.DAY_MILLIS});
+
+    private static final String PRLIMIT = "/usr/bin/prlimit";
 
     @TempDir
     Path folder;
@@ -104,6 +109,61 @@ class ResultFileTest {
         write(name, List.of(), List.of(new ResultBlock.Dense(0, new double[][] {{7}, {1}})));
         assertThat(read(path, "mean")).containsExactly(7);
         assertThat(folder.toFile().list()).containsExactly(name);
+    }
+
+    /** Writes a result again and again, while no file may pass a length that grows. Like a full disk, that cuts a write short. */
+    static final class CrampedWriter {
+        public static void main(String[] arguments) throws Exception {
+            ResultFileTest test = new ResultFileTest();
+            test.folder = Path.of(arguments[0]);
+            String name = arguments[1];
+            List<ResultAxis> axes = List.of(DAYS, new ResultAxis.Latitude(new double[400]));
+            double[][] values = randomValues(1200);
+            Path path = test.write(name, axes, List.of(block(values, 0, 1200)));
+            int failures = 0;
+            for (int limit = 0; limit < 50_000; limit += 97 + limit / 8) {
+                limitFiles(Integer.toString(limit));
+                try {
+                    test.write(name, axes, List.of(block(values, 600, 1200), block(values, 0, 600)));
+                } catch (TrixelException e) {
+                    assertThat(e.code()).isEqualTo(ErrorCode.IO_FAILURE);
+                    failures++;
+                } finally {
+                    limitFiles("unlimited");
+                }
+                assertThat(Arrays.mismatch(read(path, "mean"), values[0]))
+                        .as("at %d", limit)
+                        .isEqualTo(-1);
+                assertThat(test.folder.toFile().list()).containsExactly(name);
+            }
+            assertThat(failures).isPositive();
+        }
+
+        private static void limitFiles(String bytes) throws Exception {
+            String self = "--pid=" + ProcessHandle.current().pid();
+            assertThat(new ProcessBuilder(PRLIMIT, self, "--fsize=" + bytes + ":")
+                            .start()
+                            .waitFor())
+                    .isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"out.nc", "out.zarr", "out.csv"})
+    void aDiskThatFillsAtAnyByteLeavesTheEarlierResult(String name) throws Exception {
+        assumeTrue(Files.isExecutable(Path.of(PRLIMIT)), "needs prlimit");
+        Process writer = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        CrampedWriter.class.getName(),
+                        folder.toString(),
+                        name)
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(writer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertThat(writer.waitFor()).as(output).isZero();
     }
 
     @Test
