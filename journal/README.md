@@ -115,3 +115,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 |---|---|
 | [b28-any-user-erases-history](b28-any-user-erases-history.md) | Any user could erase old versions, drop datasets and remove nodes. |
 | [b29-any-user-uses-up-splits](b29-any-user-uses-up-splits.md) | Any user could use up all splits, for good. |
+| [b10-read-errors-erased-pieces](b10-read-errors-erased-pieces.md) | A passing read error erased intact pieces. |
+| [b12-unreadable-copy-counted](b12-unreadable-copy-counted.md) | A copy that could not be opened still counted. |
+| [b24-job-text-dropped](b24-job-text-dropped.md) | A negation, and other parts of a job, were dropped. |
+| [b25-zarr-result-cut-short](b25-zarr-result-cut-short.md) | A Zarr result was published cut short. |

@@ -124,7 +124,7 @@ public final class DiskPieceStore implements PieceStore {
 
     @Override
     public boolean has(PieceKey key) {
-        return inventory.find(PieceKeyCodec.encode(key)).isPresent();
+        return inventory.hasUndoubted(PieceKeyCodec.encode(key));
     }
 
     @Override
@@ -152,8 +152,13 @@ public final class DiskPieceStore implements PieceStore {
     }
 
     @Override
-    public void discard(PieceKey key) {
-        change(() -> inventory.remove(PieceKeyCodec.encode(key)));
+    public void doubt(PieceKey key) {
+        change(() -> inventory.mark(PieceKeyCodec.encode(key), /* isInDoubt= */ true));
+    }
+
+    @Override
+    public void trust(PieceKey key) {
+        change(() -> inventory.mark(PieceKeyCodec.encode(key), /* isInDoubt= */ false));
     }
 
     @Override

@@ -28,7 +28,11 @@ record IndexRecovery(SegmentFiles segments, PieceIndex index) {
 
     private void recover(int segment, long from, long length) throws IOException {
         List<RecordHeader> records = new ArrayList<>();
-        new SegmentScanner(segments, segment, length).scan(from, _ -> true, (record, _) -> records.add(record));
+        SegmentScanner scanner = new SegmentScanner(segments, segment, length);
+        if (!scanner.scan(from, _ -> true, (record, _) -> records.add(record))) {
+            // What is not indexed looks dead, but it may be a last copy that was misread, or is of another format.
+            segments.keep(segment);
+        }
         if (!records.isEmpty()) {
             // A killed process leaves records that are whole but only in the page cache, and these now count as kept.
             FolderSync.sync(segments.path(segment));

@@ -33,6 +33,9 @@ final class PieceIndex implements AutoCloseable {
     private static final int CACHE_BYTES = 16 << 20;
     private static final int MAX_OPEN_FILES = 64;
 
+    /** Where a piece lies, and whether it is in {@link PieceStore#doubt}. */
+    record Entry(RecordLocation location, boolean isInDoubt) {}
+
     private interface Action {
         void run() throws RocksDBException;
     }
@@ -79,12 +82,12 @@ final class PieceIndex implements AutoCloseable {
         }
     }
 
-    Optional<RecordLocation> find(byte[] key) {
+    Optional<Entry> find(byte[] key) {
         return call(() -> Optional.ofNullable(database.get(key))).map(PieceIndex::decode);
     }
 
     Optional<RecordLocation> lastIndexed() {
-        return find(LAST_INDEXED);
+        return find(LAST_INDEXED).map(Entry::location);
     }
 
     /** The records must be synced, and later than all that came before. */
@@ -92,12 +95,16 @@ final class PieceIndex implements AutoCloseable {
         run(() -> {
             try (WriteBatch batch = new WriteBatch()) {
                 for (RecordHeader record : records) {
-                    batch.put(record.key(), encode(record.location()));
+                    batch.put(record.key(), encode(new Entry(record.location(), false)));
                 }
-                batch.put(LAST_INDEXED, encode(records.getLast().location()));
+                batch.put(LAST_INDEXED, encode(new Entry(records.getLast().location(), false)));
                 database.write(unlogged, batch);
             }
         });
+    }
+
+    void replace(byte[] key, Entry entry) {
+        run(() -> database.put(unlogged, key, encode(entry)));
     }
 
     void remove(byte[] key) {
@@ -113,7 +120,7 @@ final class PieceIndex implements AutoCloseable {
                 rows.seek(bound);
                 while (rows.isValid()
                         && (Arrays.equals(rows.key(), LAST_INDEXED)
-                                || visitor.test(rows.key(), decode(rows.value())))) {
+                                || visitor.test(rows.key(), decode(rows.value()).location()))) {
                     rows.next();
                 }
                 // An iterator that fails looks like one that has ended.
@@ -202,16 +209,18 @@ final class PieceIndex implements AutoCloseable {
         cache.close();
     }
 
-    private static byte[] encode(RecordLocation location) {
-        return ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES)
+    /** One more byte, a zero, marks a piece that is in doubt. */
+    private static byte[] encode(Entry entry) {
+        RecordLocation location = entry.location();
+        return ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES + (entry.isInDoubt() ? 1 : 0))
                 .putInt(location.segment())
                 .putLong(location.offset())
                 .putInt(location.length())
                 .array();
     }
 
-    private static RecordLocation decode(byte[] bytes) {
+    private static Entry decode(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        return new RecordLocation(in.getInt(), in.getLong(), in.getInt());
+        return new Entry(new RecordLocation(in.getInt(), in.getLong(), in.getInt()), in.hasRemaining());
     }
 }

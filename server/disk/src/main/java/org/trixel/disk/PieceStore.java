@@ -34,11 +34,13 @@ public interface PieceStore extends AutoCloseable {
     /** Whether there is any room beyond the reserve. */
     boolean hasRoom();
 
+    /** False for a piece that is in {@link #doubt}. */
     boolean has(PieceKey key);
 
     /**
      * A piece that was lost is absent, or throws {@link ErrorCode#CORRUPT_DATA} here or when it is read. One that is
-     * removed while it is open still reads the same, or throws {@link ErrorCode#DATA_UNAVAILABLE}.
+     * removed while it is open still reads the same, or throws {@link ErrorCode#DATA_UNAVAILABLE}. One that is in doubt
+     * opens too, since its checksums guard what is read.
      */
     Optional<PieceBytes> open(PieceKey key);
 
@@ -48,8 +50,14 @@ public interface PieceStore extends AutoCloseable {
     /** The keys of an ingest's pieces, batch by batch. Lazy, like {@link #ingests}. */
     Stream<PieceKey> keysOf(UUID ingest);
 
-    /** Forgets a corrupt piece, so that it is absent until it is put again. */
-    void discard(PieceKey key);
+    /**
+     * Counts a piece that could not be read or understood as missing, until it is put again or trusted. Its bytes stay,
+     * since the fault may pass and this may be the last copy.
+     */
+    void doubt(PieceKey key);
+
+    /** Counts a piece that was in doubt, and has since passed every check, as present again. */
+    void trust(PieceKey key);
 
     /** Returns once the pieces would stay absent after a power loss. Their space returns with {@link #reclaimSpace}. */
     void remove(Collection<PieceKey> keys);

@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,11 +93,38 @@ final class SegmentFiles implements AutoCloseable {
         lengths.put(segment, length);
     }
 
-    /** Asks the disk for a segment's length, which is 0 if its file is gone. */
+    /** Asks the disk for a segment's length, which is 0 if its file cannot be found. That may pass, so it is not noted. */
     long measure(int segment) {
-        long length = path(segment).toFile().length();
-        lengths.computeIfPresent(segment, (_, known) -> Math.min(known, length));
-        return length;
+        try {
+            long length = Files.size(path(segment));
+            lengths.computeIfPresent(segment, (_, known) -> Math.min(known, length));
+            return length;
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+
+    /** Returns the segments whose files are gone behind our back, and stops reading them. */
+    Set<Integer> closeVanished() {
+        Set<Integer> vanished = lengths.keySet().stream()
+                .filter(segment -> Files.notExists(path(segment)))
+                .collect(Collectors.toSet());
+        vanished.forEach(this::closeFile);
+        return vanished;
+    }
+
+    /** Leaves a mark beside a segment that has bytes which the index knows nothing of, so that it is never deleted. */
+    void keep(int segment) throws IOException {
+        Files.write(markOf(segment), new byte[0]);
+        FolderSync.sync(folder);
+    }
+
+    boolean isKept(int segment) {
+        return !Files.notExists(markOf(segment));
+    }
+
+    private Path markOf(int segment) {
+        return Path.of(path(segment) + ".damaged");
     }
 
     /** As far as is known: a file that shrinks behind our back is noticed when a read of it fails. */
@@ -108,6 +136,11 @@ final class SegmentFiles implements AutoCloseable {
     void delete(int segment) throws IOException {
         lengths.remove(segment);
         Files.deleteIfExists(path(segment));
+        closeFile(segment);
+    }
+
+    /** The next read opens it anew. */
+    void closeFile(int segment) {
         channels.invalidate(segment);
         mappings.forget(segment);
     }

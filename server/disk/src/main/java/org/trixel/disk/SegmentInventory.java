@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -87,17 +88,25 @@ final class SegmentInventory implements AutoCloseable {
 
     /** Empty too if its segment is gone. */
     Optional<RecordLocation> find(byte[] key) {
-        Optional<RecordLocation> found = entry(key);
-        while (found.isPresent() && !segments.holds(found.get())) {
+        return heldEntry(key).map(PieceIndex.Entry::location);
+    }
+
+    boolean hasUndoubted(byte[] key) {
+        return heldEntry(key).filter(entry -> !entry.isInDoubt()).isPresent();
+    }
+
+    private Optional<PieceIndex.Entry> heldEntry(byte[] key) {
+        Optional<PieceIndex.Entry> found = entry(key);
+        while (found.isPresent() && !segments.holds(found.get().location())) {
             // A rewrite may have moved the piece, and deleted its segment, between the two looks.
-            Optional<RecordLocation> again = entry(key);
+            Optional<PieceIndex.Entry> again = entry(key);
             found = again.equals(found) ? Optional.empty() : again;
         }
         return found;
     }
 
     boolean pointsTo(RecordHeader record) {
-        return entry(record.key()).equals(Optional.of(record.location()));
+        return location(record.key()).equals(Optional.of(record.location()));
     }
 
     /** The first few keys from a bound on that pass a test, up to one that fails it. */
@@ -124,14 +133,28 @@ final class SegmentInventory implements AutoCloseable {
         Map<ByteBuffer, RecordLocation> latest = new HashMap<>();
         records.forEach(record -> latest.put(ByteBuffer.wrap(record.key()), record.location()));
         Map<ByteBuffer, RecordLocation> replaced = new HashMap<>();
-        latest.keySet().forEach(key -> entry(key.array()).ifPresent(old -> replaced.put(key, old)));
+        latest.keySet().forEach(key -> location(key.array()).ifPresent(old -> replaced.put(key, old)));
         run(open -> open.add(records));
         latest.forEach((key, location) -> count(key.array(), location, 1));
         replaced.forEach((key, location) -> count(key.array(), location, -1));
     }
 
+    /** A piece that is in doubt stays live, so that no rewrite frees its bytes. */
+    void mark(byte[] key, boolean isInDoubt) {
+        location(key).ifPresent(location -> run(open -> open.replace(key, new PieceIndex.Entry(location, isInDoubt))));
+    }
+
+    void doubtAllIn(Set<Integer> damagedSegments) {
+        run(open -> open.scan(new byte[0], (key, location) -> {
+            if (damagedSegments.contains(location.segment())) {
+                open.replace(key, new PieceIndex.Entry(location, true));
+            }
+            return true;
+        }));
+    }
+
     void remove(byte[] key) {
-        entry(key).ifPresent(location -> {
+        location(key).ifPresent(location -> {
             run(open -> open.remove(key));
             count(key, location, -1);
         });
@@ -154,7 +177,11 @@ final class SegmentInventory implements AutoCloseable {
         }
     }
 
-    private Optional<RecordLocation> entry(byte[] key) {
+    private Optional<RecordLocation> location(byte[] key) {
+        return entry(key).map(PieceIndex.Entry::location);
+    }
+
+    private Optional<PieceIndex.Entry> entry(byte[] key) {
         return call(open -> open.find(key));
     }
 

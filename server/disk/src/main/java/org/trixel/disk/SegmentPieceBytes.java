@@ -3,8 +3,6 @@ package org.trixel.disk;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.file.FileSystemException;
-import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
@@ -139,7 +137,7 @@ final class SegmentPieceBytes implements PieceBytes {
         return Optional.empty();
     }
 
-    /** A segment that the store itself has deleted is not corrupt: to say so would get the moved piece discarded. */
+    /** A segment that the store itself has deleted is not corrupt: to say so would put the moved piece in doubt. */
     private static boolean readUnlessMoved(
             SegmentFiles segments, RecordLocation location, long offset, int length, byte[] into) {
         try {
@@ -149,15 +147,13 @@ final class SegmentPieceBytes implements PieceBytes {
             if (segments.wasDeleted(location.segment())) {
                 return false;
             }
-            if (e instanceof FileSystemException && !(e instanceof NoSuchFileException)) {
-                // A file that cannot be opened for now, for want of descriptors say, is no reason to discard a piece.
-                throw DiskPieceStore.failure("read", segments.folder(), e);
-            }
             throw corruption(segments, location, e.toString()).causedBy(e);
         }
     }
 
     private static TrixelException corruption(SegmentFiles segments, RecordLocation location, String why) {
+        // When the fault passes, as when a volume is mounted again, what was opened before it may go on failing.
+        segments.closeFile(location.segment());
         return Corruption.found(
                 "it cannot be read at byte %d of %s (%s)", location.offset(), segments.path(location.segment()), why);
     }

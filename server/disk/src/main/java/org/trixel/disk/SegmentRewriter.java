@@ -1,18 +1,21 @@
 package org.trixel.disk;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The segment cleaner of the log-structured store. It reclaims the space of <i>dead</i> records, those that were
  * removed or put again: it appends a segment's live records to the newest segment, and then deletes the old file. A
- * crash at any step leaves each piece in one place or in both. For one thread at a time.
+ * crash at any step leaves each piece in one place or in both. A file is never deleted while it has a live record, even
+ * a corrupt one. For one thread at a time.
  */
 final class SegmentRewriter {
     /** A segment is rewritten once this share of it is dead, so at most three bytes are copied for each one freed. */
@@ -29,6 +32,12 @@ final class SegmentRewriter {
     private final GroupCommitQueue queue;
     private final PieceAppender appender;
     private final Runnable onLoss;
+
+    /** The segments with live records that failed their checks. They wait until those are put again or removed. */
+    private final Set<Integer> damaged = new HashSet<>();
+
+    /** The segments whose files were not there at the last look. */
+    private Set<Integer> vanished = Set.of();
 
     SegmentRewriter(
             SegmentFiles segments,
@@ -57,6 +66,7 @@ final class SegmentRewriter {
      * @param isThorough whether a small segment is rewritten for a single dead byte
      */
     void run(boolean isThorough) throws IOException {
+        noteVanishedFiles();
         Threshold threshold = freeSpace.fitsPieces(0)
                 ? new Threshold(DEAD_SHARE, isThorough ? freeSpace.cheapRewriteBytes() : 0)
                 : new Threshold(DEAD_SHARE_WHEN_FULL, freeSpace.cheapRewriteBytes());
@@ -79,11 +89,26 @@ final class SegmentRewriter {
         }
     }
 
+    /** A file that was deleted behind our back would go on being read, until the node next starts. */
+    private void noteVanishedFiles() throws IOException {
+        Set<Integer> now = segments.closeVanished();
+        doubtAllIn(Sets.difference(now, vanished));
+        vanished = now;
+    }
+
+    private void doubtAllIn(Set<Integer> lost) throws IOException {
+        if (lost.stream().anyMatch(segment -> inventory.liveBytes(segment) > 0)) {
+            queue.run(() -> inventory.doubtAllIn(lost));
+            onLoss.run();
+        }
+    }
+
     private boolean isWasteful(int segment, Threshold threshold) {
         long live = inventory.liveBytes(segment);
         long dead = segments.lengths().getOrDefault(segment, 0L) - live;
         boolean isWorthIt = dead * threshold.deadShare() >= dead + live || (dead > 0 && live <= threshold.cheapBytes());
-        return live == 0 || (isWorthIt && freeSpace.fitsRewrite(live));
+        boolean canMove = !damaged.contains(segment) && !vanished.contains(segment) && freeSpace.fitsRewrite(live);
+        return (live == 0 || (isWorthIt && canMove)) && !segments.isKept(segment);
     }
 
     private void rewriteIfWasteful(int segment, Threshold threshold) throws IOException {
@@ -93,10 +118,12 @@ final class SegmentRewriter {
         if (inventory.liveBytes(segment) > 0) {
             moveLiveRecords(segment);
         }
-        boolean hadCorruption = inventory.liveBytes(segment) > 0;
-        segments.delete(segment);
-        if (hadCorruption) {
-            onLoss.run();
+        if (inventory.liveBytes(segment) > 0) {
+            doubtAllIn(Set.of(segment));
+            damaged.add(segment);
+        } else {
+            segments.delete(segment);
+            damaged.remove(segment);
         }
     }
 
@@ -113,14 +140,15 @@ final class SegmentRewriter {
     private void moveLiveRecords(int segment) throws IOException {
         Map<RecordHeader, byte[]> step = new LinkedHashMap<>();
         AtomicLong bytes = new AtomicLong();
-        new SegmentScanner(segments, segment, lengthOf(segment)).scan(0, inventory::pointsTo, (record, piece) -> {
-            step.put(record, piece);
-            if (bytes.addAndGet(piece.length) >= BYTES_PER_STEP) {
-                move(Map.copyOf(step));
-                step.clear();
-                bytes.set(0);
-            }
-        });
+        new SegmentScanner(segments, segment, Files.size(segments.path(segment)))
+                .scan(0, inventory::pointsTo, (record, piece) -> {
+                    step.put(record, piece);
+                    if (bytes.addAndGet(piece.length) >= BYTES_PER_STEP) {
+                        move(Map.copyOf(step));
+                        step.clear();
+                        bytes.set(0);
+                    }
+                });
         move(step);
     }
 
@@ -132,13 +160,5 @@ final class SegmentRewriter {
                         record -> record.getKey().location().offset()))
                 .map(record -> Map.entry(PieceKeyCodec.decode(record.getKey().key()), record.getValue()))
                 .toList()));
-    }
-
-    private long lengthOf(int segment) throws IOException {
-        try {
-            return Files.size(segments.path(segment));
-        } catch (NoSuchFileException _) {
-            return 0;
-        }
     }
 }

@@ -1,5 +1,6 @@
 package org.trixel.disk;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -18,29 +19,35 @@ record SegmentScanner(SegmentFiles segments, int segment, long length) {
         void visit(RecordHeader header, byte[] piece) throws IOException;
     }
 
-    /** Reads only the pieces that are wanted. */
-    void scan(long from, Predicate<RecordHeader> wanted, Visitor sound) throws IOException {
+    /** Reads only the pieces that are wanted. Returns false if it passed over anything corrupt. */
+    @CanIgnoreReturnValue
+    boolean scan(long from, Predicate<RecordHeader> wanted, Visitor sound) throws IOException {
+        boolean isAllSound = true;
         long offset = from;
         while (offset + RecordHeader.BYTES <= length) {
             Optional<RecordHeader> header =
                     RecordHeader.decode(segments.read(segment, offset, RecordHeader.BYTES), segment, offset);
             if (header.isEmpty()) {
+                isAllSound = false;
                 offset = nextMagic(offset + 1);
             } else {
                 offset = header.get().location().end();
                 if (offset <= length && wanted.test(header.get())) {
-                    visitIfSound(header.get(), sound);
+                    isAllSound &= visitIfSound(header.get(), sound);
                 }
             }
         }
+        return isAllSound;
     }
 
-    private void visitIfSound(RecordHeader header, Visitor visitor) throws IOException {
+    private boolean visitIfSound(RecordHeader header, Visitor visitor) throws IOException {
         RecordLocation location = header.location();
         byte[] piece = segments.read(segment, location.pieceOffset(), location.length());
-        if (LittleEndian.checksum(piece, 0, piece.length) == header.pieceChecksum()) {
+        boolean isSound = LittleEndian.checksum(piece, 0, piece.length) == header.pieceChecksum();
+        if (isSound) {
             visitor.visit(header, piece);
         }
+        return isSound;
     }
 
     private long nextMagic(long from) throws IOException {

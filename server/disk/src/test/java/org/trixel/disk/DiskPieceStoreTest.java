@@ -62,17 +62,19 @@ class DiskPieceStoreTest {
     }
 
     @Test
-    void aDiscardedPieceIsAbsentUntilItIsPutAgain() {
+    void aPieceInDoubtCountsAsMissingButStaysUntilItIsPutAgainOrTrusted() {
         try (PieceStore store = DiskPieceStore.open(folder)) {
             put(store, 0, 3);
-            store.discard(key(1));
-            store.discard(key(2));
-            assertLacks(store, 1);
+            IntStream.range(0, 3).forEach(number -> store.doubt(key(number)));
+            store.reclaimSpace();
+            assertThat(store.has(key(1))).isFalse();
             put(store, 1, 2);
+            store.trust(key(0));
         }
         try (PieceStore store = DiskPieceStore.open(folder)) {
             assertHolds(store, 0, 2);
-            assertLacks(store, 2);
+            assertThat(store.has(key(2))).isFalse();
+            assertThat(store.open(key(2)).orElseThrow().readAll()).isEqualTo(bytes(2));
         }
     }
 

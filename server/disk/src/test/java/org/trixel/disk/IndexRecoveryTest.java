@@ -181,7 +181,8 @@ class IndexRecoveryTest {
             put(store, 0, 3);
             Files.delete(segmentsIn(folder).getFirst());
             put(store, 3, 6);
-            assertLacks(store, 0);
+            store.reclaimSpace();
+            assertThat(store.has(key(0))).isFalse();
         }
         try (PieceStore store = DiskPieceStore.open(folder)) {
             assertHolds(store, 3, 6);

@@ -9,11 +9,14 @@ import static org.trixel.disk.NumberedPieces.key;
 import static org.trixel.disk.NumberedPieces.put;
 import static org.trixel.disk.NumberedPieces.segmentsIn;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -224,16 +227,62 @@ class ReclaimTest {
     }
 
     @Test
-    void aRewriteReportsACorruptPieceAsLost() throws IOException {
+    void aRewriteReportsACorruptPieceAsLostAndKeepsItUntilItIsPutAgain() throws IOException {
         try (PieceStore store = open(folder)) {
             put(store, 0, 10);
             store.remove(keys(3, 10));
-            overwrite(segmentsIn(folder).getFirst(), RecordHeader.BYTES + 8);
+            Path damaged = segmentsIn(folder).getFirst();
+            overwrite(damaged, RecordHeader.BYTES + 8);
+            store.reclaimSpace();
             store.reclaimSpace();
 
-            assertLacks(store, 0);
+            assertThat(store.has(key(0))).isFalse();
             assertHolds(store, 1, 3);
             assertThat(rebuilds).hasValue(1);
+            assertThat(damaged).exists();
+
+            put(store, 0, 1);
+            store.reclaimSpace();
+            assertThat(damaged).doesNotExist();
+            assertHolds(store, 0, 3);
+        }
+    }
+
+    @Test
+    void aSegmentThatIsDeletedWhileOpenIsReportedAsLost() throws IOException {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 3);
+            assertHolds(store, 0, 3);
+            Files.delete(segmentsIn(folder).getFirst());
+            store.reclaimSpace();
+            store.reclaimSpace();
+
+            assertThat(store.has(key(0))).isFalse();
+            assertFails(ErrorCode.CORRUPT_DATA, () -> store.open(key(0)));
+            assertThat(rebuilds).hasValue(1);
+        }
+    }
+
+    @Test
+    void aSegmentThatIsMisreadWhileTheIndexIsRebuiltIsNotTakenForDead() throws IOException {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 3);
+        }
+        Path segment = segmentsIn(folder).getFirst();
+        byte[] intact = Files.readAllBytes(segment);
+        Files.write(segment, new byte[intact.length]);
+        MoreFiles.deleteRecursively(folder.resolve("index"), RecursiveDeleteOption.ALLOW_INSECURE);
+        for (int start = 0; start < 2; start++) {
+            try (PieceStore store = open(folder)) {
+                put(store, 3, 4);
+                store.reclaimSpace();
+            }
+        }
+
+        Files.write(segment, intact, StandardOpenOption.WRITE);
+        MoreFiles.deleteRecursively(folder.resolve("index"), RecursiveDeleteOption.ALLOW_INSECURE);
+        try (PieceStore store = open(folder)) {
+            assertHolds(store, 0, 4);
         }
     }
 

@@ -49,7 +49,7 @@ class SimulationTest {
         "piece handed back",
         "committed piece dropped",
         "uncommitted piece swept",
-        "rotten piece dropped",
+        "rotten piece doubted",
         "partial across sites",
         "halo supplement across sites",
         "raw within a site",

@@ -20,8 +20,9 @@ import org.trixel.piece.PieceBytes;
 
 /**
  * The pieces on this node's disk, as scans, ingests and repair use them: a layer over the {@link PieceStore} that adds
- * checksum verification and a cache of piece headers. A piece that fails a checksum is discarded, and {@link #onLoss}
- * listeners are told, so that repair fetches a good copy.
+ * checksum verification and a cache of piece headers. A piece that cannot be read or fails a check is put in
+ * {@link PieceStore#doubt}, and {@link #onLoss} listeners are told, so that repair fetches a good copy. Its bytes stay
+ * until then, and it is trusted again if it passes every check meanwhile.
  *
  * <p>A piece that is absent or corrupt never reads as a piece without cells: the caller gets an exception or an empty
  * {@link Optional}. Thread-safe.
@@ -47,11 +48,12 @@ public final class LocalPieces {
         });
     }
 
-    /** Registers a listener for when a piece is discarded as corrupt, or the store has had to rebuild its index. */
+    /** Registers a listener for when a piece is put in doubt, or the store has had to rebuild its index. */
     public void onLoss(Runnable listener) {
         lossListeners.add(listener);
     }
 
+    /** False for a piece that is in doubt. */
     public boolean has(PieceKey key) {
         return store.has(key);
     }
@@ -77,7 +79,7 @@ public final class LocalPieces {
             return opener.apply(store.open(key)
                     .orElseThrow(() -> new TrixelException(ErrorCode.DATA_UNAVAILABLE, "This node lacks %s.", key)));
         } catch (TrixelException e) {
-            discardIfCorrupt(key, e);
+            doubtIfCorrupt(key, e);
             throw e;
         }
     }
@@ -95,13 +97,14 @@ public final class LocalPieces {
         headerCache.forget(key);
     }
 
-    /** Returns the piece's length, if it is here and passes every check. A corrupt piece is discarded. */
+    /** Returns the piece's length, if it is here and passes every check. */
     public Optional<Integer> verify(PieceKey key) {
         return unlessLost(
                 key,
                 () -> store.open(key).map(stored -> {
                     Piece.verify(
                             stored.length() <= MAX_BYTES_VERIFIED_WHOLE ? PieceBytes.of(stored.readAll()) : stored);
+                    trust(key);
                     return stored.length();
                 }));
     }
@@ -119,7 +122,7 @@ public final class LocalPieces {
             bytes.ifPresent(Piece::verify);
             return bytes;
         } catch (TrixelException e) {
-            if (!discardIfCorrupt(key, e)) {
+            if (!doubtIfCorrupt(key, e)) {
                 throw e;
             }
             return Optional.empty();
@@ -150,7 +153,7 @@ public final class LocalPieces {
         try {
             return reading.get();
         } catch (TrixelException e) {
-            if (e.code() != ErrorCode.DATA_UNAVAILABLE && !discardIfCorrupt(key, e)) {
+            if (e.code() != ErrorCode.DATA_UNAVAILABLE && !doubtIfCorrupt(key, e)) {
                 throw e;
             }
             return Optional.empty();
@@ -166,14 +169,23 @@ public final class LocalPieces {
         return store.bytesStored();
     }
 
-    private boolean discardIfCorrupt(PieceKey key, TrixelException failure) {
+    private void trust(PieceKey key) {
+        if (!store.has(key)) {
+            LOG.info("{} can be read again", key);
+            store.trust(key);
+        }
+    }
+
+    private boolean doubtIfCorrupt(PieceKey key, TrixelException failure) {
         if (failure.code() != ErrorCode.CORRUPT_DATA || Thread.currentThread().isInterrupted()) {
             return false;
         }
-        LOG.warn("Discarding {}, to copy it again: {}", key, failure.getMessage());
-        store.discard(key);
         headerCache.forget(key);
-        lossListeners.forEach(Runnable::run);
+        if (store.has(key)) {
+            LOG.warn("Counting {} as missing, to copy it again: {}", key, failure.getMessage());
+            store.doubt(key);
+            lossListeners.forEach(Runnable::run);
+        }
         return true;
     }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ public final class Disk {
     private final World world;
     private final Map<PieceKey, byte[]> pieces = new LinkedHashMap<>();
     private final Set<byte[]> rotten = Collections.newSetFromMap(new IdentityHashMap<>());
-    private final Map<PieceKey, byte[]> unsyncedDiscards = new LinkedHashMap<>();
+    private final Set<PieceKey> inDoubt = new HashSet<>();
     private final Map<PieceKey, Long> lastBootBeforeLoss = new HashMap<>();
     private final Consumer<PieceKey> onDrop;
     private int fillers;
@@ -96,13 +97,12 @@ public final class Disk {
         lastBootBeforeLoss.replaceAll((key, boot) -> image.containsKey(key) ? boot : Math.min(boot, lastBoot));
         pieces.clear();
         pieces.putAll(image);
-        unsyncedDiscards.clear();
+        inDoubt.clear();
         lastBootBeforeLoss.keySet().removeIf(this::isIntact);
     }
 
     void losePower() {
-        unsyncedDiscards.forEach(pieces::putIfAbsent);
-        unsyncedDiscards.clear();
+        inDoubt.clear();
     }
 
     PieceStore openedBy(Host host) {
@@ -111,18 +111,17 @@ public final class Disk {
 
     private void write(PieceKey key, byte[] bytes) {
         pieces.put(key, bytes);
+        inDoubt.remove(key);
         lastBootBeforeLoss.remove(key);
     }
 
-    private Optional<byte[]> drop(PieceKey key) {
+    private void drop(PieceKey key) {
         boolean sound = isIntact(key);
-        Optional<byte[]> bytes = Optional.ofNullable(pieces.remove(key));
+        pieces.remove(key);
+        inDoubt.remove(key);
         if (sound) {
             onDrop.accept(key);
-        } else if (bytes.isPresent()) {
-            world.count("rotten piece dropped");
         }
-        return bytes;
     }
 
     private final class Opened implements PieceStore {
@@ -149,7 +148,6 @@ public final class Disk {
                     synced.completeExceptionally(new TrixelException(ErrorCode.DISK_FULL, "The disk is full."));
                 } else {
                     all.forEach(Disk.this::write);
-                    unsyncedDiscards.clear();
                     synced.complete(true);
                 }
                 all.keySet()
@@ -161,7 +159,7 @@ public final class Disk {
 
         @Override
         public boolean has(PieceKey key) {
-            return pieces.containsKey(key);
+            return pieces.containsKey(key) && !inDoubt.contains(key);
         }
 
         @Override
@@ -170,8 +168,15 @@ public final class Disk {
         }
 
         @Override
-        public void discard(PieceKey key) {
-            drop(key).ifPresent(bytes -> unsyncedDiscards.put(key, bytes));
+        public void doubt(PieceKey key) {
+            if (pieces.containsKey(key) && inDoubt.add(key) && !isIntact(key)) {
+                world.count("rotten piece doubted");
+            }
+        }
+
+        @Override
+        public void trust(PieceKey key) {
+            inDoubt.remove(key);
         }
 
         @Override
@@ -179,7 +184,6 @@ public final class Disk {
             InterruptibleWaits.sleep(
                     world.dice().millis(1, 200).plus(world.knobs().removalDelay()));
             keys.forEach(Disk.this::drop);
-            unsyncedDiscards.clear();
         }
 
         @Override

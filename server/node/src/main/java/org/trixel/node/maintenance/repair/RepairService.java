@@ -159,7 +159,12 @@ public final class RepairService implements AutoCloseable {
 
     private void fetch(List<ExpectedPiece> missing, boolean defersToSitePeer) {
         inFlight = missing;
-        pieceFetcher.fetch(missing, defersToSitePeer);
+        // A piece that is in doubt may read again by now, and there may be no other copy.
+        pieceFetcher.fetch(
+                missing.stream()
+                        .filter(expected -> pieces.verify(expected.key()).isEmpty())
+                        .toList(),
+                defersToSitePeer);
         if (missing.stream().anyMatch(expected -> pieces.has(expected.key()))) {
             sitePeerTimeout.progressed();
         }

@@ -12,7 +12,7 @@ import org.trixel.protocol.rpc.Stopwatch;
 
 /**
  * Background scrubbing: reads every piece of this node and verifies its checksums, at a low rate, so that bit rot is
- * repaired before the other copies have rotted too. A corrupt piece is discarded, and its batch reported to
+ * repaired before the other copies have rotted too. A piece that fails is put in doubt, and its batch reported to
  * {@link RepairService}. Between passes it rests twenty times as long as the last pass took, from 20 seconds to a day.
  */
 final class Scrubber {
