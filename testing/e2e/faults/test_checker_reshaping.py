@@ -19,7 +19,7 @@ def command(kind, began, reply, **details):
 
 def status(began, names, **details):
     nodes = [{"name": name, "state": "active", "slots": 9, "voter": True, "bytes_stored": 1} for name in names]
-    return command("status", began, {"version": 2, "survives": "much", "nodes": nodes}, **details)
+    return command("status", began, {"version": 2, "survives": "much", "promised": "much", "nodes": nodes}, **details)
 
 
 @pytest.fixture

@@ -27,10 +27,12 @@ def _settles(events):
 def _members(events, commands):
     statuses = succeeded(commands, "status")
     for status in statuses:
-        if status["reply"]["survives"] != statuses[0]["reply"]["survives"]:
+        if status["reply"]["promised"] != statuses[0]["reply"]["promised"]:
+            yield Violation("members", f"{describe(status)} promises to survive {status['reply']['promised']}")
+        if status["reply"].get("fully_replicated") and status["reply"]["survives"] != status["reply"]["promised"]:
             yield Violation("members", f"{describe(status)} says that it survives {status['reply']['survives']}")
         for node in status["reply"]["nodes"]:
-            if node["name"] == status.get("drained") and (node["slots"] or node["voter"]):
+            if node["name"] == status.get("drained") and (node["slots"] or node["voter"] or node.get("idle_seat")):
                 yield Violation("members", f"{describe(status)} shows a drained node with slots or a seat: {node}")
     for each in of_type(events, "departure"):
         if not each["stopped"]:

@@ -83,7 +83,11 @@ public final class MembersClient {
      * is removed.
      */
     public static boolean holdsNothing(NodeStatus node) {
-        return node.getSlots() == 0 && !node.getVoter() && !(node.getHasHintedCopies() && node.getUp());
+        return node.getSlots() == 0 && !hasSeat(node) && !(node.getHasHintedCopies() && node.getUp());
+    }
+
+    private static boolean hasSeat(NodeStatus node) {
+        return node.getVoter() || node.getHasIdleSeat();
     }
 
     private static void checkStillDraining(List<NodeStatus> nodes) {
@@ -101,7 +105,7 @@ public final class MembersClient {
                         + " 'trixel status'. It goes on: repeat this with a longer --timeout to wait for it, or cancel it"
                         + " with 'trixel member resume'.",
                 slotsOf(draining),
-                draining.getNodesList().stream().filter(NodeStatus::getVoter).count());
+                draining.getNodesList().stream().filter(MembersClient::hasSeat).count());
     }
 
     private List<NodeStatus> call(List<String> names, MembersRequest.Builder request) {

@@ -2,8 +2,10 @@ package org.trixel.catalog;
 
 import io.grpc.BindableService;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.CompactionRegistry;
 import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.state.MemberWriter;
@@ -99,6 +101,9 @@ public interface Catalog extends AutoCloseable {
      * seconds. Says nothing of who is up.
      */
     boolean votersHealthy();
+
+    /** The seat with which this node runs Raft now, if it does. It may not be among the catalog's seats yet. */
+    Optional<VoterSeat> runningSeat();
 
     /** The leases, aborts and hinted copies of ingests, which decide which pieces a node may remove. */
     IngestRegistry ingests();

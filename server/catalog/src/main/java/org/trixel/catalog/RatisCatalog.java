@@ -5,6 +5,7 @@ import io.grpc.Channel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trixel.catalog.membership.BootstrapPermit;
@@ -162,6 +163,11 @@ public final class RatisCatalog extends LoggedCatalog {
     @Override
     public String disk() {
         return node.identity().seat().disk();
+    }
+
+    @Override
+    public Optional<VoterSeat> runningSeat() {
+        return node.voter().filter(RaftVoter::isAlive).map(_ -> node.identity().seat());
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -54,6 +55,21 @@ public final class CopyRule {
     public boolean isMet(Collection<Member> copies) {
         Set<Member> distinct = Set.copyOf(copies);
         return (spansSites ? outsideFullestSite(distinct) : distinct.size()) > Math.max(0, spareVoters);
+    }
+
+    /**
+     * As much of this rule's promise as holds if {@code needed} of these distinct nodes must remain. Empty if they are
+     * too few already.
+     */
+    public Optional<CopyRule> limitedTo(Collection<Member> nodes, int needed) {
+        if (nodes.size() < needed) {
+            return Optional.empty();
+        }
+        int spareAfterSite = outsideFullestSite(nodes) - needed;
+        return Optional.of(
+                spansSites && (spareAfterSite >= 0 || spareVoters < 0)
+                        ? new CopyRule(true, Math.min(spareVoters, spareAfterSite))
+                        : new CopyRule(false, Math.min(spareVoters + (spansSites ? 1 : 0), nodes.size() - needed)));
     }
 
     /** Whether the federation survives a site and two more nodes. */

@@ -8,6 +8,7 @@ import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.federation.Federation;
@@ -66,6 +67,12 @@ public interface CatalogView {
 
     /** The nodes that hold the catalog's seats, with whichever disk. */
     List<Member> voters();
+
+    /** The catalog's seats. None until this view has applied the log's first entry. */
+    List<VoterSeat> seats();
+
+    /** Whether a seat's log has lacked committed entries for some seconds, as a leader last reported. */
+    boolean isLagging(VoterSeat seat);
 
     /** The tile map as it is now. No job's answer depends on it, but one piece of work should keep to one map. */
     TileMap tileMap();

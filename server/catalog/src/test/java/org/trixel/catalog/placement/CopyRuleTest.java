@@ -44,6 +44,37 @@ class CopyRuleTest {
         assertThat(metBySize).startsWith(0, 0, 0, 0, 0, 1500, 4300);
     }
 
+    /** Every set of voters that are up, against the worst loss of each size. */
+    @Test
+    void whatIsSaidToBeSurvivedLeavesAMajorityOfTheSeats() {
+        Federation federation = Samples.federation(5, 5, 5);
+        for (int up = 0; up < 1 << 15; up++) {
+            int afterSite = Math.min(
+                    Integer.bitCount(up & ~0b11111),
+                    Math.min(Integer.bitCount(up & ~(0b11111 << 5)), Integer.bitCount(up & ~(0b11111 << 10))));
+            String expected = switch (afterSite) {
+                case 10 -> "the loss of one whole site and any two more nodes";
+                case 9 -> "the loss of one whole site and any one more node";
+                case 8 -> "the loss of one whole site";
+                default ->
+                    switch (Math.clamp(Integer.bitCount(up), 7, 10)) {
+                        case 10 -> "the loss of any two nodes, but not of a site";
+                        case 9 -> "the loss of any one node, but not of a site";
+                        case 8 -> "restarts, but not the loss of a node or a site";
+                        default -> "nothing";
+                    };
+            };
+            List<Member> voters = BitSet.valueOf(new long[] {up}).stream()
+                    .mapToObj(federation.members()::get)
+                    .toList();
+            assertThat(CopyRule.of(federation)
+                            .limitedTo(voters, 8)
+                            .map(CopyRule::description)
+                            .orElse("nothing"))
+                    .isEqualTo(expected);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             1     | a1             | false | restarts, but not the loss of a node or a site
@@ -64,6 +95,11 @@ class CopyRuleTest {
         assertThat(rule.isMet(copies)).isTrue();
         assertThat(rule.isFullSize()).isEqualTo(fullSize);
         assertThat(rule.description()).isEqualTo(survives);
+        List<Member> voters = InitialVoters.of(federation);
+        assertThat(rule.limitedTo(voters, voters.size() / 2 + 1)
+                        .flatMap(kept -> kept.limitedTo(copies, 1))
+                        .map(CopyRule::description))
+                .contains(survives);
 
         copies.removeLast();
         copies.addAll(List.copyOf(copies));

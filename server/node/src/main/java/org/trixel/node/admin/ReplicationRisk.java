@@ -20,19 +20,23 @@ import org.trixel.protocol.v1.Risk;
 final class ReplicationRisk {
     private ReplicationRisk() {}
 
-    static Risk of(CatalogView catalog, Map<Member, NodeStatus> nodes) {
+    /** For each slot, the holders that are up and lack none of its pieces. */
+    static List<List<Member>> completeCopies(CatalogView catalog, Map<Member, NodeStatus> nodes) {
         Map<Member, BitSet> lacking = new HashMap<>();
         nodes.forEach((node, status) -> {
             if (status.getCaughtUp()) {
                 lacking.put(node, BitSet.valueOf(status.getIncompleteSlots().toByteArray()));
             }
         });
-        List<List<Member>> completeCopies = IntStream.range(0, TileMap.SLOTS)
+        return IntStream.range(0, TileMap.SLOTS)
                 .mapToObj(slot -> catalog.tileMap().holdersOfSlot(slot).stream()
                         .filter(node ->
                                 lacking.containsKey(node) && !lacking.get(node).get(slot))
                         .toList())
                 .toList();
+    }
+
+    static Risk of(CatalogView catalog, List<List<Member>> completeCopies) {
         return Risk.newBuilder()
                 .setFewestCopies(
                         completeCopies.stream().mapToInt(List::size).min().orElseThrow())

@@ -14,7 +14,9 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.rebalance.RebalancePlanner;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -40,6 +42,7 @@ import org.trixel.protocol.v1.VectorLoopUse;
 final class StatusService {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration ANTI_ENTROPY_TIMEOUT = Duration.ofSeconds(2);
+    private static final String NO_FURTHER_LOSS = "no further loss: the catalog or some tiles are out of reach already";
 
     private final PeerNetwork network;
     private final Catalog catalog;
@@ -80,12 +83,19 @@ final class StatusService {
         boolean allComplete =
                 rows.stream().allMatch(node -> isDrained(node) || (node.getCaughtUp() && node.getMissingPieces() == 0));
         TileMap map = catalog.view().tileMap();
+        List<List<Member>> completeCopies = ReplicationRisk.completeCopies(catalog.view(), nodes);
+        String promised = catalog.view().copyRule().description();
+        String survives = FaultTolerance.of(catalog.view(), rows, completeCopies)
+                .filter(_ -> current)
+                .map(CopyRule::description)
+                .orElse(NO_FURTHER_LOSS);
         return FederationStatus.newBuilder()
                 .setVersion(request.getVersion())
                 .setCatalogAvailable(current)
-                .setFullyReplicated(current && allComplete && catalog.votersHealthy())
-                .setSurvives(catalog.view().copyRule().description())
-                .setRisk(ReplicationRisk.of(catalog.view(), nodes))
+                .setFullyReplicated(current && allComplete && catalog.votersHealthy() && survives.equals(promised))
+                .setSurvives(survives)
+                .setPromised(promised)
+                .setRisk(ReplicationRisk.of(catalog.view(), completeCopies))
                 .addAllNodes(rows)
                 .setCopiesToMake(copiesToMake.getUnchecked(map))
                 .setCopies(IntStream.range(0, TileMap.SLOTS)
@@ -107,6 +117,7 @@ final class StatusService {
                 .setBytesStored(pieces.bytesStored())
                 .setDiskFull(!pieces.hasRoom())
                 .setLeader(catalog.leads())
+                .setRunningSeat(catalog.runningSeat().map(VoterSeat::id).orElse(""))
                 .setVectorLoops(vectorLoopUse())
                 .build();
     }
@@ -123,7 +134,7 @@ final class StatusService {
     }
 
     private static boolean isDrained(NodeStatus node) {
-        return node.getDraining() && node.getSlots() == 0 && !node.getVoter();
+        return node.getDraining() && node.getSlots() == 0 && !node.getVoter() && !node.getHasIdleSeat();
     }
 
     private boolean catchUp() {

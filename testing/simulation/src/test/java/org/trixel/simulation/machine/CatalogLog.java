@@ -66,6 +66,7 @@ public final class CatalogLog {
         this.links = links;
         truth = new CatalogReplica(new MemoryStore(), federation, 1, () -> {});
         voters = view().voters();
+        seat(voters);
     }
 
     public CatalogView view() {

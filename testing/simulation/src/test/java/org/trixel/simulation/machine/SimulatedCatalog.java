@@ -5,12 +5,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import org.trixel.catalog.LoggedCatalog;
 import org.trixel.catalog.peer.CatalogTimeout;
+import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.store.KeyValueStore;
@@ -143,6 +145,13 @@ final class SimulatedCatalog extends LoggedCatalog {
     }
 
     /** Seats are Raft's business. */
+    @Override
+    public Optional<VoterSeat> runningSeat() {
+        return view().seats().stream()
+                .filter(seat -> seat.node().equals(machine.registration().getNode()))
+                .findAny();
+    }
+
     @Override
     public boolean votersHealthy() {
         return true;

@@ -102,7 +102,7 @@ public final class ClusterCommand {
             setCompaction(cluster);
             String survives;
             try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {
-                survives = client.status().getSurvives();
+                survives = client.status().getPromised();
             }
             terminal().answer(new Started(cluster.nodes(), survives), () -> """
                     The cluster serves, with %s at %s.

@@ -56,6 +56,7 @@ public final class StatusCommand extends ClientCommand {
             String name,
             String site,
             boolean voter,
+            boolean idleSeat,
             boolean leader,
             double weight,
             String state,
@@ -72,6 +73,7 @@ public final class StatusCommand extends ClientCommand {
                     node.getName(),
                     node.getSite(),
                     node.getVoter(),
+                    node.getHasIdleSeat(),
                     node.getLeader(),
                     node.getWeight(),
                     stateOf(node),
@@ -102,7 +104,7 @@ public final class StatusCommand extends ClientCommand {
             return List.of(
                     name,
                     site,
-                    voter ? "yes" : "",
+                    voter ? "yes" : idleSeat ? "no: idle seat" : "",
                     BigDecimal.valueOf(weight).stripTrailingZeros().toPlainString(),
                     Integer.toString(slots),
                     health() + (state.equals("active") ? "" : ", " + state) + (diskFull ? ", DISK FULL" : ""),
@@ -136,6 +138,7 @@ public final class StatusCommand extends ClientCommand {
             boolean fullyReplicated,
             boolean catalogAvailable,
             String survives,
+            String promised,
             AtRisk atRisk,
             Rebalancing rebalancing,
             List<NodeRow> nodes) {
@@ -151,6 +154,7 @@ public final class StatusCommand extends ClientCommand {
                     status.getFullyReplicated(),
                     status.getCatalogAvailable(),
                     status.getSurvives(),
+                    status.getPromised(),
                     AtRisk.of(status.getRisk()),
                     new Rebalancing(status.getCopiesToMake(), status.getCopies()),
                     nodes);
@@ -183,7 +187,8 @@ public final class StatusCommand extends ClientCommand {
                                     version + (catalogAvailable ? "" : " or later: the catalog is UNAVAILABLE")),
                             List.of("nodes", describeNodes()),
                             List.of("fully replicated", fullyReplicated ? "yes" : "no"),
-                            List.of("data survives", survives),
+                            List.of("survives now", survives),
+                            List.of("promised", promised),
                             List.of("at risk", atRisk.describe()),
                             List.of("rebalancing", rebalancing.describe()),
                             List.of("vector loops", describeVectorLoops())));

@@ -323,6 +323,16 @@ public final class StateView implements CatalogView {
     }
 
     @Override
+    public List<VoterSeat> seats() {
+        return head().getSeatsList().stream().map(VoterSeat::parse).toList();
+    }
+
+    @Override
+    public boolean isLagging(VoterSeat seat) {
+        return head().getLaggingList().contains(seat.id());
+    }
+
+    @Override
     public TileMap tileMap() {
         return published.tileMap();
     }
