@@ -119,3 +119,4 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b12-unreadable-copy-counted](b12-unreadable-copy-counted.md) | A copy that could not be opened still counted. |
 | [b24-job-text-dropped](b24-job-text-dropped.md) | A negation, and other parts of a job, were dropped. |
 | [b25-zarr-result-cut-short](b25-zarr-result-cut-short.md) | A Zarr result was published cut short. |
+| [b03-lost-majority](b03-lost-majority.md) | With one machine lost earlier, the promised loss ended the catalog, and `status` did not warn of it. |

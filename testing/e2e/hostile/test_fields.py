@@ -36,6 +36,7 @@ HOME_TILE = model.TileProto(trixel=pieces.HOME, period=pieces.PERIOD)
 SOUND_REQUESTS = {
     "Compaction": lambda: compaction.CompactionRequest(**TIMEOUT),
     "ChangeMembers": lambda: client.MembersRequest(**TIMEOUT),
+    "Recover": lambda: client.RecoverRequest(id=new_id(), **TIMEOUT),
     "CreateDataset": lambda: client.CreateRequest(id=new_id(), dataset=dataset(), **TIMEOUT),
     "AlterDataset": lambda: client.AlterRequest(dataset="spare", **TIMEOUT),
     "DescribeDatasets": lambda: client.DescribeRequest(dataset="target", **TIMEOUT),

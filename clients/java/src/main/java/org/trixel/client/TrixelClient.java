@@ -42,6 +42,8 @@ import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Explanation;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.RecoverReply;
+import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.protocol.v1.RetainRequest;
 import org.trixel.protocol.v1.RetentionStatus;
 import org.trixel.protocol.v1.SubmitRequest;
@@ -129,6 +131,20 @@ public final class TrixelClient implements AutoCloseable {
 
     public FederationStatus status() {
         return nodes.call(ClientsGrpc.getStatusMethod(), _ -> Empty.getDefaultInstance(), timeout);
+    }
+
+    /**
+     * Founds the catalog again after it has lost its majority for good. For an operator.
+     *
+     * @param lost the voters, or whole sites, that do not answer and never will
+     */
+    public RecoverReply recover(List<String> lost) {
+        RecoverRequest request = RecoverRequest.newBuilder()
+                .setId(UUID.randomUUID().toString())
+                .addAllLost(lost)
+                .setTimeoutMillis(timeout.toMillis())
+                .build();
+        return nodes.call(ClientsGrpc.getRecoverMethod(), _ -> request, timeout);
     }
 
     /** Changes those settings that are given, if any. */

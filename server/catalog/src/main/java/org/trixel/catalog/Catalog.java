@@ -17,6 +17,8 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.RecoverReply;
+import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.protocol.v1.SplitSettingsProto;
 
 /**
@@ -119,6 +121,12 @@ public interface Catalog extends AutoCloseable {
 
     /** The writes that move slots and split tiles. */
     TileMapWriter tileMapWriter();
+
+    /**
+     * Founds the catalog again from the most advanced log that survives, and returns once it takes writes. Refuses
+     * ({@code BAD_ARGUMENT}) while there is a leader, or a voter that neither answers nor is named as lost.
+     */
+    RecoverReply recover(RecoverRequest request);
 
     /** Whether this node leads the log. Only a hint: for a moment, two may think so. */
     boolean leads();

@@ -25,6 +25,8 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.RecoverReply;
+import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.protocol.v1.SplitSettingsProto;
 
 /**
@@ -112,6 +114,11 @@ public abstract class LoggedCatalog implements Catalog {
         } catch (InterruptedException e) {
             throw TrixelException.interrupted();
         }
+    }
+
+    @Override
+    public RecoverReply recover(RecoverRequest request) {
+        throw new TrixelException(ErrorCode.BAD_ARGUMENT, "A catalog without Raft has no majority to lose.");
     }
 
     @Override

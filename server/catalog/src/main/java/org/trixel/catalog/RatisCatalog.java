@@ -11,6 +11,7 @@ import java.util.function.Function;
 import org.trixel.catalog.membership.BootstrapPermit;
 import org.trixel.catalog.membership.DiskReporter;
 import org.trixel.catalog.membership.MembershipManager;
+import org.trixel.catalog.membership.RecoveryCoordinator;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.CatalogService;
@@ -32,6 +33,8 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.v1.RecoverReply;
+import org.trixel.protocol.v1.RecoverRequest;
 
 /**
  * The {@link Catalog} of a running node, replicated with Apache Ratis, an implementation of Raft. Every node has a
@@ -45,6 +48,7 @@ public final class RatisCatalog extends LoggedCatalog {
     private final CommandWriter writer;
     private final MembershipManager membership;
     private final CatalogService service;
+    private final RecoveryCoordinator recovery;
 
     RatisCatalog(
             RaftSettings settings,
@@ -84,6 +88,8 @@ public final class RatisCatalog extends LoggedCatalog {
             writer = new CommandWriter(node, peers, logLearner, catalogThreads.threads());
             service = new CatalogService(node, catalogThreads.threads());
             membership = new MembershipManager(node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom);
+            recovery = new RecoveryCoordinator(node, peers, writer, settings.health());
+            catalogThreads.repeat(recovery::watchForSuccessor);
             catalogThreads.repeat(logLearner::step);
             catalogThreads.repeat(membership::step);
             catalogThreads.repeat(new DiskReporter(node, writer, folder)::step);
@@ -148,6 +154,15 @@ public final class RatisCatalog extends LoggedCatalog {
     @Override
     public long write(Command command, Duration timeout) {
         return writer.write(command, timeout);
+    }
+
+    @Override
+    public RecoverReply recover(RecoverRequest request) {
+        try {
+            return recovery.recover(request);
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        }
     }
 
     @Override

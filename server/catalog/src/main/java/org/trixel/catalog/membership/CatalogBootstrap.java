@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import org.trixel.catalog.peer.CatalogLineage;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.placement.InitialVoters;
@@ -152,9 +153,10 @@ final class CatalogBootstrap {
     }
 
     private void checkSameBootstrap(Collection<Description> answers) {
+        String origin = CatalogLineage.origin(node.identity().bootstrap().orElseThrow());
         long strangers = answers.stream()
-                .map(Description::getBootstrapId)
-                .filter(id -> !id.isEmpty() && !id.equals(node.identity().bootstrapId()))
+                .map(Description::getOrigin)
+                .filter(id -> !id.isEmpty() && !id.equals(origin))
                 .count();
         if (2 * strangers > node.voters().size()) {
             throw new TrixelException(

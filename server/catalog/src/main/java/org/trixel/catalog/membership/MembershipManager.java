@@ -39,6 +39,7 @@ public final class MembershipManager implements AutoCloseable {
     private final VoterSupervisor supervisor;
     private final VoterAssignment voterAssignment;
     private final StuckLogWatchdog watchdog;
+    private final RecoveryParticipant recovery;
     private final LaggingVoterMonitor laggingVoterMonitor = new LaggingVoterMonitor();
     private volatile boolean ready;
 
@@ -59,6 +60,7 @@ public final class MembershipManager implements AutoCloseable {
         this.supervisor = new VoterSupervisor(node, settings, logFolder, makeRoom);
         this.voterAssignment = new VoterAssignment(node, peers, settings.maxSilence(), health);
         this.watchdog = new StuckLogWatchdog(node.replica()::index, health);
+        this.recovery = new RecoveryParticipant(node, logFolder, this::renewDisk);
         node.identity().bootstrap().ifPresent(bootstrap -> {
             catalogBootstrap.checkFederation(bootstrap);
             permit.revoke();
@@ -83,6 +85,10 @@ public final class MembershipManager implements AutoCloseable {
             throw node.hasLeftError();
         }
         node.replica().checkNotCorrupt();
+        if (!recovery.step()) {
+            Thread.sleep(JOINING_PAUSE);
+            return;
+        }
         Optional<RaftVoter> voter = node.voter();
         if (voter.isPresent()) {
             superviseVoter(voter.get());
@@ -149,7 +155,8 @@ public final class MembershipManager implements AutoCloseable {
             return;
         }
         Map<Member, Description> answers = peers.describe(catalogBootstrap.whomToAsk(peers));
-        if (!catalogBootstrap.joinOrBootstrap(answers)) {
+        if (!catalogBootstrap.joinOrBootstrap(answers)
+                || node.recovery().successor().isPresent()) {
             return;
         }
         VoterSupervisor.Verdict verdict =

@@ -31,6 +31,7 @@ public final class CatalogNodeContext {
     private final CatalogReplica replica;
     private final SeatOffer offer;
     private final ProposalAdmission proposals;
+    private final RecoveryInbox recovery;
     private volatile @Nullable RaftVoter voter;
 
     public CatalogNodeContext(
@@ -46,6 +47,7 @@ public final class CatalogNodeContext {
         this.replica = replica;
         this.offer = offer;
         this.proposals = new ProposalAdmission(this::append, replica::lastApplyTime, threads);
+        this.recovery = new RecoveryInbox(identity);
     }
 
     public SeedMembers seedMembers() {
@@ -104,6 +106,10 @@ public final class CatalogNodeContext {
 
     public SeatOffer offer() {
         return offer;
+    }
+
+    public RecoveryInbox recovery() {
+        return recovery;
     }
 
     /** Present while this node runs Ratis. */

@@ -1,5 +1,6 @@
 package org.trixel.catalog.peer;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.Channel;
 import io.grpc.stub.ClientCallStreamObserver;
@@ -14,15 +15,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Standing;
+import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 
@@ -34,6 +39,9 @@ import org.trixel.protocol.rpc.LocalHealth;
  */
 public final class CatalogPeerClient {
     private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(1);
+    /** The callee may first have to finish a write that times out, and to read its log. */
+    private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(20);
+
     private static final int OTHERS_ASKED = 5;
     private static final int SAMPLE_SIZE = 3;
 
@@ -98,8 +106,27 @@ public final class CatalogPeerClient {
         ask(members, question().setWithdrawsSeat(true).build(), (_, _) -> false);
     }
 
+    /** For a recovery. Asks them all at once, and returns the answers that come. */
+    public Map<Member, Standing> survey(List<Member> members, SurveyRequest request) throws InterruptedException {
+        Map<Member, CompletableFuture<Standing>> calls = Maps.toMap(
+                members, member -> call(member, SURVEY_TIMEOUT, (stub, reply) -> stub.survey(request, reply)));
+        Map<Member, Standing> answers = new LinkedHashMap<>();
+        for (Map.Entry<Member, CompletableFuture<Standing>> call : calls.entrySet()) {
+            try {
+                answers.put(call.getKey(), call.getValue().get());
+            } catch (ExecutionException _) {
+                // It counts as silent.
+            }
+        }
+        return answers;
+    }
+
     private DescribePeerRequest.Builder question() {
         return DescribePeerRequest.newBuilder()
+                .setRecovery(node.identity()
+                        .bootstrap()
+                        .orElse(Bootstrap.getDefaultInstance())
+                        .getRecovery())
                 .setAsker(node.identity().registration())
                 .setWantsBootstrap(node.identity().bootstrap().isEmpty());
     }
@@ -119,6 +146,7 @@ public final class CatalogPeerClient {
             if (arrival.filter(answer -> saysThisNodeHasLeft(answer.getValue())).isPresent()) {
                 throw node.hasLeftError();
             }
+            arrival.ifPresent(answer -> node.recovery().hearOf(answer.getValue().getSuccessor()));
             arrival.ifPresent(answer -> answers.put(answer.getKey(), answer.getValue()));
             if (arrival.filter(answer -> enough.test(answer.getKey(), answer.getValue()))
                     .isPresent()) {

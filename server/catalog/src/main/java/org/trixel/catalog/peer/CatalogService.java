@@ -25,14 +25,16 @@ import org.trixel.catalog.v1.FollowReply;
 import org.trixel.catalog.v1.FollowRequest;
 import org.trixel.catalog.v1.ProposeReply;
 import org.trixel.catalog.v1.ProposeRequest;
+import org.trixel.catalog.v1.Standing;
 import org.trixel.catalog.v1.StatePage;
+import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 
 /**
  * The gRPC service that answers other nodes' catalogs, apart from Raft's own messages. It describes this node, takes
  * proposals if this node leads, serves committed entries to learners by long polling, and streams the whole state to a
- * node that is too far behind. All calls but {@code Describe} are refused unless they name this node's bootstrap.
+ * node that is too far behind. All calls but {@code Describe} and {@code Survey} are refused unless they name this node's bootstrap.
  */
 public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     /** How long a follower is kept waiting for an entry. An answer without any shows it that this node is alive. */
@@ -115,6 +117,19 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         });
     }
 
+    @Override
+    public void survey(SurveyRequest request, StreamObserver<Standing> reply) {
+        CompletableFuture<Standing> standing = node.recovery().submit(request);
+        ((ServerCallStreamObserver<Standing>) reply).setOnCancelHandler(() -> standing.cancel(false));
+        var _ = standing.whenComplete((answer, failure) -> {
+            if (failure == null) {
+                complete(reply, answer);
+            } else {
+                fail(reply, failure);
+            }
+        });
+    }
+
     private Description describe(DescribePeerRequest request) {
         NodeIdentity identity = node.identity();
         Federation federation = node.federation();
@@ -139,6 +154,10 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                         .isPresent())
                 .setAskerIsRolledBack(node.replica().isRolledBack(request.getAsker()))
                 .setAskerAcknowledged(Math.max(heard, node.replica().head().getAcknowledgedOrDefault(seat, -1)));
+        bootstrap.map(CatalogLineage::origin).ifPresent(description::setOrigin);
+        bootstrap
+                .filter(own -> CatalogLineage.ORDER.compare(own.getRecovery(), request.getRecovery()) > 0)
+                .ifPresent(description::setSuccessor);
         if (request.getWantsBootstrap()) {
             description.setBootstrap(bootstrap.orElseGet(() -> Bootstrap.newBuilder()
                     .addAllFederation(node.federationText())

@@ -19,12 +19,16 @@ public final class CatalogTimeout {
     }
 
     public TrixelException describe() {
-        String cause = logIndex.getAsLong() > indexAtStart
+        boolean hasMoved = logIndex.getAsLong() > indexAtStart;
+        String cause = hasMoved
                 ? "It took other writes meanwhile, so it or this node may be overloaded, or it has only just failed"
                 : "Most of its voters are down, overloaded or out of this node's reach";
         return new TrixelException(
                 ErrorCode.CATALOG_UNAVAILABLE,
-                "The catalog did not answer in time. %s; see 'trixel status', and try again.",
-                cause);
+                "The catalog did not answer in time. %s; see 'trixel status', and try again.%s",
+                cause,
+                hasMoved
+                        ? ""
+                        : " If most have lost their disks or are gone for good, an operator must run 'trixel recover'.");
     }
 }

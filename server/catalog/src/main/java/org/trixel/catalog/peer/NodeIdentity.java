@@ -61,6 +61,15 @@ public final class NodeIdentity {
         save(record.toBuilder().setBootstrap(bootstrap));
     }
 
+    /** The number of the latest recovery that fenced this node; 0 if none has. */
+    public long fencedBy() {
+        return record.getFencedBy();
+    }
+
+    public synchronized void fence(long recovery) {
+        save(record.toBuilder().setFencedBy(recovery));
+    }
+
     /** Gives up this disk's seat and receipts, as if it had been emptied. */
     public synchronized void renewDisk() {
         save(record.toBuilder().setDisk(newDisk()));

@@ -41,7 +41,7 @@ public final class LogReplay {
         return replica.index() >= place.get().getIndex();
     }
 
-    private static List<LogSegmentPath> segmentsIn(Path folder) throws IOException {
+    static List<LogSegmentPath> segmentsIn(Path folder) throws IOException {
         try (var files = Files.list(folder)) {
             return files.flatMap(file -> Optional.ofNullable(LogSegmentPath.matchLogSegment(file)).stream())
                     .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
@@ -63,7 +63,7 @@ public final class LogReplay {
         return found.get();
     }
 
-    private static void feed(CatalogReplica replica, LogEntryProto entry, TermIndex last) {
+    static void feed(CatalogReplica replica, LogEntryProto entry, TermIndex last) {
         if (entry.getIndex() == replica.index() + 1 && entry.getIndex() <= last.getIndex()) {
             replica.apply(RatisStateMachine.decode(entry));
         }

@@ -20,6 +20,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -100,6 +101,11 @@ final class RatisStateMachine extends BaseStateMachine {
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
         LogFiles.prepare(storage, checkpoint.index(), acknowledged);
+        // A recovered catalog's log begins at a checkpoint. Its next entries must not have lower terms.
+        long term = checkpoint.place().map(TermIndex::getTerm).orElse(0L);
+        if (storage.getMetadataFile().getMetadata().getTerm() < term) {
+            storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
+        }
         purger = new LogPurger(retention, storage);
         reinitialize();
     }

@@ -26,6 +26,7 @@ import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.view.IngestState;
 import org.trixel.catalog.view.StoredBatch;
@@ -76,6 +77,23 @@ class GarbageCollectionTest {
         assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> rainAt(first));
         assertThat(allBatches()).extracting(StoredBatch::version).containsExactly(second);
         assertThat(retentionRegistry.isWaiting()).isFalse();
+    }
+
+    @Test
+    void versionsGoOnExpiringAcrossTheGapThatARecoveryLeaves() {
+        long kept = log.commit(steps(log.view, 0));
+        log.replica.apply(Entry.newBuilder()
+                .setTerm(++log.term)
+                .setIndex(log.replica.index() + 1)
+                .setRecovery(1)
+                .build());
+        long next = log.commit(steps(log.view, 0));
+        assertRefused(ErrorCode.UNKNOWN_SNAPSHOT, () -> retentionRegistry.check(pinned("lost", kept + 1)));
+        retentionRegistry.check(pinned("kept", kept));
+
+        pass(Duration.ofDays(8));
+        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> rainAt(kept));
+        assertThat(allBatches()).extracting(StoredBatch::version).containsExactly(next);
     }
 
     @Test

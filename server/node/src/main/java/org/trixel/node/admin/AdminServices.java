@@ -59,6 +59,7 @@ public final class AdminServices {
                 ClientsGrpc.getChangeMembersMethod(),
                 OPERATOR,
                 new MembersService(network, catalog, new CompletenessCollector(network, catalog))::change);
+        routes.unary(ClientsGrpc.getRecoverMethod(), OPERATOR, catalog::recover);
         routes.unary(ClientsGrpc.getCreateDatasetMethod(), CLIENT, this::createDataset);
         routes.unary(ClientsGrpc.getDescribeDatasetsMethod(), CLIENT, this::describeDatasets);
         new RetentionService(catalog).route(routes);

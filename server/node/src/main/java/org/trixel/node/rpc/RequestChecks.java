@@ -22,6 +22,7 @@ import org.trixel.protocol.v1.IngestRequest;
 import org.trixel.protocol.v1.LeaseRequest;
 import org.trixel.protocol.v1.MapRequest;
 import org.trixel.protocol.v1.MembersRequest;
+import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.protocol.v1.RetainRequest;
 import org.trixel.protocol.v1.SealList;
@@ -69,6 +70,12 @@ final class RequestChecks {
                 checkTimeout(request.getTimeoutMillis());
                 checkCount("names", request.getNamesCount(), MAX_NAMES);
                 request.getNamesList().forEach(name -> checkName("names", name));
+            }
+            case RecoverRequest request -> {
+                checkTimeout(request.getTimeoutMillis());
+                checkId("id", request.getId());
+                checkCount("lost", request.getLostCount(), MAX_NAMES);
+                request.getLostList().forEach(name -> checkName("lost", name));
             }
             case CreateRequest request -> {
                 checkTimeout(request.getTimeoutMillis());

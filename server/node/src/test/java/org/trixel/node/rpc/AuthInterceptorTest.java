@@ -203,7 +203,7 @@ class AuthInterceptorTest {
         if (!ClientsGrpc.SERVICE_NAME.equals(method.getServiceName())) {
             return PEER;
         }
-        if (Set.of("ChangeMembers", "DropDataset", "SplitTiles").contains(method.getBareMethodName())) {
+        if (Set.of("ChangeMembers", "DropDataset", "Recover", "SplitTiles").contains(method.getBareMethodName())) {
             return OPERATOR;
         }
         return Set.of("Replicate", "MergeSeals", "Renew", "Abandon", "Commit").contains(method.getBareMethodName())

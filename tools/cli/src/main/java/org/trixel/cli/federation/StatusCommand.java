@@ -20,6 +20,8 @@ import picocli.CommandLine.Command;
  */
 @Command(name = "status", description = "Shows which nodes are up, and whether all data has all its copies.")
 public final class StatusCommand extends ClientCommand {
+    private static final String UNAVAILABLE =
+            " or later: the catalog is UNAVAILABLE. If most seats are lost for good, run 'trixel recover'";
 
     /** The pieces that a node has fetched for repair since it started. */
     record Repaired(long pieces, long bytesWithinSite, long bytesCrossSite) {}
@@ -182,9 +184,7 @@ public final class StatusCommand extends ClientCommand {
             nodes.forEach(node -> rows.add(node.cells()));
             return HumanFormat.table(rows) + "\n\n"
                     + HumanFormat.table(List.of(
-                            List.of(
-                                    "version",
-                                    version + (catalogAvailable ? "" : " or later: the catalog is UNAVAILABLE")),
+                            List.of("version", version + (catalogAvailable ? "" : UNAVAILABLE)),
                             List.of("nodes", describeNodes()),
                             List.of("fully replicated", fullyReplicated ? "yes" : "no"),
                             List.of("survives now", survives),

@@ -14,6 +14,7 @@ import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.tables.RefusalTable;
 import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.state.tables.VersionGaps;
 import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.PendingWrites;
@@ -163,6 +164,9 @@ public final class CatalogStateMachine {
 
     private static Head advance(Head before, Entry entry) {
         Head.Builder head = before.toBuilder().setTerm(entry.getTerm()).setIndex(entry.getIndex());
+        if (entry.getRecovery() > 0) {
+            VersionGaps.open(head, entry.getRecovery());
+        }
         if (entry.getSeatsCount() > 0) {
             head.clearSeats().addAllSeats(entry.getSeatsList());
             head.clearLagging().addAllLagging(among(before.getLaggingList(), entry.getSeatsList()));

@@ -13,7 +13,7 @@ public final class StateFormat {
      * Rises with any change to {@link CatalogTable}, to the stored messages or to what entries do that older code would
      * misread.
      */
-    public static final int CURRENT = 5;
+    public static final int CURRENT = 6;
 
     private StateFormat() {}
 

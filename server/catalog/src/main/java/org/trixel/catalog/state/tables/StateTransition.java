@@ -92,7 +92,7 @@ public final class StateTransition {
     }
 
     public long nextVersion() {
-        long version = head.getVersion() + 1;
+        long version = VersionGaps.after(head, head.getVersion());
         head.setVersion(version);
         pendingWrites.put(CatalogTable.VERSION_AGES.key.and(version), head.getClockMillis());
         return version;

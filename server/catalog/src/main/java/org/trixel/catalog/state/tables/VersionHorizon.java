@@ -61,7 +61,7 @@ public final class VersionHorizon {
         Expiry.Builder expiry = transition.head().getExpiryBuilder();
         long madeBy = transition.head().getClockMillis()
                 - policy(transition.head()).versions().toMillis();
-        long limit = expiry.getOldestVersion() + VERSIONS_AT_ONCE;
+        long limit = VersionGaps.after(transition.head(), expiry.getOldestVersion()) - 1 + VERSIONS_AT_ONCE;
         transition
                 .store()
                 .scan(
@@ -94,6 +94,7 @@ public final class VersionHorizon {
                     snapshot,
                     head.getVersion());
         }
+        VersionGaps.checkOutside(head, snapshot);
         if (snapshot < head.getExpiry().getOldestVersion()) {
             throw expired(head, snapshot);
         }

@@ -59,6 +59,7 @@ public final class RequestLimits {
         byMethod = Map.ofEntries(
                 entry(ClientsGrpc.getStatusMethod(), new Limit(MIB, MIB / 2, surveys)),
                 entry(ClientsGrpc.getChangeMembersMethod(), new Limit(MIB, MIB / 2, surveys)),
+                entry(ClientsGrpc.getRecoverMethod(), new Limit(MIB, MIB / 2, surveys)),
                 entry(ClientsGrpc.getShowMapMethod(), new Limit(MIB, 4 * MIB, surveys)),
                 entry(ClientsGrpc.getAlterDatasetMethod(), reshaping),
                 entry(ClientsGrpc.getSplitTilesMethod(), reshaping),

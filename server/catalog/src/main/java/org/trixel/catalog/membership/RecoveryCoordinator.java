@@ -1,0 +1,260 @@
+package org.trixel.catalog.membership;
+
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.trixel.catalog.peer.CatalogLineage;
+import org.trixel.catalog.peer.CatalogNodeContext;
+import org.trixel.catalog.peer.CatalogPeerClient;
+import org.trixel.catalog.peer.CommandWriter;
+import org.trixel.catalog.placement.SeatPlan;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.raft.SurvivingLogs;
+import org.trixel.catalog.state.tables.VersionGaps;
+import org.trixel.catalog.v1.Bootstrap;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.LogEnd;
+import org.trixel.catalog.v1.Recovery;
+import org.trixel.catalog.v1.Standing;
+import org.trixel.catalog.v1.SurveyRequest;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.v1.RecoverReply;
+import org.trixel.protocol.v1.RecoverRequest;
+
+/**
+ * Recovery from the loss of a Raft majority, for {@code trixel recover}. It is an election in which the operator answers
+ * for the lost voters, and any node can run it:
+ *
+ * <ol>
+ *   <li><i>Survey</i> all nodes. Refuse, with nothing changed, if there is a leader or a voter is unaccounted for.
+ *   <li><i>Fence</i> them under a number that is higher than any that they have seen, as in Paxos. Each gives up its seat
+ *       for good, and only then says where its log ends.
+ *   <li><i>Found</i> a new Raft group after the most advanced of those logs, with new seats on the fenced nodes. Its
+ *       bootstrap record spreads by gossip, and {@link RecoveryParticipant} does the rest on each node.
+ * </ol>
+ *
+ * <p>If any one survivor has a committed entry, so has the most advanced log, by Raft's own argument for leaders. That log
+ * is kept to its end, since nobody can tell any more which of its last entries were acknowledged. No log is removed
+ * before the new group commits, so an interrupted recovery can be repeated. Thread-safe.
+ */
+public final class RecoveryCoordinator {
+    /** Long enough for an election, if one is possible. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration WATCH_PAUSE = Duration.ofSeconds(2);
+
+    private final CatalogNodeContext node;
+    private final CatalogPeerClient peers;
+    private final CommandWriter writer;
+    private final LocalHealth health;
+
+    public RecoveryCoordinator(
+            CatalogNodeContext node, CatalogPeerClient peers, CommandWriter writer, LocalHealth health) {
+        this.node = node;
+        this.peers = peers;
+        this.writer = writer;
+        this.health = health;
+    }
+
+    /** Returns once the recovered catalog takes writes. */
+    public RecoverReply recover(RecoverRequest request) throws InterruptedException {
+        boolean works = takesWrites(health.stretch(PROBE_TIMEOUT));
+        Bootstrap own = node.recovery()
+                .successor()
+                .or(node.identity()::bootstrap)
+                .orElseThrow(() -> unfinished("node " + node.self() + " has found no disk that belongs to a catalog"));
+        if (!own.getRecovery().getRequest().equals(request.getId())) {
+            if (works) {
+                throw hasLeaderError();
+            }
+            node.recovery().hearOf(found(own, request));
+        }
+        if (!takesWrites(Duration.ofMillis(request.getTimeoutMillis()))) {
+            throw unfinished("the new voters have elected no leader in time");
+        }
+        Head head = node.replica().head();
+        long kept = VersionGaps.lastKept(head);
+        return RecoverReply.newBuilder()
+                .setVersion(kept)
+                .setNextVersion(VersionGaps.after(head, kept))
+                .addAllVoters(node.voters().stream().map(Member::name).toList())
+                .build();
+    }
+
+    /**
+     * Nodes without a leader keep asking their peers, and so hear of a recovery. A leader must ask too: the voters that
+     * were named as lost may have been a majority, and only cut off. To be called in a loop.
+     */
+    public void watchForSuccessor() throws InterruptedException {
+        if (node.voter().filter(RaftVoter::leads).isPresent()) {
+            peers.describe(peers.contacts());
+        }
+        Thread.sleep(WATCH_PAUSE);
+    }
+
+    private Bootstrap found(Bootstrap own, RecoverRequest request) throws InterruptedException {
+        SurveyRequest.Builder survey = SurveyRequest.newBuilder().setOrigin(CatalogLineage.origin(own));
+        long applied = node.replica().index();
+        Map<Member, Standing> answers = peers.survey(node.known(), survey.build());
+        if (answers.values().stream().anyMatch(answer -> !answer.getLeader().isEmpty())) {
+            throw hasLeaderError();
+        }
+        checkWellInformed(own, applied, answers.values());
+        Set<String> lost = namesOf(request.getLostList());
+        List<String> silent = silentVoters(own, answers, lost);
+        if (!silent.isEmpty()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Nothing was changed, since these voters do not answer, and may have the newest ingests: %s. Start"
+                            + " them, if need be with empty disks, or name those that are gone for good after --lost.",
+                    String.join(" ", silent));
+        }
+
+        long number = 1
+                + answers.values().stream()
+                        .mapToLong(Standing::getLatestRecovery)
+                        .reduce(0, Math::max);
+        Map<Member, Standing> fenced = peers.survey(
+                List.copyOf(answers.keySet()), survey.setFence(number).build());
+        if (fenced.values().stream().anyMatch(answer -> answer.getLatestRecovery() >= number)) {
+            throw unfinished("another recovery is under way");
+        }
+        checkWellInformed(own, node.replica().index(), fenced.values());
+        if (!silentVoters(own, fenced, lost).isEmpty()) {
+            throw unfinished("a voter has stopped answering");
+        }
+
+        LogEnd kept = mostAdvanced(fenced.values());
+        return own.toBuilder()
+                .setId(UUID.randomUUID().toString())
+                .clearSeats()
+                .addAllSeats(chooseSeats(Maps.filterValues(fenced, Standing::hasBootstrap)))
+                .setRecovery(Recovery.newBuilder()
+                        .setOrigin(survey.getOrigin())
+                        .setNumber(number)
+                        .setTimeMillis(System.currentTimeMillis())
+                        .setRequest(request.getId())
+                        .setKeptTerm(kept.getTerm())
+                        .setKeptIndex(kept.getIndex()))
+                .build();
+    }
+
+    /** A node that is behind may not know all the members, nor the latest seats. It catches up by itself. */
+    private void checkWellInformed(Bootstrap own, long applied, Collection<Standing> answers) {
+        for (Standing answer : answers) {
+            if (CatalogLineage.supersedes(answer.getBootstrap(), own)
+                    || (answer.getBootstrap().equals(own) && answer.getApplied() > applied)) {
+                throw unfinished("node " + node.self() + " is still catching up with its peers");
+            }
+        }
+    }
+
+    /** Until a log has the entry that seats them, the first voters are known only from the bootstrap. */
+    private static List<String> silentVoters(Bootstrap own, Map<Member, Standing> answers, Set<String> lost) {
+        LogEnd end = mostAdvanced(answers.values());
+        boolean isFounded = end.getSeatsCount() > 0
+                && end.getTerm() >= CatalogLineage.foundingEntry(own).getTerm();
+        Set<String> accountedFor = new HashSet<>(lost);
+        answers.keySet().forEach(member -> accountedFor.add(member.name()));
+        return Stream.concat(end.getSeatsList().stream(), isFounded ? Stream.empty() : own.getSeatsList().stream())
+                .map(seat -> VoterSeat.parse(seat).node())
+                .filter(name -> !accountedFor.contains(name))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private static LogEnd mostAdvanced(Collection<Standing> answers) {
+        return answers.stream()
+                .filter(answer -> answer.hasEnd() && answer.getEnd().getIndex() >= 0)
+                .map(Standing::getEnd)
+                .max(SurvivingLogs::compare)
+                .orElseThrow(() -> unfinished("no node that answers has any of the catalog's log"));
+    }
+
+    /** As many as the seat plan has room for, so that the catalog is as strong as it can be from its first write. */
+    private List<String> chooseSeats(Map<Member, Standing> fenced) {
+        Federation federation = node.federation();
+        SeatPlan plan = node.replica().view().seatPlan();
+        List<Member> voters = node.voters();
+        List<Member> candidates = federation.members().stream()
+                .filter(fenced::containsKey)
+                .sorted(Comparator.comparing((Member member) -> !federation.isActive(member))
+                        .thenComparing(member -> !voters.contains(member)))
+                .toList();
+        List<Member> planned = plan.seatsBySite().keySet().stream()
+                .flatMap(site -> candidates.stream()
+                        .filter(member -> member.site().equals(site))
+                        .limit(plan.seatsAt(site)))
+                .toList();
+        if (candidates.isEmpty()) {
+            throw unfinished("no member of the federation answers");
+        }
+        return (planned.isEmpty() ? candidates.stream().limit(plan.seats()) : planned.stream())
+                .map(member -> fenced.getOrDefault(member, Standing.getDefaultInstance())
+                        .getNewSeat())
+                .toList();
+    }
+
+    private Set<String> namesOf(List<String> nodesOrSites) {
+        Set<String> names = new HashSet<>();
+        for (String name : nodesOrSites) {
+            List<String> named = Stream.concat(node.known().stream(), node.federation().formerMembers().stream())
+                    .filter(member ->
+                            member.name().equals(name) || member.site().equals(name))
+                    .map(Member::name)
+                    .toList();
+            if (named.isEmpty()) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "The federation has no node or site '%s'. 'trixel status' lists them.",
+                        name);
+            }
+            names.addAll(named);
+        }
+        return names;
+    }
+
+    private boolean takesWrites(Duration timeout) {
+        try {
+            writer.write(
+                    Command.newBuilder()
+                            .setConfirm(Command.Confirm.getDefaultInstance())
+                            .build(),
+                    timeout);
+            return true;
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.CATALOG_UNAVAILABLE) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private TrixelException hasLeaderError() {
+        return new TrixelException(
+                ErrorCode.BAD_ARGUMENT,
+                "The catalog has a leader, and is at version %d, so there is nothing to recover. See 'trixel status'.",
+                node.replica().head().getVersion());
+    }
+
+    private static TrixelException unfinished(String reason) {
+        return new TrixelException(
+                ErrorCode.CATALOG_UNAVAILABLE,
+                "The catalog is not recovered yet, since %s. It is safe to run 'trixel recover' again.",
+                reason);
+    }
+}

@@ -1,0 +1,306 @@
+package org.trixel.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
+import static org.trixel.catalog.TestFederation.await;
+import static org.trixel.catalog.TestFederation.each;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.Standing;
+import org.trixel.catalog.v1.SurveyRequest;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.v1.RecoverReply;
+import org.trixel.protocol.v1.RecoverRequest;
+
+/** Founding the catalog again after most of its seats are lost (B3). */
+class RecoveryTest {
+    @TempDir
+    Path root;
+
+    /** To the survivor this is the same as an ingest that the lost majority committed and acknowledged. */
+    @Test
+    void anEntryThatOneSurvivorHasInItsLogAloneIsKept() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 5)) {
+            nodes.found();
+            nodes.ingest("a1", 0);
+            String leader = nodes.leaderKnownTo("a1");
+            List<String> followers = nodes.allBut(leader);
+            String survivor = followers.getFirst();
+            List<RatisHook> hooks = refuseEntries(nodes, followers.subList(1, 4));
+            AtomicLong proposed = new AtomicLong(Long.MAX_VALUE);
+            AtomicBoolean logged = new AtomicBoolean();
+            hooks.add(new RatisHook(RatisHook.APPENDING, seatOf(nodes, survivor), arguments -> {
+                var request = (AppendEntriesRequestProto) arguments[1];
+                request.getEntriesList().stream()
+                        .filter(LogEntryProto::hasStateMachineLogEntry)
+                        .forEach(entry -> proposed.set(entry.getIndex()));
+                logged.compareAndSet(false, request.getPreviousLog().getIndex() >= proposed.get());
+            }));
+            proposeInVain(nodes, leader, 1, Duration.ofSeconds(2));
+            await("the survivor has logged it", logged::get);
+            each(nodes.names(), nodes::stop);
+            hooks.forEach(RatisHook::close);
+            each(nodes.allBut(survivor, followers.getLast()), nodes::wipe);
+            each(nodes.names(), nodes::start);
+
+            assertThatThrownBy(() -> nodes.catalog(survivor).sync(Duration.ofSeconds(3)))
+                    .hasMessageContaining("trixel recover");
+            assertThat(nodes.catalog(survivor).view().version()).isEqualTo(1);
+            await(
+                    "the wiped node knows its federation",
+                    () -> !bootstrapOf(nodes, leader).isEmpty());
+            RecoverReply reply = recover(nodes, leader);
+
+            assertThat(reply.getVersion()).isEqualTo(2);
+            each(nodes.names(), nodes::awaitSeated);
+            each(List.of(survivor, followers.getLast()), nodes::stop);
+            assertThat(nodes.ingest(leader, 2)).isEqualTo(reply.getNextVersion());
+            assertThat(versionsAt(nodes, leader)).containsExactly(1L, 2L, reply.getNextVersion());
+        }
+    }
+
+    @Test
+    void aDeposedLeadersLongerLogLosesToALaterTerm() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 5)) {
+            nodes.found();
+            String deposed = nodes.leaderKnownTo("a1");
+            List<String> others = nodes.allBut(deposed);
+            List<RatisHook> hooks = refuseEntries(nodes, others);
+            for (int hour = 100; hour < 140; hour++) {
+                proposeInVain(nodes, deposed, hour, Duration.ofMillis(50));
+            }
+            nodes.stop(deposed);
+            hooks.forEach(RatisHook::close);
+            String survivor = others.getFirst();
+            long acknowledged = nodes.ingest(survivor, 0);
+            List<Long> versions = versionsAt(nodes, survivor);
+            List<String> lost = others.subList(1, 4);
+            each(lost, nodes::stop);
+            nodes.start(deposed);
+
+            assertThat(recover(nodes, deposed, lost).getVersion()).isEqualTo(acknowledged);
+            assertThat(versionsAt(nodes, deposed)).isEqualTo(versions);
+        }
+    }
+
+    @Test
+    void aRefusedRecoveryChangesNothing() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            String disk = nodes.catalog("a1").disk();
+            assertRefused("has a leader", () -> recover(nodes, "a1", List.of("a2", "a3")));
+
+            each(List.of("a2", "a3"), nodes::stop);
+            await("no leader is left", () -> nodes.catalog("a1").leader().isEmpty());
+            assertRefused("newest ingests: a3.", () -> recover(nodes, "a1", List.of("a2")));
+            assertRefused("no node or site 'a9'", () -> recover(nodes, "a1", List.of("a2", "a3", "a9")));
+
+            each(List.of("a2", "a3"), nodes::start);
+            assertThat(nodes.ingest("a1", 0)).isEqualTo(1);
+            assertThat(nodes.catalog("a1").disk()).isEqualTo(disk);
+        }
+    }
+
+    @Test
+    void aRecoveryThatIsInterruptedAtAnyStepCanBeRepeated() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 5)) {
+            nodes.found();
+            nodes.ingest("a1", 0);
+            List<String> survivors = List.of("a1", "a2");
+            List<String> lost = List.of("a3", "a4", "a5");
+            each(lost, nodes::stop);
+            String first = bootstrapOf(nodes, "a1");
+
+            // Its coordinator is lost half way through fencing, and a repeat of that request is not obeyed.
+            assertThat(fence(nodes, "a1", first, 1).getNewSeat()).isNotEmpty();
+            assertThat(fence(nodes, "a1", first, 1).getNewSeat()).isEmpty();
+            each(survivors, nodes::stop);
+            each(survivors, nodes::start);
+
+            // The next founds a catalog, and then one of its two voters is lost with its disk.
+            Thread second = Thread.ofPlatform().start(() -> {
+                try {
+                    recover(nodes, "a2", lost);
+                } catch (TrixelException _) {
+                    // Interrupted, as intended.
+                }
+            });
+            await("a1 has heard of it", () -> !List.of("", first).contains(bootstrapOf(nodes, "a1")));
+            second.interrupt();
+            nodes.stop("a2");
+            second.join();
+            nodes.stop("a1");
+            nodes.start("a1");
+
+            assertRefused("a2.", () -> recover(nodes, "a1", lost));
+            RecoverRequest last = request(nodes.allBut("a1"));
+            RecoverReply reply = recover(nodes, "a1", last);
+            assertThat(reply.getVersion()).isEqualTo(1);
+            assertThat(recover(nodes, "a1", last)).as("the same request again").isEqualTo(reply);
+            assertRefused("has a leader", () -> recover(nodes, "a1", lost));
+            assertThat(nodes.ingest("a1", 1)).isEqualTo(reply.getNextVersion());
+        }
+    }
+
+    /** They are a majority of the old seats. */
+    @Test
+    void votersThatWereNamedAsLostComeBackAndGetNewSeats() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            nodes.ingest("a1", 0);
+            List<String> lost = List.of("a2", "a3");
+            List<VoterSeat> oldSeats = nodes.catalog("a1").view().seats();
+            nodes.stop("a2");
+            nodes.catalog("a1").sync(TIMEOUT);
+            nodes.stop("a3");
+            recover(nodes, "a1", lost);
+            long later = nodes.ingest("a1", 1);
+
+            each(lost, nodes::start);
+            await("all have seats", () -> nodes.voters("a1").size() == 3);
+            each(nodes.names(), nodes::awaitSeated);
+
+            assertThat(nodes.catalog("a1").view().seats()).doesNotContainAnyElementsOf(oldSeats);
+            nodes.stop("a1");
+            assertThat(nodes.ingest("a2", 2)).isEqualTo(later + 1);
+            assertThat(versionsAt(nodes, "a2")).containsExactly(1L, later, later + 1);
+        }
+    }
+
+    /** Beyond the promise: the operator was wrong, and the old catalog took an ingest that the new one lacks. */
+    @Test
+    void anOldCatalogThatRanOnStopsWhenItMeetsTheNewOneAndSharesNoVersionWithIt() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            nodes.ingest("a1", 0);
+            List<String> lost = List.of("a2", "a3");
+            each(lost, nodes::stop);
+            recover(nodes, "a1", lost);
+            long later = nodes.ingest("a1", 1);
+            nodes.stop("a1");
+            each(lost, nodes::start);
+            long forked = nodes.ingest("a2", 2);
+
+            nodes.start("a1");
+            for (String name : lost) {
+                await(name + " has stopped", nodes.node(name).fatal::isDone);
+                assertThat(nodes.node(name).fatal.join()).hasMessageContaining("was recovered without");
+            }
+            nodes.awaitReady(List.of("a1"));
+            assertThat(versionsAt(nodes, "a1")).containsExactly(1L, later);
+            assertThatThrownBy(() -> nodes.catalog("a1").confirm(Samples.job("old"), OptionalLong.of(forked), TIMEOUT))
+                    .hasMessageContaining("There is no version " + forked);
+        }
+    }
+
+    private static RecoverReply recover(TestFederation nodes, String through) {
+        return recover(nodes, through, List.of());
+    }
+
+    private static RecoverReply recover(TestFederation nodes, String through, List<String> lost) {
+        return recover(nodes, through, request(lost));
+    }
+
+    /** Tries again as a client does. */
+    private static RecoverReply recover(TestFederation nodes, String through, RecoverRequest request) {
+        RatisCatalog catalog = nodes.catalog(through);
+        IdleTimeout timeout = new IdleTimeout(TIMEOUT);
+        while (true) {
+            try {
+                return catalog.recover(request);
+            } catch (TrixelException e) {
+                if (e.code() != ErrorCode.CATALOG_UNAVAILABLE || timeout.isOver()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static RecoverRequest request(List<String> lost) {
+        return RecoverRequest.newBuilder()
+                .setId(UUID.randomUUID().toString())
+                .addAllLost(lost)
+                .setTimeoutMillis(TIMEOUT.toMillis())
+                .build();
+    }
+
+    private Standing fence(TestFederation nodes, String name, String origin, long number) throws IOException {
+        try (Dialer.CloseableChannel channel =
+                TestNode.connect(nodes.federation.member(name), TestNode.credentials(root))) {
+            return CatalogPeerGrpc.newBlockingStub(channel)
+                    .survey(SurveyRequest.newBuilder()
+                            .setOrigin(origin)
+                            .setFence(number)
+                            .build());
+        }
+    }
+
+    /** These followers go on answering heartbeats. */
+    private static List<RatisHook> refuseEntries(TestFederation nodes, List<String> followers) {
+        List<RatisHook> hooks = new ArrayList<>();
+        for (String name : followers) {
+            hooks.add(new RatisHook(
+                    RatisHook.APPENDING,
+                    seatOf(nodes, name),
+                    arguments -> checkState(((AppendEntriesRequestProto) arguments[1])
+                            .getEntriesList().stream().noneMatch(LogEntryProto::hasStateMachineLogEntry))));
+        }
+        return hooks;
+    }
+
+    private static void proposeInVain(TestFederation nodes, String leader, long hour, Duration timeout) {
+        RatisCatalog catalog = nodes.catalog(leader);
+        assertThatThrownBy(
+                        () -> catalog.commit(Samples.steps(catalog.view(), hour).build(), timeout))
+                .isInstanceOf(TrixelException.class);
+    }
+
+    private static VoterSeat seatOf(TestFederation nodes, String name) {
+        return new VoterSeat(name, nodes.catalog(name).disk());
+    }
+
+    private static String bootstrapOf(TestFederation nodes, String name) {
+        return nodes.describe(name).getBootstrapId();
+    }
+
+    private static List<Long> versionsAt(TestFederation nodes, String name) {
+        RatisCatalog catalog = nodes.catalog(name);
+        catalog.sync(TIMEOUT);
+        return catalog
+                .view()
+                .batches(Samples.RAIN.id(), TimeRange.ALWAYS, catalog.view().version())
+                .stream()
+                .map(StoredBatch::version)
+                .toList();
+    }
+
+    private static void assertRefused(String message, ThrowingCallable recovery) {
+        assertThatThrownBy(recovery)
+                .isInstanceOfSatisfying(
+                        TrixelException.class,
+                        e -> assertThat(e.code().isRefusal()).isTrue())
+                .hasMessageContaining(message);
+    }
+}
