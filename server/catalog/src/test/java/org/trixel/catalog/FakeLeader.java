@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -47,6 +50,9 @@ import org.trixel.protocol.security.NodeCredentials;
 final class FakeLeader implements AutoCloseable {
     static final long TERM = 5;
 
+    /** A node that the voter knows to have left. */
+    static final String GONE = "gone";
+
     private static final VoterSeat LEADER = new VoterSeat("a2", "disk");
     private static final VoterSeat RIVAL = new VoterSeat("a3", "disk");
 
@@ -56,12 +62,14 @@ final class FakeLeader implements AutoCloseable {
     private final VoterSeat seat;
     private final CatalogReplica replica;
     private final RaftVoter voter;
-    private final ManagedChannel channel;
+    private final TestFederation nodes;
+    private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
 
     FakeLeader(Path root, VoterSeat seat) throws IOException, InterruptedException {
-        Federation federation = new TestFederation(root, 3).federation;
+        nodes = new TestFederation(root, 3);
+        Federation federation = nodes.federation;
         Member member = federation.member(seat.node());
-        NodeCredentials keys = TestNode.credentials(root);
+        NodeCredentials keys = nodes.certify(seat.node());
         Bootstrap bootstrap = Bootstrap.newBuilder()
                 .setId(group.toString())
                 .addSeats(seat.id())
@@ -76,15 +84,31 @@ final class FakeLeader implements AutoCloseable {
                 LogRetention.DEFAULT,
                 RaftSettings.MAX_SILENCE,
                 health);
-        ChannelCredentials tls = TlsChannelCredentials.newBuilder()
-                .keyManager(keys.certificate().toFile(), keys.key().toFile())
-                .trustManager(keys.authority().toFile())
-                .build();
         this.seat = seat;
-        this.replica = new CatalogReplica(root.resolve("replica"), federation, 100, () -> {});
+        this.replica = new CatalogReplica(
+                root.resolve("replica"),
+                federation.without(new Member(GONE, member.site(), TestNode.LOOPBACK, 1, 2)),
+                100,
+                () -> {});
         this.voter = RaftVoter.start(settings, bootstrap, seat, root.resolve("raft"), replica, -1);
-        this.channel = Grpc.newChannelBuilderForAddress(member.host(), member.raftPort(), tls)
-                .build();
+    }
+
+    /** To the voter's Raft port, with the certificate of a node of this name. */
+    ManagedChannel channelOf(String caller) {
+        return channels.computeIfAbsent(caller, _ -> {
+            try {
+                NodeCredentials keys = nodes.certify(caller);
+                ChannelCredentials tls = TlsChannelCredentials.newBuilder()
+                        .keyManager(keys.certificate().toFile(), keys.key().toFile())
+                        .trustManager(keys.authority().toFile())
+                        .build();
+                Member member = nodes.federation.member(seat.node());
+                return Grpc.newChannelBuilderForAddress(member.host(), member.raftPort(), tls)
+                        .build();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     /** Sends the entries from {@code first} to {@code last}, of the given term, on a stream of their own. */
@@ -123,7 +147,9 @@ final class FakeLeader implements AutoCloseable {
 
     private CompletableFuture<AppendEntriesReplyProto> send(AppendEntriesRequestProto.Builder request) {
         Reply<AppendEntriesReplyProto> reply = new Reply<>();
-        RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(reply).onNext(request.build());
+        RaftServerProtocolServiceGrpc.newStub(channelOf(LEADER.node()))
+                .appendEntries(reply)
+                .onNext(request.build());
         return reply.orTimeout(TestFederation.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     }
 
@@ -139,7 +165,7 @@ final class FakeLeader implements AutoCloseable {
         AtomicReference<InstallSnapshotReplyProto> latest = new AtomicReference<>();
         TestFederation.await("the installation has ended", () -> {
             Reply<InstallSnapshotReplyProto> reply = new Reply<>();
-            RaftServerProtocolServiceGrpc.newStub(channel)
+            RaftServerProtocolServiceGrpc.newStub(channelOf(LEADER.node()))
                     .installSnapshot(reply)
                     .onNext(request.build());
             latest.set(reply.join());
@@ -178,7 +204,7 @@ final class FakeLeader implements AutoCloseable {
 
     private CompletableFuture<RequestVoteReplyProto> ask(VoterSeat candidate, long last, boolean preVote) {
         Reply<RequestVoteReplyProto> reply = new Reply<>();
-        RaftServerProtocolServiceGrpc.newStub(channel)
+        RaftServerProtocolServiceGrpc.newStub(channelOf(candidate.node()))
                 .requestVote(
                         RequestVoteRequestProto.newBuilder()
                                 .setServerRequest(from(candidate))
@@ -205,12 +231,12 @@ final class FakeLeader implements AutoCloseable {
 
     @Override
     public void close() {
-        channel.shutdownNow();
+        channels.values().forEach(ManagedChannel::shutdownNow);
         voter.close();
         replica.close();
     }
 
-    private RaftRpcRequestProto.Builder from(VoterSeat sender) {
+    RaftRpcRequestProto.Builder from(VoterSeat sender) {
         return RaftRpcRequestProto.newBuilder()
                 .setRequestorId(ByteString.copyFromUtf8(sender.id()))
                 .setReplyId(ByteString.copyFromUtf8(seat.id()))
@@ -218,7 +244,7 @@ final class FakeLeader implements AutoCloseable {
                         .setId(RaftGroupId.valueOf(group).toByteString()));
     }
 
-    private static final class Reply<T> extends CompletableFuture<T> implements StreamObserver<T> {
+    static final class Reply<T> extends CompletableFuture<T> implements StreamObserver<T> {
         @Override
         public void onNext(T reply) {
             complete(reply);

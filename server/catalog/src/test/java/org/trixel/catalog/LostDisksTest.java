@@ -199,7 +199,7 @@ class LostDisksTest {
             RaftSettings settings = new RaftSettings(
                     SeedMembers.of(nodes.federation),
                     nodes.federation.member("a3"),
-                    TestNode.credentials(root),
+                    TestNode.credentials(root, "a3"),
                     TestNode.LOOPBACK,
                     LogRetention.DEFAULT,
                     RaftSettings.MAX_SILENCE,

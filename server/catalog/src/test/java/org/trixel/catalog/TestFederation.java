@@ -45,6 +45,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.security.CertificateAuthority;
+import org.trixel.protocol.security.NodeCredentials;
 
 /** Catalogs on real sockets and disks, and the faults that can befall them. */
 final class TestFederation implements AutoCloseable {
@@ -77,7 +78,18 @@ final class TestFederation implements AutoCloseable {
         this.federation =
                 TestNode.federation(freePorts(2 * IntStream.of(nodesBySite).sum()), nodesBySite);
         AUTHORITY.issue("node", List.of(TestNode.LOOPBACK), root);
+        for (String name : names()) {
+            certify(name);
+        }
         permit(names().getFirst()).issue();
+    }
+
+    /** The Raft port lets a certificate speak only for the node that it names. */
+    NodeCredentials certify(String name) throws IOException {
+        NodeCredentials credentials = TestNode.credentials(root, name);
+        return Files.exists(credentials.key())
+                ? credentials
+                : AUTHORITY.issue(name, List.of(TestNode.LOOPBACK), TestNode.keysOf(root, name));
     }
 
     BootstrapPermit permit(String name) {
@@ -153,6 +165,7 @@ final class TestFederation implements AutoCloseable {
     }
 
     TestNode start(String name, Federation believed) throws IOException {
+        certify(name);
         TestNode node = new TestNode(believed, believed.member(name), root, retention, maxSilence);
         nodes.put(name, node);
         return node;

@@ -55,7 +55,7 @@ final class TestNode implements AutoCloseable {
 
     TestNode(Federation federation, Member self, Path root, LogRetention retention, Duration maxSilence)
             throws IOException {
-        NodeCredentials credentials = credentials(root);
+        NodeCredentials credentials = credentials(root, self.name());
         for (Member member : federation.members()) {
             channels.put(member, connect(member, credentials));
         }
@@ -135,12 +135,25 @@ final class TestNode implements AutoCloseable {
         return fatal.join();
     }
 
+    /** Of no member. They do for a voter that only listens. */
     static NodeCredentials credentials(Path root) {
+        return credentialsIn(root, "node");
+    }
+
+    static NodeCredentials credentials(Path root, String name) {
+        return credentialsIn(keysOf(root, name), name);
+    }
+
+    static Path keysOf(Path root, String name) {
+        return root.resolve("keys").resolve(name);
+    }
+
+    private static NodeCredentials credentialsIn(Path folder, String name) {
         return new NodeCredentials(
-                root.resolve("authority.pem"),
-                root.resolve("node.pem"),
-                root.resolve("node.key"),
-                root.resolve("seal.key"));
+                folder.resolve("authority.pem"),
+                folder.resolve(name + ".pem"),
+                folder.resolve(name + ".key"),
+                folder.resolve("seal.key"));
     }
 
     static Dialer.CloseableChannel connect(Member member, NodeCredentials credentials) throws IOException {

@@ -66,7 +66,9 @@ public final class GrpcServer implements AutoCloseable {
         RequestLimits limits = new RequestLimits(heapBytes, heap);
         connections = new InboundConnections(
                 heapBytes,
-                AuthInterceptor::nameOf,
+                // A node that has left is limited as any stranger is.
+                connection -> AuthInterceptor.nameOf(connection)
+                        .filter(name -> !members.get().hasLeft(name)),
                 name -> members.get()
                         .find(name)
                         .filter(peer -> !peer.site().equals(self.site()))

@@ -63,6 +63,10 @@ public record Federation(
         return formerMembers.contains(member);
     }
 
+    public boolean hasLeft(String name) {
+        return formerMembers.stream().anyMatch(member -> member.name().equals(name));
+    }
+
     public List<Member> active() {
         return members.stream().filter(this::isActive).toList();
     }

@@ -10,7 +10,11 @@ import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the gRPC credentials of servers, peers and clients. Nodes authenticate each other by mutual TLS; a client
@@ -44,6 +48,17 @@ public final class TlsContexts {
                 .keyManager(node.certificate().toFile(), node.key().toFile())
                 .trustManager(node.authority().toFile())
                 .build());
+    }
+
+    /** The name in the certificate that the other end of a connection showed, if any. */
+    public static Optional<String> certifiedName(@Nullable SSLSession session) {
+        try {
+            return session == null
+                    ? Optional.empty()
+                    : Optional.of(session.getPeerPrincipal().getName().substring("CN=".length()));
+        } catch (SSLPeerUnverifiedException _) {
+            return Optional.empty();
+        }
     }
 
     public static ChannelCredentials forClient(AccessToken token) {

@@ -10,6 +10,11 @@ public record VoterSeat(String node, String disk) {
         return new VoterSeat(id.substring(0, cut), id.substring(cut + 1));
     }
 
+    /** Whether any text is the id of a seat of this node. */
+    public static boolean isIdOf(String id, String node) {
+        return id.contains("_") && parse(id).node().equals(node);
+    }
+
     /** Its id in Raft. */
     public String id() {
         return node + "_" + disk;

@@ -19,6 +19,7 @@ import org.apache.ratis.util.TimeDuration;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.workarounds.AddresseeGuard;
+import org.trixel.catalog.raft.workarounds.CallerGuard;
 import org.trixel.catalog.raft.workarounds.CommitIndexGuard;
 import org.trixel.catalog.raft.workarounds.FastLogBacktracking;
 import org.trixel.catalog.raft.workarounds.HandshakeLimit;
@@ -69,14 +70,17 @@ public record RaftSettings(
                         credentials.certificate().toFile(),
                         credentials.authority().toFile(),
                         true));
+        CallerGuard callers = new CallerGuard(stateMachine::federation, stateMachine::division);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (server, _) -> server.channelFactory(HandshakeLimit::newServerChannel)
+                (server, _) -> server.channelFactory(() -> HandshakeLimit.newServerChannel(callers::hasLeft))
                         .intercept(new PreVoteCache(stateMachine::division))
                         .intercept(new FastLogBacktracking(stateMachine::log))
                         .intercept(new CommitIndexGuard())
                         .intercept(new SerialRpcInterceptor(stateMachine::log, stateMachine.data()))
-                        .intercept(new AddresseeGuard(seat)));
+                        .intercept(new AddresseeGuard(seat))
+                        // The last is the first to see a call.
+                        .intercept(callers));
         return parameters;
     }
 

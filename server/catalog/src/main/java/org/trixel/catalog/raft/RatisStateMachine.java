@@ -37,6 +37,7 @@ import org.trixel.catalog.store.StoreFailure;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Proposal;
+import org.trixel.model.federation.Federation;
 
 /**
  * The adapter between Ratis's state machine interface and this node's {@link CatalogReplica}. It hands every committed
@@ -74,6 +75,10 @@ final class RatisStateMachine extends BaseStateMachine {
 
     boolean logFailed() {
         return logFailed;
+    }
+
+    Federation federation() {
+        return replica.view().federation();
     }
 
     /** Empty unless Ratis has it open. */

@@ -12,8 +12,6 @@ import io.grpc.ServerInterceptor;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.model.error.ErrorCode;
@@ -73,6 +71,9 @@ public final class AuthInterceptor implements ServerInterceptor {
                 // A newcomer is no principal yet, and reaches only the catalog, which asks for none.
                 return next.startCall(call, headers);
             }
+            if (federation.hasLeft(peer.get())) {
+                return FormerMemberCall.answer(peer.get(), call, headers, next);
+            }
             caller = peer.map(Principal.Peer::new);
         }
         AccessRole role = routes.roleOf(method);
@@ -102,14 +103,7 @@ public final class AuthInterceptor implements ServerInterceptor {
 
     /** The name in the certificate that a connection's caller showed, if any. */
     public static Optional<String> nameOf(Attributes connection) {
-        SSLSession session = connection.get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
-        try {
-            return session == null
-                    ? Optional.empty()
-                    : Optional.of(session.getPeerPrincipal().getName().substring("CN=".length()));
-        } catch (SSLPeerUnverifiedException _) {
-            return Optional.empty();
-        }
+        return TlsContexts.certifiedName(connection.get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
     }
 
     private boolean hasToken(Metadata headers) {

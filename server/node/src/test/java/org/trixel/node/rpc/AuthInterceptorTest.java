@@ -12,6 +12,7 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
 import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -23,12 +24,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.DescribePeerRequest;
+import org.trixel.catalog.v1.Description;
 import org.trixel.disk.DiskPieceStore;
 import org.trixel.disk.PieceStore;
 import org.trixel.model.error.ErrorCode;
@@ -80,6 +84,7 @@ class AuthInterceptorTest {
     private final AccessToken loaderToken = authority.newToken();
     private final AccessToken operatorToken = authority.newToken();
     private final RpcRoutes routes = new RpcRoutes();
+    private final List<DescribePeerRequest> questions = new CopyOnWriteArrayList<>();
     private Member self;
     private NodeCredentials credentials;
     private WanScheduler wanScheduler;
@@ -112,7 +117,17 @@ class AuthInterceptorTest {
                 routes,
                 wanScheduler,
                 ParentBudget.ofThisHeap(() -> 0),
-                new CatalogPeerGrpc.CatalogPeerImplBase() {});
+                new CatalogPeerGrpc.CatalogPeerImplBase() {
+                    @Override
+                    public void describe(DescribePeerRequest request, StreamObserver<Description> reply) {
+                        questions.add(request);
+                        reply.onNext(Description.newBuilder()
+                                .setBootstrapId("ours")
+                                .setLeader("self")
+                                .build());
+                        reply.onCompleted();
+                    }
+                });
     }
 
     private void registerANodesRoutes() throws IOException {
@@ -299,6 +314,27 @@ class AuthInterceptorTest {
             assertShutOut(
                     TlsContexts.forPeer(authority.issue(name, List.of(HOST), folder)), ErrorCode.NODE_UNREACHABLE);
         }
+    }
+
+    @Test
+    void aNodeThatHasLeftIsToldSoAndNothingElse() throws IOException {
+        ChannelCredentials gone = TlsContexts.forPeer(authority.issue("gone", List.of(HOST), folder));
+        DescribePeerRequest withdrawal =
+                DescribePeerRequest.newBuilder().setWithdrawsSeat(true).build();
+
+        assertThat(call(gone, CatalogPeerGrpc.getDescribeMethod(), withdrawal))
+                .isEqualTo(Description.newBuilder()
+                        .setAskerHasLeft(true)
+                        .setBootstrapId("ours")
+                        .build());
+        allMethods()
+                .filter(method -> method != CatalogPeerGrpc.getDescribeMethod())
+                .forEach(method -> assertFails(() -> callEmpty(gone, method), ErrorCode.NODE_UNREACHABLE));
+        assertThat(questions).noneMatch(DescribePeerRequest::getWithdrawsSeat);
+    }
+
+    private <Q, R> void callEmpty(ChannelCredentials who, MethodDescriptor<Q, R> method) {
+        call(who, method, method.parseRequest(InputStream.nullInputStream()));
     }
 
     @Test

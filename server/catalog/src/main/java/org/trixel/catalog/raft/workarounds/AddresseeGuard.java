@@ -52,7 +52,7 @@ public record AddresseeGuard(VoterSeat seat) implements ServerInterceptor {
         };
     }
 
-    private static Optional<RaftRpcRequestProto> header(Object message) {
+    static Optional<RaftRpcRequestProto> header(Object message) {
         return switch (message) {
             case AppendEntriesRequestProto append -> Optional.of(append.getServerRequest());
             case RequestVoteRequestProto vote -> Optional.of(vote.getServerRequest());

@@ -1,6 +1,8 @@
 package org.trixel.catalog.raft.workarounds;
 
 import java.net.InetAddress;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLSession;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelInboundHandlerAdapter;
 import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
@@ -14,19 +16,21 @@ import org.trixel.protocol.rpc.ConnectionLimit;
 /**
  * A Netty handler that caps the connections to the Raft port that have not finished their TLS handshake, which only a
  * node of the federation can finish. Netty closes each after 10 s, but in that time an attacker could use up the
- * process's file descriptors.
+ * process's file descriptors. A node that has left can finish one too, and is then cut off.
  */
 public final class HandshakeLimit extends ChannelInboundHandlerAdapter {
     private final ConnectionLimit limit;
+    private final Predicate<SSLSession> hasLeft;
 
-    private HandshakeLimit(ServerChannel port) {
+    private HandshakeLimit(ServerChannel port, Predicate<SSLSession> hasLeft) {
+        this.hasLeft = hasLeft;
         limit = ConnectionLimit.forAnonymous(port.config()::setAutoRead);
     }
 
     /** A listening channel with this limit, of the kind that suits Ratis's event loops. */
-    public static ServerChannel newServerChannel() {
+    public static ServerChannel newServerChannel(Predicate<SSLSession> hasLeft) {
         ServerChannel port = Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
-        port.pipeline().addLast(new HandshakeLimit(port));
+        port.pipeline().addLast(new HandshakeLimit(port, hasLeft));
         return port;
     }
 
@@ -57,8 +61,12 @@ public final class HandshakeLimit extends ChannelInboundHandlerAdapter {
             SslHandler tls = context.pipeline().get(SslHandler.class);
             context.fireChannelReadComplete();
             if (tls != null && tls.handshakeFuture().isSuccess()) {
-                limit.remove(this);
-                context.pipeline().remove(this);
+                if (hasLeft.test(tls.engine().getSession())) {
+                    evict();
+                } else {
+                    limit.remove(this);
+                    context.pipeline().remove(this);
+                }
             }
         }
 

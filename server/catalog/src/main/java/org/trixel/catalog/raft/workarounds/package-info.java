@@ -22,6 +22,8 @@
  *   <li>{@link AddresseeGuard}. Ratis never checks which server a message is for. Shown by
  *       {@code LostDisksTest.aNewDiskDoesNotAnswerForItsOldSeat}. Recheck that the guard names every kind of request
  *       between servers: it lets other kinds pass.
+ *   <li>{@link CallerGuard}. Ratis serves its client and admin services to every signed certificate, and never checks
+ *       who sent a message. Shown by {@code CallerGuardTest}. Recheck that voters need no further call of each other.
  * </ul>
  *
  * <h2>Liveness</h2>

@@ -1,0 +1,44 @@
+package org.trixel.node.rpc;
+
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import org.trixel.catalog.v1.DescribePeerRequest;
+import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.model.federation.Member;
+
+/**
+ * The one call that a node may make after it has left: the catalog's {@code Describe}, by which it learns so, and
+ * stops. Its request is never read, since that could offer or withdraw a seat, or be of any size. Its reply says only
+ * that it has left, and which catalog.
+ */
+final class FormerMemberCall extends SimpleForwardingServerCall<DescribePeerRequest, Description> {
+    private FormerMemberCall(ServerCall<DescribePeerRequest, Description> call) {
+        super(call);
+    }
+
+    @SuppressWarnings("unchecked") // The caller has checked the method.
+    static <Q, R> ServerCall.Listener<Q> answer(
+            Member former, ServerCall<Q, R> describe, Metadata headers, ServerCallHandler<Q, R> next) {
+        var call = new FormerMemberCall((ServerCall<DescribePeerRequest, Description>) describe);
+        var catalog = ((ServerCallHandler<DescribePeerRequest, Description>) next).startCall(call, headers);
+        catalog.onMessage(DescribePeerRequest.newBuilder()
+                .setAsker(Registration.newBuilder().setNode(former.name()))
+                .build());
+        catalog.onHalfClose();
+        return new ServerCall.Listener<>() {};
+    }
+
+    @Override
+    public void request(int messages) {}
+
+    @Override
+    public void sendMessage(Description whole) {
+        super.sendMessage(Description.newBuilder()
+                .setAskerHasLeft(true)
+                .setBootstrapId(whole.getBootstrapId())
+                .build());
+    }
+}
