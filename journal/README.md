@@ -120,3 +120,5 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b24-job-text-dropped](b24-job-text-dropped.md) | A negation, and other parts of a job, were dropped. |
 | [b25-zarr-result-cut-short](b25-zarr-result-cut-short.md) | A Zarr result was published cut short. |
 | [b03-lost-majority](b03-lost-majority.md) | With one machine lost earlier, the promised loss ended the catalog, and `status` did not warn of it. |
+| [b30-removed-node-keeps-raft](b30-removed-node-keeps-raft.md) | A removed node's certificate could write to the catalog, or delete its logs. |
+| [b34-debug-log-has-tokens](b34-debug-log-has-tokens.md) | Tokens reached debug logs and readable files; other users' escapes reached the terminal. |

@@ -2,6 +2,7 @@ package org.trixel.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -191,7 +192,7 @@ final class TrixelCommand implements CommandContext {
             case UncheckedIOException e -> report(requireNonNull(e.getCause()));
             case IOException e -> terminal.fail(ErrorCode.IO_FAILURE, e.toString());
             default -> {
-                failure.printStackTrace(terminal.err());
+                terminal.note(Throwables.getStackTraceAsString(failure).stripTrailing());
                 yield terminal.fail(ErrorCode.INTERNAL, "Trixel failed unexpectedly, which is a bug: " + failure);
             }
         };

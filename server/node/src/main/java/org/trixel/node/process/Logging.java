@@ -6,6 +6,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /**
@@ -22,10 +24,12 @@ public final class Logging {
 
     public static void forServer() {
         Optional.ofNullable(System.getenv(FILE_VARIABLE)).map(Path::of).ifPresent(Logging::sendTo);
+        System.setErr(escaping(System.err));
         configure("info");
         // It logs a stack trace for each call that is cancelled while we write to it.
-        setDefault("log.io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler", level("error"));
+        setDefault("log.io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler", transportLevel("error"));
         setDefault("log.org.apache.ratis", level("warn"));
+        setDefault("log.org.apache.ratis.thirdparty", transportLevel("warn"));
         // These warn of every failed call, several times a second for each voter that is down. See 'status' instead.
         for (String caller : List.of("GrpcLogAppender", "GrpcServerProtocolService", "GrpcServerProtocolClient")) {
             setDefault("log.org.apache.ratis.grpc.server." + caller, level("error"));
@@ -35,6 +39,9 @@ public final class Logging {
     /** A client says what a user needs to know in its own words. */
     public static void forClient() {
         configure("off");
+        if (isDetailed()) {
+            LoggerFactory.getLogger(Logging.class).debug("gRPC stays at info, since it would log the tokens.");
+        }
     }
 
     /** Drops all that is logged from now on, unless {@code TRIXEL_LOG} is set. */
@@ -53,8 +60,20 @@ public final class Logging {
         }
     }
 
+    /** A log has clients' words, and is read on a terminal. */
+    private static PrintStream escaping(PrintStream log) {
+        return new PrintStream(log, true, log.charset()) {
+            // Both kinds of println come here too.
+            @Override
+            public void print(@Nullable String text) {
+                super.print(ControlCharacters.escape(String.valueOf(text)));
+            }
+        };
+    }
+
     private static void configure(String defaultLevel) {
         setDefault("defaultLogLevel", level(defaultLevel));
+        setDefault("log.io.grpc", transportLevel(defaultLevel));
         // The settings in jHDF's jar would choose standard output, which belongs to the command.
         setDefault("logFile", "System.err");
         setDefault("showDateTime", "true");
@@ -71,6 +90,15 @@ public final class Logging {
 
     private static String level(String otherwise) {
         return System.getenv().getOrDefault("TRIXEL_LOG", otherwise);
+    }
+
+    /** Below info, gRPC and its Netty log the headers of every call, and so the tokens. */
+    private static String transportLevel(String otherwise) {
+        return isDetailed() ? "info" : level(otherwise);
+    }
+
+    private static boolean isDetailed() {
+        return level("").equalsIgnoreCase("debug") || level("").equalsIgnoreCase("trace");
     }
 
     private static void setDefault(String key, String value) {

@@ -3,6 +3,7 @@ package org.trixel.cli.terminal;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.PrintWriter;
 import java.time.Duration;
+import org.trixel.node.process.ControlCharacters;
 
 /**
  * Shows on standard error that a long command is alive, and how far it has come, until it is closed. A terminal gets
@@ -38,7 +39,8 @@ public final class ProgressLine implements AutoCloseable {
             while (true) {
                 String line = "[%d s] %s"
                         .formatted(
-                                Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(), state);
+                                Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+                                ControlCharacters.escape(state));
                 err.print(rewrites ? ERASE + line : line + "\n");
                 err.flush();
                 Thread.sleep(rewrites ? TERMINAL_INTERVAL : LOG_INTERVAL);

@@ -5,10 +5,11 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.ErrorKind;
+import org.trixel.node.process.ControlCharacters;
 
 /**
  * A command's output streams. Standard output gets exactly one answer, as text or as JSON; progress and error messages
- * go to standard error. It also maps each kind of error to the command's exit status.
+ * go to standard error. It also maps each kind of error to the command's exit status. No control character reaches the terminal.
  */
 public record Terminal(PrintWriter out, PrintWriter err, boolean wantsJson) {
 
@@ -16,12 +17,12 @@ public record Terminal(PrintWriter out, PrintWriter err, boolean wantsJson) {
 
     /** @param json records and maps; a record's {@code cellsScanned} becomes {@code cells_scanned} */
     public void answer(Object json, Supplier<String> text) {
-        out.println(wantsJson ? JsonAnswer.textOf(json) : text.get());
+        out.println(wantsJson ? JsonAnswer.textOf(json) : ControlCharacters.escape(text.get()));
         out.flush();
     }
 
     public void note(String message) {
-        err.println(message);
+        err.println(ControlCharacters.escape(message));
         err.flush();
     }
 
