@@ -122,3 +122,6 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b03-lost-majority](b03-lost-majority.md) | With one machine lost earlier, the promised loss ended the catalog, and `status` did not warn of it. |
 | [b30-removed-node-keeps-raft](b30-removed-node-keeps-raft.md) | A removed node's certificate could write to the catalog, or delete its logs. |
 | [b34-debug-log-has-tokens](b34-debug-log-has-tokens.md) | Tokens reached debug logs and readable files; other users' escapes reached the terminal. |
+| [b19-hdf5-chunks-garbled](b19-hdf5-chunks-garbled.md) | Chunks with bitshuffle or LZF, or unfiltered edge chunks, were stored as garbage. |
+| [b20-values-misread](b20-values-misread.md) | Unwritten records became zeros, packings were half applied, and a valid range hid every byte. |
+| [b27-sound-files-refused](b27-sound-files-refused.md) | Sound HDF5 and GRIB2 files were called damaged. |

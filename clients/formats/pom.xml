@@ -126,6 +126,11 @@
       <artifactId>jhdf</artifactId>
       <version>0.13.0</version>
     </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.11.1</version>
+    </dependency>
     <!-- The table of leap seconds. -->
     <dependency>
       <groupId>org.threeten</groupId>

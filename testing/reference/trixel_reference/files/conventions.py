@@ -6,21 +6,21 @@ from dataclasses import replace
 import numpy as np
 
 from ..errors import Refused, require
+from . import packings
+from .packings import numbers
 
 _MISSING = ("fillvalue", "missingvalue", "codemissingvalue", "nodata", "nodatavalue", "badvalue", "badvaluescaled")
 _SPELLINGS = {"units": "units", "unit": "units", "validrange": "valid_range"}
-_SPELLINGS |= {"validmin": "valid_min", "validmax": "valid_max"}
-_AMBIGUOUS_SCALES = ("scale", "scaling", "scalingfactor", "factor", "slope", "gain")
-_AMBIGUOUS_SCALES += ("radiancescales", "reflectancescales")
+_SPELLINGS |= {"validmin": "valid_min", "validmax": "valid_max", "unsigned": "_Unsigned"}
 _MODIS_ATMOSPHERE = {"slopeandoffsetusage", "geolocationpointer", "cellalongswathsampling", "derivedfromleveldataset"}
 _GPM_NO_RAIN = -1111.1
 _HDF4 = {"calibratednt", "scalefactorerr", "hdfeosversion"}
 
 
-def in_cf_terms(variable, groups):
+def in_cf_terms(variable, groups, others, packing=None):
     """A variable whose attributes are ambiguous comes back with a `refusal`."""
     try:
-        restated = _restated(variable, {_letters(name) for attributes in groups.values() for name in attributes})
+        restated = _restated(variable, groups, others, packing)
         return _with_calendar(restated, groups[""])
     except Refused as refusal:
         return replace(variable, refusal=str(refusal))
@@ -44,22 +44,21 @@ def _with_calendar(variable, global_attributes):
     return variable if is_default else replace(variable, attributes=variable.attributes | {"calendar": name})
 
 
-def _restated(variable, file_marks):
+def _restated(variable, groups, others, packing):
     foreign = {_letters(name): value for name, value in variable.attributes.items()}
     attributes = {name: foreign[spelling] for spelling, name in _SPELLINGS.items() if spelling in foreign}
     attributes |= variable.attributes
-    subtracted = 0.0
-    if not {"scale_factor", "add_offset"} & set(attributes):
-        attributes |= _foreign_packing(variable, foreign)
-    elif _number(foreign, "addoffset", 0) or _number(foreign, "scalefactor", 1) >= 100:
-        marks = set() if "orig_scale_factor" in attributes else file_marks | set(foreign)
-        if marks & _MODIS_ATMOSPHERE:
-            subtracted = _number(foreign, "addoffset", 0)
-            attributes = {"scale_factor": 1.0} | attributes | {"add_offset": -0.0}
-        else:
-            require(not marks & _HDF4, "HDF4's products unpack in different ways")
+    visible = packings.visible_attributes(variable, groups)
+    names = [] if packing in (None, "usual") else packing.split(",")
+    chosen = {own: name for own, name in zip(("scale_factor", "add_offset"), names, strict=False) if name}
+    chosen = chosen if set(chosen.values()) <= set(visible) else {}
+    usual, subtracted = ({}, 0.0) if len(chosen) == 2 else _usual_packing(variable, foreign, groups)
+    attributes |= usual | {own: numbers(visible[name]) for own, name in chosen.items()}
+    if packing != "usual" and len(chosen) < 2:
+        packings.require_no_rival(variable, visible, attributes, chosen.values(), others)
+    _settle_range(variable, attributes, packing)
 
-    missing = [_numbers(value) for name, value in variable.attributes.items() if _letters(name) in _MISSING]
+    missing = [numbers(value) for name, value in variable.attributes.items() if _letters(name) in _MISSING]
     no_echo = _number(foreign, "undetect", None)
     if no_echo is not None and no_echo * attributes.get("scale_factor", 1) + attributes.get("add_offset", 0):
         missing.append(np.array([no_echo]))
@@ -70,15 +69,36 @@ def _restated(variable, file_marks):
     return replace(variable, attributes=attributes, missing=tuple(missing), subtracted=subtracted)
 
 
+def _settle_range(variable, attributes, packing):
+    dtype = variable.dtype
+    if dtype.kind != "f":
+        if variable.text("signedness").lower() == "unsigned" or packings.shows_unsigned_bytes(attributes, dtype):
+            attributes.setdefault("_Unsigned", "true")
+        if packing != "usual":
+            packings.require_clear_range(attributes, dtype)
+        dtype = packings.integer_type(attributes, dtype)
+    for low, high in packings.valid_ends(attributes, dtype):
+        require(low is None or high is None or not low > high, "no value is valid")
+
+
+def _usual_packing(variable, foreign, groups):
+    """CF's attributes for it, and what to subtract from the stored number first."""
+    own = variable.attributes
+    if not {"scale_factor", "add_offset"} & set(own):
+        return _foreign_packing(variable, foreign), 0.0
+    scale, offset = _number(own, "scale_factor", 1), _number(own, "add_offset", 0)
+    if (offset or scale >= 100) and "orig_scale_factor" not in own:
+        marks = {_letters(name) for attributes in groups.values() for name in attributes} | set(foreign)
+        if marks & _MODIS_ATMOSPHERE:
+            return {"scale_factor": scale, "add_offset": -0.0}, offset
+        require(not marks & _HDF4, "HDF4's products unpack in different ways")
+    return {}, 0.0
+
+
 def _foreign_packing(variable, foreign):
     if "gain" in foreign and "offset" in variable.attributes:
         return {"scale_factor": _number(foreign, "gain", 1), "add_offset": _number(foreign, "offset", 0)}
     require(not re.match(r"dataset\d+/(data|quality)\d+/", variable.path), "ODIM's bins have no positions")
-    is_integer = variable.dtype.kind != "f"
-    if is_integer or "scalefactor" in foreign:
-        require(not any(_number(foreign, name, 0) for name in ("offset", "addoffset", "intercept")), "a foreign offset")
-    if is_integer:
-        require(all(_number(foreign, name, 1) == 1 for name in _AMBIGUOUS_SCALES), "a foreign scale")
     scale = _number(foreign, "scalefactor", 1)
     return {} if scale == 1 else {"scale_factor": scale}
 
@@ -87,14 +107,5 @@ def _letters(name):
     return re.sub("[^a-z]", "", name.lower())
 
 
-def _numbers(value):
-    """Numbers keep their type, so that large integers stay exact. Text counts if it is a number."""
-    array = np.ravel(value)
-    try:
-        return array if array.dtype.kind in "iuf" else array.astype(np.float64)
-    except ValueError:
-        return np.array([])
-
-
 def _number(attributes, name, default):
-    return next(map(float, _numbers(attributes.get(name, []))), default)
+    return next(map(float, numbers(attributes.get(name, []))), default)

@@ -15,6 +15,7 @@ from .attribute_dates import group_attributes
 from .conventions import in_cf_terms
 from .grib import grib_variables, is_grib
 from .stored import Stored
+from .unwritten import without_unwritten
 
 # The NetCDF and HDF5 libraries are not thread-safe. Other users of them in this process should hold the lock too.
 LIBRARY_LOCK = threading.RLock()
@@ -28,12 +29,13 @@ def open_variables(path):
 
 
 @contextmanager
-def open_file(path, accumulation=None):
+def open_file(path, accumulation=None, packing=None):
     """Yields the file's numeric variables; its other variables; and its global attributes."""
     try:
         with LIBRARY_LOCK, _open(path, accumulation) as variables:
             groups = {"": {}} if is_grib(path) else group_attributes(path)
-            numeric = [in_cf_terms(variable, groups) for variable in variables if variable.dtype.kind in "iuf"]
+            numeric = [variable for variable in variables if variable.dtype.kind in "iuf"]
+            numeric = [in_cf_terms(variable, groups, numeric, packing) for variable in numeric]
             yield numeric, [variable for variable in variables if variable.dtype.kind not in "iuf"], groups[""]
     except (OSError, RuntimeError) as error:
         raise Refused(f"{path} is unreadable: {error}") from error
@@ -66,7 +68,9 @@ def _netcdf(path):
         for variable in group.variables.values():
             variable.set_auto_maskandscale(False)
             name = f"{group.path}/{variable.name}".lstrip("/")
-            yield Stored(name, variable.dimensions, variable.__dict__, np.dtype(variable.dtype), _loader(variable))
+            yield Stored(
+                name, variable.dimensions, variable.__dict__, np.dtype(variable.dtype), _netcdf_loader(path, variable)
+            )
         for child in group.groups.values():
             yield from walk(child)
 
@@ -80,7 +84,15 @@ def _hdf5(path):
         if isinstance(node, h5py.Dataset):
             named = node.attrs.get("DimensionNames")
             dimensions = named.decode().split(",") if named else [f"{i}:{n}" for i, n in enumerate(node.shape)]
-            found.append(Stored(name, tuple(dimensions), dict(node.attrs), node.dtype, _loader(node)))
+            found.append(
+                Stored(
+                    name,
+                    tuple(dimensions),
+                    dict(node.attrs),
+                    node.dtype,
+                    lambda: without_unwritten(np.asarray(node[...]), node),
+                )
+            )
 
     found = []
     with h5py.File(path, "r") as root:
@@ -101,6 +113,18 @@ def _zarr(path):
         return Stored(name, tuple(attributes["_ARRAY_DIMENSIONS"]), attributes, array.dtype, _loader(array))
 
     yield [stored(name, array) for name, array in zarr.open_group(path, mode="r").arrays()]
+
+
+def _netcdf_loader(path, variable):
+    def load():
+        stored = np.asarray(variable[...])
+        if not variable.group().data_model.startswith("NETCDF4"):
+            return stored
+        with h5py.File(path, "r", locking=False) as root:
+            group = root[variable.group().path]
+            return without_unwritten(stored, group.get(f"_nc4_non_coord_{variable.name}") or group[variable.name])
+
+    return load
 
 
 def _loader(array):

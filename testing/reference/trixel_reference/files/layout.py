@@ -38,10 +38,11 @@ class Hints:
     timeless: bool = False
     swath: bool = False
     leap_seconds: str | None = None
+    packing: str | None = None
 
 
 def read_contents(path, hints):
-    with open_file(path, hints.accumulation and parse_duration(hints.accumulation)) as opened:
+    with open_file(path, hints.accumulation and parse_duration(hints.accumulation), hints.packing) as opened:
         layout = _Layout(path, *opened, hints)
         return layout.granule(path.name) if layout.is_swath else layout.steps()
 

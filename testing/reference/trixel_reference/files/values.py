@@ -2,14 +2,16 @@
 
 import numpy as np
 
+from .packings import integer_type, valid_ends
+
 DEFAULT_FLOAT_FILL = 9.9692099683868690e36
 
 
 def decode(variable):
     stored = variable.load()
     stored = stored.astype(stored.dtype.newbyteorder("="))
-    if stored.dtype.kind == "i" and variable.text("_Unsigned").lower() == "true":
-        stored = stored.view(f"u{stored.dtype.itemsize}")
+    if stored.dtype.kind != "f":
+        stored = stored.view(integer_type(variable.attributes, stored.dtype))
     with np.errstate(all="ignore"):
         values = stored.astype(np.float64) - variable.subtracted
         if "scale_factor" in variable.attributes:
@@ -23,24 +25,24 @@ def decode(variable):
 def _marked_missing(stored, variable):
     missing = np.zeros(stored.shape, bool)
     for marks in variable.missing:
-        missing |= np.isin(stored, marks.astype(stored.dtype))
+        count = 256**stored.itemsize
+        fitting = marks if stored.dtype.kind == "f" else marks[(marks >= -count // 2) & (marks < count)]
+        missing |= np.isin(stored, fitting.astype(stored.dtype))
     if stored.dtype.kind == "f" and "_FillValue" not in variable.attributes:
         missing |= stored == stored.dtype.type(DEFAULT_FLOAT_FILL)
     return missing
 
 
 def _out_of_range(stored, values, attributes):
-    is_packed_integer = stored.dtype.kind != "f" and {"scale_factor", "add_offset"} & set(attributes)
-    if np.size(attributes.get("valid_range", [])) == 2:
-        ends = np.ravel(attributes["valid_range"])
-    else:
-        ends = [next(iter(np.ravel(attributes.get(name, []))), None) for name in ("valid_min", "valid_max")]
+    of_stored, of_values = valid_ends(attributes, stored.dtype)
     outside = np.zeros(stored.shape, bool)
-    for end, beyond in zip(ends, (np.less, np.greater), strict=True):
-        if end is not None and is_packed_integer and end.dtype.kind == "f":
-            outside |= beyond(values, np.float64(end))
-        elif end is not None:
+    for end, unpacked_end, beyond in zip(of_stored, of_values, (np.less, np.greater), strict=True):
+        if unpacked_end is not None:
+            outside |= beyond(values, np.float64(unpacked_end))
+        elif end is not None and stored.dtype.kind == "f":
             outside |= beyond(stored, end.astype(stored.dtype))
+        elif end is not None and np.iinfo(stored.dtype).min <= end <= np.iinfo(stored.dtype).max:
+            outside |= beyond(stored, end)
     return outside
 
 

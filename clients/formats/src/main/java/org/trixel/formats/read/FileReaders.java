@@ -17,7 +17,7 @@ import org.trixel.model.error.TrixelException;
 public final class FileReaders {
     /** The keys that {@code options} may have. */
     public static final List<String> OPTIONS =
-            List.of("latitude", "longitude", "time", "accumulation", "timeless", "swath", "leap-seconds");
+            List.of("latitude", "longitude", "time", "accumulation", "timeless", "swath", "leap-seconds", "packing");
 
     /** For each open file. It fills only where chunks are read in parts. */
     private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 5;

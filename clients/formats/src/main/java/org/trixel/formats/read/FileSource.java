@@ -29,7 +29,9 @@ record FileSource(ReadErrorTranslator errors, ArrayFile arrays, CfFile cells) im
             try {
                 var cache = new ChunkCache(cacheBytes);
                 return new FileSource(
-                        errors, arrays, new CfFile(arrays, baseName(path), options.hints(), variables, cache));
+                        errors,
+                        arrays,
+                        new CfFile(arrays, baseName(path), options.hints(), options.packing(), variables, cache));
             } catch (Throwable e) {
                 arrays.close();
                 throw e;

@@ -6,15 +6,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.trixel.formats.read.cf.CoordinateHints;
+import org.trixel.formats.read.cf.PackingChoice;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.Durations;
 
 /**
  * The user's options for reading a file, parsed and validated from the strings that {@link FileReaders} is given. They
- * are hints about coordinates and, for GRIB, the length of accumulation to read.
+ * are hints about coordinates, the choice of a packing and, for GRIB, the length of accumulation to read.
  */
-record ReadOptions(CoordinateHints hints, Optional<Duration> accumulation) {
+record ReadOptions(CoordinateHints hints, PackingChoice packing, Optional<Duration> accumulation) {
 
     static ReadOptions of(Map<String, String> options) {
         for (String key : options.keySet()) {
@@ -47,6 +48,7 @@ record ReadOptions(CoordinateHints hints, Optional<Duration> accumulation) {
                         timeless,
                         swath,
                         choice(options, "leap-seconds", "counted", "ignored")),
+                option.apply("packing").map(PackingChoice::parse).orElse(PackingChoice.NONE),
                 option.apply("accumulation").map(Durations::parse));
     }
 

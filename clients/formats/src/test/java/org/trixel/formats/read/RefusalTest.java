@@ -38,7 +38,6 @@ class RefusalTest {
             refused-past-pole.nc     | beyond a pole
             refused-two-grids.nc     | --variables
             refused-filter.h5        | HDF5 filter 6
-            refused-index-gap.h5     | h5repack
             refused-new-type.h5      | libver
             refused-square.h5        | do not tell them apart
             refused-ccsds.grib2      | template 5.42

@@ -37,6 +37,13 @@ final class ReaderOptions {
     Optional<String> leapSeconds = Optional.empty();
 
     @Option(
+            names = "--packing",
+            paramLabel = "SCALE,OFFSET|usual",
+            description =
+                    "The attributes for which value = stored * SCALE + OFFSET; or that no unknown one is a packing.")
+    Optional<String> packing = Optional.empty();
+
+    @Option(
             names = "--accumulation",
             paramLabel = "T",
             description = "For GRIB2: which length of accumulation to read, as in 6h.")
@@ -47,6 +54,7 @@ final class ReaderOptions {
         latitude.ifPresent(value -> options.put("latitude", value));
         longitude.ifPresent(value -> options.put("longitude", value));
         time.ifPresent(value -> options.put("time", value));
+        packing.ifPresent(value -> options.put("packing", value));
         accumulation.ifPresent(value -> options.put("accumulation", value));
         leapSeconds.ifPresent(value -> options.put("leap-seconds", value));
         if (timeless) {

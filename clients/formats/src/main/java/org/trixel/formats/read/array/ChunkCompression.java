@@ -29,6 +29,11 @@ public final class ChunkCompression {
         byte[] decode(byte[] encoded, int limit) throws IOException;
     }
 
+    /** A bound on what earlier stages can make of a chunk that does not compress, for the limit of a later one. */
+    public static int maxEncodedBytes(int chunkBytes) {
+        return Math.clamp(2L * chunkBytes + 1024, 0, Integer.MAX_VALUE - 8);
+    }
+
     public static byte[] zlib(byte[] encoded, int limit) {
         try (var inflater = new Inflater()) {
             inflater.setInput(encoded);
@@ -68,12 +73,12 @@ public final class ChunkCompression {
                 || header.getInt(12) != encoded.length) {
             throw UnreadableFile.damaged("a Blosc chunk has the wrong length");
         }
-        return Blosc.decompress(encoded);
+        return BloscSnappy.recognises(encoded) ? BloscSnappy.decode(encoded) : Blosc.decompress(encoded);
     }
 
     /** Undoes the shuffle that puts every number's first byte together, then every second byte, and so on. */
     public static byte[] unshuffle(byte[] shuffled, int numberBytes) {
-        if (numberBytes < 1 || numberBytes > Long.BYTES) {
+        if (numberBytes < 1 || numberBytes > FileArray.MAX_TEXT_BYTES) {
             throw UnreadableFile.damaged("bytes are shuffled in groups of " + numberBytes);
         }
         byte[] bytes = new byte[shuffled.length];
@@ -89,6 +94,23 @@ public final class ChunkCompression {
             bytes[i * numberBytes + place] = shuffled[place * count + i];
         }
         System.arraycopy(shuffled, count * numberBytes, bytes, count * numberBytes, shuffled.length % numberBytes);
+        return bytes;
+    }
+
+    /** The same by bits: a row for each bit of a number holds that bit of a multiple of eight numbers, the lowest first. */
+    public static byte[] unshuffleBits(byte[] shuffled, int numberBytes) {
+        byte[] bytes = shuffled.clone();
+        int rowBytes = shuffled.length / numberBytes / 8;
+        Arrays.fill(bytes, 0, 8 * rowBytes * numberBytes, (byte) 0);
+        for (int row = 0; row < 8 * numberBytes; row++) {
+            for (int column = 0; column < rowBytes; column++) {
+                int bits = shuffled[row * rowBytes + column];
+                int first = 8 * column * numberBytes + row / 8;
+                for (int number = 0; number < 8; number++) {
+                    bytes[first + number * numberBytes] |= (byte) (((bits >> number) & 1) << (row % 8));
+                }
+            }
+        }
         return bytes;
     }
 

@@ -50,10 +50,17 @@ public final class CfFile {
     private record Layer(PlaneReader reader, List<ArrayDimension> further, int index) {}
 
     /** @param variables empty for all that can be used */
-    public CfFile(ArrayFile file, String granule, CoordinateHints hints, List<String> variables, ChunkCache cache)
+    public CfFile(
+            ArrayFile file,
+            String granule,
+            CoordinateHints hints,
+            PackingChoice packing,
+            List<String> variables,
+            ChunkCache cache)
             throws IOException {
         this.cache = cache;
-        directory = new ArrayDirectory(ProjectedPositions.addTo(ProductAttributes.restate(file), hints, cache));
+        directory =
+                new ArrayDirectory(ProjectedPositions.addTo(ProductAttributes.restate(file, packing), hints, cache));
         var finder = new CoordinateFinder(directory, hints);
         selection = variables.isEmpty()
                 ? VariableSelection.ofAllUsable(directory, finder)

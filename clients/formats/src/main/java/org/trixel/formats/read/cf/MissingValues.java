@@ -102,8 +102,8 @@ sealed interface MissingValues {
     }
 
     /**
-     * An attribute is cast by dropping its fraction, and keeping its bits if only its sign does not suit the type.
-     * One that is too large for the type marks nothing and bounds nothing.
+     * An attribute is cast by dropping its fraction. A mark keeps its bits if only its sign does not suit the type. Any
+     * other number that the type cannot hold marks nothing and bounds nothing.
      *
      * @param flip makes the signed order of 64-bit numbers their unsigned one, where they are unsigned
      */
@@ -116,10 +116,10 @@ sealed interface MissingValues {
                             .mapToLong(mark -> mark)
                             .distinct()
                             .toArray(),
-                    min.flatMap(bound -> cast(type, bound))
+                    min.flatMap(bound -> castBound(type, bound))
                             .map(bound -> bound ^ flip)
                             .orElse(Long.MIN_VALUE),
-                    max.flatMap(bound -> cast(type, bound))
+                    max.flatMap(bound -> castBound(type, bound))
                             .map(bound -> bound ^ flip)
                             .orElse(Long.MAX_VALUE),
                     flip);
@@ -137,6 +137,11 @@ sealed interface MissingValues {
         /** The same rule, for integers small enough to be floats exactly. */
         Floats asFloats() {
             return new Floats(Arrays.stream(marks).asDoubleStream().toArray(), (double) min, (double) max);
+        }
+
+        private static Optional<Long> castBound(NumberType type, Number bound) {
+            boolean isNegative = bound.doubleValue() <= -1;
+            return cast(type, bound).filter(cast -> type.isUnsigned() ? !isNegative : (cast < 0) == isNegative);
         }
 
         private static Optional<Long> cast(NumberType type, Number number) {

@@ -15,13 +15,14 @@ import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.grib.AccumulatedUnits;
 
 /**
  * Translates the attributes of other conventions (HDF4, MODIS, GPM, ODIM and others) for units, missing values and
  * packing into CF's, so that the rest of this package need know only CF. An array whose attributes mean different
- * things in different products is made {@link FileArray.Opaque}, with the remedy.
+ * things in different products, or that has {@link RivalPackings}, is made {@link FileArray.Opaque}, with the remedy.
  *
  * <p>Foreign names are compared by their letters alone, in lower case: {@code MissingValue} is {@code missingvalue}.
  */
@@ -32,15 +33,11 @@ final class ProductAttributes {
             "unit", "units",
             "validrange", "valid_range",
             "validmin", "valid_min",
-            "validmax", "valid_max");
+            "validmax", "valid_max",
+            "unsigned", "_Unsigned");
     private static final Set<String> MISSING_MARKS = Set.of(
             "fillvalue", "missingvalue", "codemissingvalue", "nodata", "nodatavalue", "badvalue", "badvaluescaled");
 
-    /** Some products multiply by these and others divide; some add the offset last and others subtract it first. */
-    private static final Set<String> AMBIGUOUS_SCALES =
-            Set.of("scale", "scaling", "scalingfactor", "factor", "slope", "radiancescales", "reflectancescales");
-
-    private static final Set<String> OFFSETS = Set.of("offset", "addoffset", "intercept");
     private static final Set<String> MODIS_ATMOSPHERE_MARKS =
             Set.of("slopeandoffsetusage", "geolocationpointer", "cellalongswathsampling", "derivedfromleveldataset");
     private static final Set<String> HDF4_MARKS = Set.of("calibratednt", "scalefactorerr", "hdfeosversion");
@@ -57,11 +54,13 @@ final class ProductAttributes {
 
     private final ArrayFile file;
     private final FileArray array;
+    private final PackingChoice choice;
     private final ArrayAttributes given;
     private final Multimap<String, String> namesByLetters;
     private final Map<String, List<Object>> restated;
 
-    private ProductAttributes(ArrayFile file, FileArray array) {
+    private ProductAttributes(ArrayFile file, FileArray array, PackingChoice choice) {
+        this.choice = choice;
         this.file = file;
         this.array = array;
         given = array.attributes();
@@ -69,10 +68,10 @@ final class ProductAttributes {
         restated = new HashMap<>(given.values());
     }
 
-    static List<FileArray> restate(ArrayFile file) {
+    static List<FileArray> restate(ArrayFile file, PackingChoice choice) {
         return file.arrays().stream()
                 .map(array -> array.content() instanceof FileArray.Numbers
-                        ? new ProductAttributes(file, array).restate()
+                        ? new ProductAttributes(file, array, choice).restate()
                         : array)
                 .toList();
     }
@@ -82,11 +81,8 @@ final class ProductAttributes {
             for (String name : namesAmong(CF_NAMES.keySet()).toList()) {
                 restated.putIfAbsent(CF_NAMES.get(letters(name)), given.values().get(name));
             }
-            if (given.has("scale_factor") || given.has("add_offset")) {
-                restateHdf4Packing();
-            } else {
-                restateForeignPacking();
-            }
+            restatePacking();
+            restateSign();
             restateMissingMarks();
             restateCalendar();
             if (given.text("GRIB_stepType").equals("accum")) {
@@ -98,10 +94,45 @@ final class ProductAttributes {
         }
     }
 
+    private void restatePacking() {
+        var rivals = new RivalPackings(file, array);
+        ArrayAttributes all = rivals.attributes();
+        List<String> chosen = choice.names().stream().allMatch(all::has) ? choice.names() : List.of();
+        boolean isWhollyChosen = chosen.size() == 2;
+        if (!isWhollyChosen && (given.has("scale_factor") || given.has("add_offset"))) {
+            restateHdf4Packing();
+        } else if (!isWhollyChosen) {
+            restateForeignPacking();
+        }
+        if (!chosen.isEmpty()) {
+            choice.scale()
+                    .ifPresent(name -> restated.put("scale_factor", all.values().get(name)));
+            choice.offset()
+                    .ifPresent(name -> restated.put("add_offset", all.values().get(name)));
+        }
+        if (!choice.isUsual() && !isWhollyChosen) {
+            rivals.checkNone(new ArrayAttributes(restated), chosen);
+        }
+    }
+
+    private void restateSign() {
+        NumberType stored = array.numbers().type();
+        if (stored.isFloat()) {
+            return;
+        }
+        if (given.text("signedness").equalsIgnoreCase("unsigned")
+                || IntegerBounds.showUnsignedBytes(new ArrayAttributes(restated), stored)) {
+            restated.putIfAbsent("_Unsigned", List.of("true"));
+        }
+        if (!choice.isUsual()) {
+            IntegerBounds.checkUnambiguous(new ArrayAttributes(restated), stored);
+        }
+    }
+
     /** Files that were converted from HDF4 use CF's names, but not always its rule. */
     private void restateHdf4Packing() {
-        double scale = number(Set.of("scalefactor")).orElse(1.0);
-        double offset = number(Set.of("addoffset")).orElse(0.0);
+        double scale = first(given, "scale_factor").orElse(1.0);
+        double offset = first(given, "add_offset").orElse(0.0);
         // OPeNDAP's converter restates the packing itself, and keeps the original beside it.
         if ((offset == 0 && scale < MIN_DIVISOR) || given.has("orig_scale_factor")) {
             return;
@@ -118,22 +149,15 @@ final class ProductAttributes {
     }
 
     private void restateForeignPacking() {
-        boolean isInteger = !array.numbers().type().isFloat();
         Optional<Double> gain = number(Set.of("gain"));
         Optional<Double> scale = number(Set.of("scalefactor"));
-        double offset = number(OFFSETS).orElse(0.0);
         if (gain.isPresent() && given.has("offset")) {
             restated.put("scale_factor", List.of(gain.get()));
-            restated.put("add_offset", List.of(offset));
+            restated.put("add_offset", given.values().get("offset"));
         } else if (ODIM_GROUP.matcher(array.group()).matches()) {
             throw new UnreadableFile(
                     "it is ODIM radar data, which has no latitude or longitude for its bins. Convert it to NetCDF that"
                             + " has them, with xradar's `georeference` and pyproj for example");
-        } else if ((offset != 0 && (isInteger || scale.isPresent()))
-                || (isInteger && number(AMBIGUOUS_SCALES).or(() -> gain).orElse(1.0) != 1)) {
-            throw new UnreadableFile(
-                    "it has a scale or offset that is not CF's, and products apply those in different ways. Give it the"
-                            + " scale_factor and add_offset for which value = stored * scale_factor + add_offset");
         } else {
             scale.filter(factor -> factor != 1).ifPresent(factor -> restated.put("scale_factor", List.of(factor)));
         }

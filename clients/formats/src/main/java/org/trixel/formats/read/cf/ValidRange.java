@@ -15,11 +15,19 @@ import org.trixel.model.cells.LayerValues;
 record ValidRange(Optional<Number> min, Optional<Number> max) {
 
     static ValidRange ofStored(ArrayAttributes attributes, NumberType type) {
-        return of(attributes, type, false);
+        ValidRange range = of(attributes, type, false);
+        return type.isUnsigned() ? IntegerBounds.ofUnsigned(range, type) : range;
     }
 
     static ValidRange ofUnpacked(ArrayAttributes attributes, NumberType type) {
         return of(attributes, type, true);
+    }
+
+    /** No producer means that, but some write the ends in the wrong order or with the wrong sign. */
+    boolean isEmpty() {
+        return min.isPresent()
+                && max.isPresent()
+                && min.get().doubleValue() > max.get().doubleValue();
     }
 
     /** Makes the values that lie outside missing. */

@@ -35,7 +35,7 @@ final class ValueDecoder {
 
     ValueDecoder(FileArray array) {
         ArrayAttributes attributes = array.attributes();
-        type = withSign(array.numbers().type(), attributes.text("_Unsigned").toLowerCase(Locale.ROOT));
+        type = typeOf(attributes, array.numbers().type());
         order = array.numbers().order();
         packing = new Packing(
                 single(array, "scale_factor", Packing.NONE.scale()),
@@ -52,6 +52,12 @@ final class ValueDecoder {
                 : MissingValues.Integers.of(type, marks, range.min(), range.max());
         storedOffset = single(array, STORED_OFFSET, 0);
         unpackedRange = ValidRange.ofUnpacked(attributes, type);
+        if (range.isEmpty() || unpackedRange.isEmpty()) {
+            throw new UnreadableFile(
+                    "the valid range of %s ends below its start, so no value is valid. Correct it; or if its numbers are"
+                            + " unsigned, give it the attribute _Unsigned = \"true\"",
+                    array.path());
+        }
     }
 
     NumberType type() {
@@ -147,7 +153,9 @@ final class ValueDecoder {
         return new LayerValues.Doubles(values, packing);
     }
 
-    private static NumberType withSign(NumberType stored, String unsigned) {
+    /** The stored type, with the sign that {@code _Unsigned} gives it. */
+    static NumberType typeOf(ArrayAttributes attributes, NumberType stored) {
+        String unsigned = attributes.text("_Unsigned").toLowerCase(Locale.ROOT);
         if (stored.isFloat() || !(unsigned.equals("true") || unsigned.equals("false"))) {
             return stored;
         }

@@ -51,7 +51,11 @@ record GribPackedValues(
     float[] read(RandomAccessFile input) throws IOException {
         Grib2Drs.Type0 scaling = scaling(input);
         int template = packing.getDataTemplate();
-        boolean isConstant = scaling.numberOfBits == 0 && !(scaling instanceof Grib2Drs.Type2);
+        // A field whose bitmap leaves no point has nothing packed, whatever number of bits it states.
+        boolean isConstant = isEmpty() || (scaling.numberOfBits == 0 && !(scaling instanceof Grib2Drs.Type2));
+        if (isEmpty()) {
+            scaling.numberOfBits = 0;
+        }
         if (template == SIMPLE
                 && (long) packing.getDataPoints() * scaling.numberOfBits > 8 * (data.getMsgLength() - 5L)) {
             throw UnreadableFile.damaged("a field has too few bits");
@@ -82,21 +86,28 @@ record GribPackedValues(
         return values;
     }
 
+    private boolean isEmpty() {
+        return packing.getDataPoints() == 0 && bitmap.getBitMapIndicator() != NO_BITMAP;
+    }
+
     private boolean isReadCorrectly(Grib2Drs.Type0 scaling) {
         boolean hasBitmap = bitmap.getBitMapIndicator() != NO_BITMAP;
         if (scaling.numberOfBits > EXACT_BITS || (hasBitmap && bitmap.getBitMapIndicator() != 0)) {
             return false;
         }
-        return switch (scaling) {
-            case Grib2Drs.Type2 groups when groups.numberOfGroups < 0 || groups.numberOfGroups > points -> false;
-            case Grib2Drs.Type2 groups when groups.numberOfGroups == 0 -> !hasBitmap;
-            case Grib2Drs.Type3 groups ->
-                (groups.orderSpatial == 1 || groups.orderSpatial == 2)
-                        && groups.descriptorSpatial > 0
-                        && !(hasBitmap && groups.missingValueManagement != 0);
-            case Grib2Drs.Type2 groups -> groups.missingValueManagement == 0 && groups.referenceGroupWidths == 0;
-            default -> true;
-        };
+        return isEmpty()
+                || switch (scaling) {
+                    case Grib2Drs.Type2 groups
+                    when groups.numberOfGroups < 0 || groups.numberOfGroups > points -> false;
+                    case Grib2Drs.Type2 groups when groups.numberOfGroups == 0 -> !hasBitmap;
+                    case Grib2Drs.Type3 groups ->
+                        (groups.orderSpatial == 1 || groups.orderSpatial == 2)
+                                && groups.descriptorSpatial > 0
+                                && !(hasBitmap && groups.missingValueManagement != 0);
+                    case Grib2Drs.Type2 groups ->
+                        groups.missingValueManagement == 0 && groups.referenceGroupWidths == 0;
+                    default -> true;
+                };
     }
 
     /** The decoder would allocate whatever size the image claims, 8 bytes into its stream. */

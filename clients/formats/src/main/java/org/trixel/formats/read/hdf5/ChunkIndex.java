@@ -3,21 +3,17 @@ package org.trixel.formats.read.hdf5;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Longs;
 import io.jhdf.Constants;
-import io.jhdf.Utils;
 import io.jhdf.btree.BTreeV1;
 import io.jhdf.dataset.chunked.Chunk;
 import io.jhdf.dataset.chunked.ChunkedDatasetBase;
 import io.jhdf.dataset.chunked.DatasetInfo;
 import io.jhdf.dataset.chunked.indexing.BTreeIndex;
-import io.jhdf.dataset.chunked.indexing.ExtensibleArrayIndex;
-import io.jhdf.dataset.chunked.indexing.FixedArrayIndex;
 import io.jhdf.dataset.chunked.indexing.ImplicitChunkIndex;
 import io.jhdf.dataset.chunked.indexing.SingleChunkIndex;
 import io.jhdf.object.message.DataLayoutMessage;
 import io.jhdf.object.message.DataLayoutMessage.ChunkedDataLayoutMessage;
 import io.jhdf.object.message.DataLayoutMessage.ChunkedDataLayoutMessageV4;
 import io.jhdf.storage.HdfBackingStorage;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,7 +22,7 @@ import java.util.stream.IntStream;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /**
- * Reads an HDF5 dataset's chunk index with jHDF, and returns where each written chunk lies in the file. Some kinds of
+ * Reads an HDF5 dataset's chunk index, and returns where each written chunk lies in the file. Some kinds of
  * index identify a chunk by a serial number and not by its coordinates. HDF5 counts those numbers across the dataset's
  * maximum shape, with the unlimited dimension first; jHDF assumes the present shape, so it is given the maximum one
  * instead.
@@ -58,7 +54,7 @@ record ChunkIndex(HdfBackingStorage structure, ChunkedDatasetBase dataset, int c
             case ChunkedDataLayoutMessageV4.IMPLICIT_INDEX ->
                 add(new ImplicitChunkIndex(address, numbering(0)).getAllChunks(), 0, chunks);
             case ChunkedDataLayoutMessageV4.FIXED_ARRAY_INDEX ->
-                add(new FixedArrayIndex(structure, address, numbering(0)).getAllChunks(), 0, chunks);
+                add(new ChunkArrays(structure, numbering(0)).readFixed(address), 0, chunks);
             case ChunkedDataLayoutMessageV4.B_TREE_V2_INDEX ->
                 add(new BTreeIndex(structure, address, numbering(0)).getAllChunks(), 0, chunks);
             case ChunkedDataLayoutMessageV4.EXTENSIBLE_ARRAY_INDEX -> addExtensible(address, chunks);
@@ -66,19 +62,9 @@ record ChunkIndex(HdfBackingStorage structure, ChunkedDatasetBase dataset, int c
         }
     }
 
-    /** jHDF loses its count at a gap in this index. There is none if it finds as many chunks as were numbered. */
     private void addExtensible(long address, Map<ImmutableLongArray, Chunk> chunks) {
         int unlimited = Longs.indexOf(dataset.getMaxSize(), -1);
-        Collection<Chunk> found = new ExtensibleArrayIndex(structure, address, numbering(unlimited)).getAllChunks();
-        int lengthBytes = structure.getSizeOfLengths();
-        ByteBuffer maxIndexSet = structure.readBufferFromAddress(address + 12 + 4L * lengthBytes, lengthBytes);
-        if (found.size() != Utils.readBytesAsUnsignedLong(maxIndexSet, lengthBytes)) {
-            throw new UnreadableFile(
-                    "%s has unwritten chunks among written ones, in an index that cannot then be read."
-                            + " Rewrite the file with `h5repack --high=1`",
-                    dataset.getPath());
-        }
-        add(found, unlimited, chunks);
+        add(new ChunkArrays(structure, numbering(unlimited)).readExtensible(address), unlimited, chunks);
     }
 
     private DatasetInfo numbering(int firstAxis) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.FileBytes;
@@ -75,7 +76,10 @@ public final class Hdf5File {
             if (!attributes.text("NAME").startsWith(BARE_DIMENSION)) {
                 String name = dataset.getName().replace(RENAMED, "");
                 String group = dataset.getParent().getPath();
-                arrays.add(new FileArray(group, name, dimensions.of(dataset), attributes, storage.contentOf(dataset)));
+                List<ArrayDimension> own = dimensions.of(dataset);
+                int[] lengths = own.stream().mapToInt(ArrayDimension::length).toArray();
+                arrays.add(
+                        new FileArray(group, name, own, attributes, storage.contentOf(dataset, attributes, lengths)));
             }
         });
         boolean isNetcdf = datasets.values().stream().anyMatch(attributes -> attributes.has("_Netcdf4Dimid"));

@@ -1,9 +1,6 @@
 package org.trixel.formats.read.hdf5;
 
 import io.jhdf.ObjectHeader;
-import io.jhdf.filter.BitShuffleFilter;
-import io.jhdf.filter.Lz4Filter;
-import io.jhdf.filter.LzfFilter;
 import io.jhdf.object.message.FilterPipelineMessage;
 import io.jhdf.object.message.FilterPipelineMessage.FilterInfo;
 import java.io.IOException;
@@ -20,6 +17,7 @@ import org.trixel.formats.read.array.UnreadableFile;
  * ids are those of the HDF Group's register.
  */
 final class Hdf5Filters {
+    private static final int SHUFFLE = 2;
     private static final int FLETCHER32 = 3;
     private static final int CHECKSUM_BYTES = 4;
 
@@ -38,23 +36,28 @@ final class Hdf5Filters {
         byte[] bytes = encoded;
         for (int stage = stages.size() - 1; stage >= 0; stage--) {
             if (!skipped.get(stage)) {
-                boolean checksummed = filters.subList(0, stage).stream().anyMatch(inner -> inner.getId() == FLETCHER32);
-                bytes = stages.get(stage).decode(bytes, chunkBytes + (checksummed ? CHECKSUM_BYTES : 0));
+                bytes = stages.get(stage).decode(bytes, limitBefore(stage, chunkBytes));
             }
         }
         return bytes;
+    }
+
+    /** The most that the writer can have given to a filter: those before it may have made the chunk longer. */
+    private int limitBefore(int stage, int chunkBytes) {
+        boolean keepsLength = filters.subList(0, stage).stream().allMatch(inner -> inner.getId() == SHUFFLE);
+        return keepsLength ? chunkBytes : ChunkCompression.maxEncodedBytes(chunkBytes);
     }
 
     private static ChunkCompression.Stage stageOf(FilterInfo filter) {
         int[] settings = filter.getData();
         return switch (filter.getId()) {
             case 1 -> ChunkCompression::zlib;
-            case 2 -> (bytes, _) -> ChunkCompression.unshuffle(bytes, settings[0]);
+            case SHUFFLE -> (bytes, _) -> ChunkCompression.unshuffle(bytes, settings[0]);
             case FLETCHER32 -> (bytes, _) -> withoutChecksum(bytes);
-            case 32000 -> (bytes, _) -> new LzfFilter().decode(bytes, settings);
+            case 32000 -> PluginCompression::lzf;
             case 32001 -> ChunkCompression::blosc;
-            case 32004 -> (bytes, _) -> new Lz4Filter().decode(bytes, settings);
-            case 32008 -> (bytes, _) -> new BitShuffleFilter().decode(bytes, settings);
+            case 32004 -> PluginCompression::lz4;
+            case 32008 -> (bytes, limit) -> PluginCompression.bitshuffle(bytes, limit, settings);
             case 32015 -> ChunkCompression::zstd;
             default ->
                 throw new UnreadableFile(

@@ -2,10 +2,11 @@ package org.trixel.formats.read.hdf5;
 
 import com.google.common.collect.Lists;
 import io.jhdf.Constants;
-import io.jhdf.ObjectHeader;
+import io.jhdf.Utils;
 import io.jhdf.api.Dataset;
 import io.jhdf.api.dataset.ContiguousDataset;
 import io.jhdf.dataset.DatasetBase;
+import io.jhdf.dataset.DatasetReader;
 import io.jhdf.dataset.chunked.ChunkedDatasetBase;
 import io.jhdf.object.datatype.DataType;
 import io.jhdf.object.datatype.EnumDataType;
@@ -14,21 +15,22 @@ import io.jhdf.object.datatype.FloatingPoint;
 import io.jhdf.object.datatype.OrderedDataType;
 import io.jhdf.object.datatype.StringData;
 import io.jhdf.object.datatype.VariableLength;
-import io.jhdf.object.message.FillValueMessage;
-import io.jhdf.object.message.FillValueOldMessage;
 import io.jhdf.storage.HdfBackingStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayChunks;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.FlatChunks;
 import org.trixel.formats.read.array.NumberType;
+import org.trixel.formats.read.array.StridedView;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /**
@@ -37,9 +39,10 @@ import org.trixel.formats.read.array.UnreadableFile;
  */
 record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
 
-    FileArray.Content contentOf(Dataset dataset) {
+    /** @param lengths those of its dimensions, which may be longer than the dataset if they are unlimited */
+    FileArray.Content contentOf(Dataset dataset, ArrayAttributes attributes, int[] lengths) {
         if (isOneString(dataset)) {
-            return new FileArray.Text(() -> String.join("", (String[]) dataset.getDataFlat()));
+            return new FileArray.Text(() -> String.join("", stringsOf(dataset)));
         }
         if (isListOfStrings(dataset)) {
             return new FileArray.Labels(() -> labelsOf(dataset));
@@ -52,10 +55,8 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         }
         ByteOrder order = ((OrderedDataType) stored).getByteOrder();
         try {
-            return new FileArray.Numbers(
-                    type.get(),
-                    order,
-                    chunksOf((DatasetBase) dataset, type.get().bytes()));
+            var fill = new Hdf5Fill((DatasetBase) dataset, attributes, type.get(), order);
+            return new FileArray.Numbers(type.get(), order, chunksOf((DatasetBase) dataset, fill, lengths));
         } catch (UnreadableFile e) {
             return new FileArray.Opaque(e.getMessage());
         }
@@ -84,11 +85,36 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         return isText && dataset.getSizeInBytes() <= FileArray.MAX_TEXT_BYTES;
     }
 
-    private static List<String> labelsOf(Dataset dataset) {
-        List<String> parts = Arrays.asList((String[]) dataset.getDataFlat());
+    private List<String> labelsOf(Dataset dataset) {
+        List<String> parts = Arrays.asList(stringsOf(dataset));
         return Lists.partition(parts, parts.size() / dataset.getDimensions()[0]).stream()
                 .map(row -> String.join("", row))
                 .toList();
+    }
+
+    private String[] stringsOf(Dataset dataset) {
+        if (!(dataset instanceof ChunkedDatasetBase chunked)) {
+            return (String[]) dataset.getDataFlat();
+        }
+        int[] extent = dataset.getDimensions();
+        int stringBytes = dataset.getDataType().getSize();
+        var chunks = new Hdf5Chunks(this, chunked, () -> new byte[stringBytes]);
+        var all = StridedView.rowMajor(new byte[Math.toIntExact(dataset.getSizeInBytes())], extent, stringBytes);
+        int[] across = new int[extent.length];
+        Arrays.setAll(across, axis -> Math.ceilDiv(extent[axis], chunks.shape()[axis]));
+        try {
+            for (int serial = 0; serial < StridedView.count(across); serial++) {
+                int[] index = Utils.linearIndexToDimensionIndex(serial, across);
+                int[] origin = new int[extent.length];
+                Arrays.setAll(origin, axis -> index[axis] * chunks.shape()[axis]);
+                chunks.copy(index, all.from(origin));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        ByteBuffer strings = ByteBuffer.wrap(all.bytes()).order(ByteOrder.LITTLE_ENDIAN);
+        return (String[])
+                DatasetReader.readDataset(dataset.getDataType(), strings, StridedView.count(extent), structure);
     }
 
     /** Addresses count from the end of the user block. */
@@ -96,11 +122,14 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         return address + structure.getUserBlockSize();
     }
 
-    private ArrayChunks chunksOf(DatasetBase dataset, int numberBytes) {
+    private ArrayChunks chunksOf(DatasetBase dataset, Hdf5Fill fill, int[] lengths) {
         int[] shape = dataset.getDimensions();
-        byte[] fill = fillOf(dataset.getHeader(), numberBytes);
+        int numberBytes = fill.type().bytes();
         return switch (dataset) {
-            case ChunkedDatasetBase chunked -> new Hdf5Chunks(this, chunked, fill);
+            case ChunkedDatasetBase chunked -> {
+                var chunks = new Hdf5Chunks(this, chunked, fill::ofUnwritten);
+                yield Arrays.equals(shape, lengths) ? chunks : new PaddedChunks(chunks, fill::ofAbsent);
+            }
             case ContiguousDataset flat
             when flat.getDataAddress() == Constants.UNDEFINED_ADDRESS ->
                 new Unwritten(
@@ -129,27 +158,18 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         return type.getBitPrecision() == bits && mantissaBits == (bits == 16 ? 10 : bits == 32 ? 23 : 52);
     }
 
-    /** What the HDF5 library gives for numbers never written: the fill value in the header, or else zero. */
-    private static byte[] fillOf(ObjectHeader header, int numberBytes) {
-        return Stream.concat(
-                        header.getMessagesOfType(FillValueMessage.class).stream()
-                                .filter(FillValueMessage::isFillValueDefined)
-                                .map(FillValueMessage::getFillValue),
-                        header.getMessagesOfType(FillValueOldMessage.class).stream()
-                                .map(FillValueOldMessage::getFillValue))
-                .map(Hdf5Storage::bytesOf)
-                .filter(fill -> fill.length == numberBytes)
-                .findFirst()
-                .orElse(new byte[numberBytes]);
-    }
-
-    private static byte[] bytesOf(ByteBuffer buffer) {
+    static byte[] bytesOf(ByteBuffer buffer) {
         byte[] bytes = new byte[buffer.remaining()];
         buffer.get(buffer.position(), bytes);
         return bytes;
     }
 
-    private record Unwritten(int[] shape, byte[] fill) implements ArrayChunks {
+    private record Unwritten(int[] shape, Hdf5Fill unwritten) implements ArrayChunks {
+        @Override
+        public byte[] fill() {
+            return unwritten.ofUnwritten();
+        }
+
         @Override
         public byte @Nullable [] read(int[] index) {
             return null;

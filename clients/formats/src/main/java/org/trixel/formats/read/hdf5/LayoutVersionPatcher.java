@@ -20,6 +20,7 @@ import org.trixel.formats.read.array.FileBytes;
  */
 final class LayoutVersionPatcher {
     private static final byte[] SIGNATURE = "OHDR\2".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] CONTINUATION = "OCHK".getBytes(StandardCharsets.US_ASCII);
     private static final int LAYOUT_MESSAGE = 8;
     private static final int CHECKSUM_BYTES = 4;
 
@@ -29,6 +30,9 @@ final class LayoutVersionPatcher {
     private final FileBytes file;
     private final NavigableMap<Long, Byte> changes = new TreeMap<>();
 
+    /** Of each message in the header that was begun last, whose further blocks jHDF reads next, each whole. */
+    private int messagePrefixBytes;
+
     LayoutVersionPatcher(FileBytes file) {
         this.file = file;
     }
@@ -36,18 +40,27 @@ final class LayoutVersionPatcher {
     void rewrite(long offset, byte[] bytes) throws IOException {
         if (bytes.length == PREFIX_BYTES && Arrays.equals(bytes, 0, SIGNATURE.length, SIGNATURE, 0, SIGNATURE.length)) {
             examine(offset, bytes[SIGNATURE.length]);
+        } else if (messagePrefixBytes > 0
+                && bytes.length > CONTINUATION.length + CHECKSUM_BYTES
+                && Arrays.equals(bytes, 0, CONTINUATION.length, CONTINUATION, 0, CONTINUATION.length)) {
+            patch(offset, CONTINUATION.length, bytes.length - CHECKSUM_BYTES);
         }
         changes.subMap(offset, offset + bytes.length).forEach((at, value) -> bytes[(int) (at - offset)] = value);
     }
 
-    /** Looks only at the header's first block, where the library writes the layout when it creates a dataset. */
     private void examine(long offset, int flags) throws IOException {
         int sizeAt = PREFIX_BYTES + ((flags & 0x20) != 0 ? 16 : 0) + ((flags & 0x10) != 0 ? 4 : 0);
         int sizeBytes = 1 << (flags & 3);
         int first = sizeAt + sizeBytes;
         int end = Math.addExact(first, Utils.readBytesAsUnsignedInt(read(offset + sizeAt, sizeBytes), sizeBytes));
+        messagePrefixBytes = (flags & 0x04) != 0 ? 6 : 4;
+        patch(offset, first, end);
+    }
+
+    /** The messages of the block at this offset lie between {@code first} and {@code end}. */
+    private void patch(long offset, int first, int end) throws IOException {
         ByteBuffer header = read(offset, end + CHECKSUM_BYTES);
-        int prefix = (flags & 0x04) != 0 ? 6 : 4;
+        int prefix = messagePrefixBytes;
         for (int at = first; at + prefix < end; at += prefix + Short.toUnsignedInt(header.getShort(at + 1))) {
             if (header.get(at) == LAYOUT_MESSAGE
                     && header.get(at + prefix) == 5

@@ -75,11 +75,14 @@ sealed interface ZarrArray permits ZarrV2Array, ZarrV3Array {
         for (var entry : object.properties()) {
             JsonNode value = entry.getValue();
             Stream<JsonNode> parts = value.isArray() ? value.valueStream() : Stream.of(value);
+            boolean isNested = value.isObject() || value.valueStream().anyMatch(JsonNode::isContainerNode);
             values.put(
                     entry.getKey(),
-                    parts.filter(part -> part.isValueNode() && !part.isNull())
-                            .<Object>map(part -> part.isNumber() ? part.numberValue() : part.asText())
-                            .toList());
+                    isNested
+                            ? ArrayAttributes.UNREADABLE
+                            : parts.filter(part -> part.isValueNode() && !part.isNull())
+                                    .<Object>map(part -> part.isNumber() ? part.numberValue() : part.asText())
+                                    .toList());
         }
         return new ArrayAttributes(values);
     }

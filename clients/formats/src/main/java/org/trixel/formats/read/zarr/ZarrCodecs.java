@@ -97,8 +97,8 @@ final class ZarrCodecs {
     /** For chunks whose length is not known beforehand. */
     byte[] decompress(byte[] encoded, int limit) throws IOException {
         byte[] bytes = encoded;
-        for (ChunkCompression.Stage stage : stages.reversed()) {
-            bytes = stage.decode(bytes, limit);
+        for (int stage = stages.size() - 1; stage >= 0; stage--) {
+            bytes = stages.get(stage).decode(bytes, stage == 0 ? limit : ChunkCompression.maxEncodedBytes(limit));
         }
         return bytes;
     }

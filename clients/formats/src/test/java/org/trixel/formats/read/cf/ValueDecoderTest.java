@@ -42,6 +42,16 @@ class ValueDecoderTest {
     }
 
     @Test
+    void aBoundThatDoesNotFitIsNotWrappedRound() {
+        assertThat(decode(NumberType.INT16, Map.of("valid_range", List.of(0, 65535)), 50, -1))
+                .containsExactly(50, MISSING);
+        assertThat(decode(NumberType.UINT8, Map.of("valid_range", List.of(-10, 100)), 50, 250))
+                .containsExactly(50, MISSING);
+        assertThatThrownBy(() -> decode(NumberType.INT8, Map.of("valid_range", List.of(0, -1)), 50))
+                .hasMessageContaining("_Unsigned");
+    }
+
+    @Test
     void aFloatRangeOnPackedIntegersIsTestedOnTheUnpackedValue() {
         for (NumberType type : List.of(NumberType.INT16, NumberType.INT64)) {
             assertThat(decode(

@@ -1,0 +1,59 @@
+package org.trixel.formats.read.hdf5;
+
+import io.jhdf.ObjectHeader;
+import io.jhdf.dataset.DatasetBase;
+import io.jhdf.object.message.FillValueMessage;
+import io.jhdf.object.message.FillValueOldMessage;
+import java.nio.ByteOrder;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.NumberType;
+import org.trixel.formats.read.array.UnreadableFile;
+
+/** The stored number that stands for those of a dataset that were never written. */
+record Hdf5Fill(DatasetBase dataset, ArrayAttributes attributes, NumberType type, ByteOrder order) {
+    private static final int NEVER_FILLED = 1;
+
+    /** Within its extent, the library gives the header's fill value or else zero, unless filling was turned off. */
+    byte[] ofUnwritten() {
+        return isFilled() ? declared().orElse(new byte[type.bytes()]) : ofAbsent();
+    }
+
+    /** Where the dataset has no number at all, as in the records beyond its extent. */
+    byte[] ofAbsent() {
+        if (type.isFloat()) {
+            return type.encode(Double.NaN, order);
+        }
+        return Stream.of("_FillValue", "missing_value")
+                .flatMap(name -> attributes.numbers(name).stream())
+                .filter(mark -> mark.doubleValue() >= -Math.scalb(1.0, 8 * type.bytes() - 1)
+                        && (mark instanceof Long && type.bytes() == Long.BYTES
+                                || mark.doubleValue() < Math.scalb(1.0, 8 * type.bytes())))
+                .map(mark -> type.encode(mark.longValue(), order))
+                .findFirst()
+                .or(() -> declared().filter(_ -> isFilled()))
+                .orElseThrow(() -> new UnreadableFile(
+                        "part of %s was never written, and it has no number that means missing. Give it a"
+                                + " missing_value, or leave it out with --variables",
+                        dataset.getPath()));
+    }
+
+    private boolean isFilled() {
+        return dataset.getHeader().getMessagesOfType(FillValueMessage.class).stream()
+                .noneMatch(fill -> fill.getFillValueWriteTime() == NEVER_FILLED);
+    }
+
+    private Optional<byte[]> declared() {
+        ObjectHeader header = dataset.getHeader();
+        return Stream.concat(
+                        header.getMessagesOfType(FillValueMessage.class).stream()
+                                .filter(FillValueMessage::isFillValueDefined)
+                                .map(FillValueMessage::getFillValue),
+                        header.getMessagesOfType(FillValueOldMessage.class).stream()
+                                .map(FillValueOldMessage::getFillValue))
+                .map(Hdf5Storage::bytesOf)
+                .filter(fill -> fill.length == type.bytes())
+                .findFirst();
+    }
+}

@@ -1,0 +1,53 @@
+package org.trixel.formats.read.hdf5;
+
+import io.jhdf.Utils;
+import io.jhdf.storage.HdfBackingStorage;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.trixel.formats.read.array.UnreadableFile;
+
+/**
+ * Finds the flags of a chunked dataset's layout message, of version 4, which jHDF reads and does not keep. It walks the
+ * blocks of the object header (section IV.A.1 of the HDF5 format), which jHDF has verified by then.
+ */
+final class LayoutFlags {
+    private static final int LAYOUT_MESSAGE = 8;
+    private static final int CONTINUATION_MESSAGE = 16;
+    private static final int PLAIN_EDGE_CHUNKS = 1;
+
+    private LayoutFlags() {}
+
+    /** Whether the chunks that overhang the dataset's edge skip every filter, without their masks saying so. */
+    static boolean hasPlainEdgeChunks(HdfBackingStorage structure, long headerAddress) {
+        ByteBuffer start = structure.readBufferFromAddress(headerAddress, 40);
+        boolean isOld = start.get(0) == 1;
+        int flags = start.get(5);
+        int sizeAt = isOld ? 8 : 6 + ((flags & 0x20) != 0 ? 16 : 0) + ((flags & 0x10) != 0 ? 4 : 0);
+        int sizeBytes = isOld ? 4 : 1 << (flags & 3);
+        int size = Utils.readBytesAsUnsignedInt(start.position(sizeAt), sizeBytes);
+        int prefix = isOld ? 8 : (flags & 0x04) != 0 ? 6 : 4;
+        // A further block of the new kind lies between a signature and a checksum.
+        int margin = isOld ? 0 : 4;
+
+        Queue<ByteBuffer> blocks = new ArrayDeque<>();
+        blocks.add(structure.readBufferFromAddress(headerAddress + (isOld ? 16 : sizeAt + sizeBytes), size));
+        while (!blocks.isEmpty()) {
+            ByteBuffer block = blocks.remove();
+            for (int at = 0; at + prefix < block.limit(); ) {
+                int type = isOld ? block.getShort(at) : block.get(at);
+                if (type == LAYOUT_MESSAGE) {
+                    return (block.get(at + prefix + 2) & PLAIN_EDGE_CHUNKS) != 0;
+                }
+                if (type == CONTINUATION_MESSAGE) {
+                    block.position(at + prefix);
+                    long address = Utils.readBytesAsUnsignedLong(block, structure.getSizeOfOffsets());
+                    int length = Utils.readBytesAsUnsignedInt(block, structure.getSizeOfLengths());
+                    blocks.add(structure.readBufferFromAddress(address + margin, length - 2 * margin));
+                }
+                at += prefix + Short.toUnsignedInt(block.getShort(at + (isOld ? 2 : 1)));
+            }
+        }
+        throw UnreadableFile.damaged("a dataset has no layout");
+    }
+}

@@ -1,0 +1,21 @@
+# B20: values were invented, lost or half unpacked
+
+**How it showed.** All with exit 0. Records that a NetCDF-4 variable never got, without pre-filling, became 0 K. `scale_factor` beside `Add_Offset` was half applied.
+Bytes with the `valid_range` [0, 255] lost every value.
+
+**Cause.** Whatever was not in the file got the header's fill value or zero. Other packings were sought only if CF's two attributes were both absent,
+and then by a list of names. Bounds were cast to the stored type by their bits, to [0, -1].
+
+**Fix.** [The rules](../docs/datasets.md#values) hold for NetCDF-3, HDF5 and Zarr alike.
+
+- `Hdf5Fill` and `PaddedChunks` make missing what lies beyond a variable's extent, also within its last chunk, and chunks that were neither written nor filled.
+  Integers without a mark for that are refused.
+- `RivalPackings` turns the rule round: anything that may be a packing and is not used refuses the variable, until `--packing` names it or says that it is none.
+  Beside integers, a number is suspect unless its name shows it to be something else. Attributes of groups, and variables such as `rain_scale`, count too.
+- `IntegerBounds` reads such bytes as unsigned, as NetCDF's guide says, and refuses other ranges that may mean two things. A range that no value can meet is refused.
+
+No reader can see a number that was never written within a chunk that was, nor in NetCDF-3 without pre-filling: the file holds it like any other.
+
+**Tests.** `answers/test_packings.py`; `test_what_was_never_written_is_missing` in `answers/test_chunks.py`; `ValueDecoderTest`.
+
+**Cost.** Some variables that were read now need `--packing usual`, such as floats with an `Offset` that only informs.
