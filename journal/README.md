@@ -125,3 +125,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b19-hdf5-chunks-garbled](b19-hdf5-chunks-garbled.md) | Chunks with bitshuffle or LZF, or unfiltered edge chunks, were stored as garbage. |
 | [b20-values-misread](b20-values-misread.md) | Unwritten records became zeros, packings were half applied, and a valid range hid every byte. |
 | [b27-sound-files-refused](b27-sound-files-refused.md) | Sound HDF5 and GRIB2 files were called damaged. |
+| [b04-drain-piles-seats](b04-drain-piles-seats.md) | Two drains left one site with too many seats. |
+| [b05-new-seat-cannot-be-elected](b05-new-seat-cannot-be-elected.md) | A voter that had missed a change of seats refused the only candidate. |
+| [b06-new-voter-crash](b06-new-voter-crash.md) | One crash of a new voter ended the catalog. |
+| [b08-join-during-drain](b08-join-during-drain.md) | A join during a drain made the seat plan weaker. |

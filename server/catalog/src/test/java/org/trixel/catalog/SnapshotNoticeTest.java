@@ -45,6 +45,18 @@ class SnapshotNoticeTest {
         }
     }
 
+    /** A new voter's log begins where its copy of the state ended. If it leads, its first entry may need this voter. */
+    @Test
+    void aCopyNeedNotIncludeTheLeadersFirstEntry() throws Exception {
+        try (FakeLeader leader = new FakeLeader(root, seat)) {
+            leader.feedReplica(7);
+
+            assertThat(leader.askToInstallSnapshot(8).getSnapshotIndex()).isEqualTo(7);
+
+            leader.assertAcknowledged(leader.append(8, 10, TERM));
+        }
+    }
+
     @Test
     void aDeposedLeadersEntriesGiveWayToTheSnapshot() throws Exception {
         try (FakeLeader leader = new FakeLeader(root, seat)) {

@@ -43,6 +43,7 @@ import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.NodeCredentials;
@@ -65,6 +66,7 @@ final class TestFederation implements AutoCloseable {
     private final int[] sizes;
     private final Map<String, TestNode> nodes = new ConcurrentHashMap<>();
     private final Map<String, Process> processes = new ConcurrentHashMap<>();
+    private final Map<String, Member> joined = new ConcurrentHashMap<>();
     private LogRetention retention = LogRetention.DEFAULT;
     private Duration maxSilence = RaftSettings.MAX_SILENCE;
 
@@ -166,9 +168,34 @@ final class TestFederation implements AutoCloseable {
 
     TestNode start(String name, Federation believed) throws IOException {
         certify(name);
-        TestNode node = new TestNode(believed, believed.member(name), root, retention, maxSilence);
+        Member self = believed.find(name).orElseGet(() -> joined.get(name));
+        TestNode node = new TestNode(believed, self, root, retention, maxSilence);
         nodes.put(name, node);
         return node;
+    }
+
+    /** Starts a new node, at the site that its first letter names. No other node's configuration lists it. */
+    void startNew(String name) throws IOException {
+        int port = freePorts(2);
+        joined.put(name, new Member(name, name.substring(0, 1), TestNode.LOOPBACK, port, port + 1));
+        start(name);
+    }
+
+    void join(String name) throws IOException, InterruptedException {
+        startNew(name);
+        awaitReady(List.of(name));
+    }
+
+    void drain(String through, String name) {
+        RatisCatalog catalog = catalog(through);
+        catalog.sync(TIMEOUT);
+        catalog.members()
+                .updateMembers(
+                        List.of(catalog.view().federation().member(name)), _ -> new MemberSettings(1, true), TIMEOUT);
+    }
+
+    VoterSeat seat(String name) {
+        return new VoterSeat(name, catalog(name).disk());
     }
 
     void awaitReady(Collection<String> names) throws InterruptedException {

@@ -15,11 +15,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.trixel.catalog.membership.BootstrapPermit;
@@ -49,24 +49,23 @@ final class TestNode implements AutoCloseable {
     /** How often other nodes have asked this one to describe itself. */
     final AtomicLong timesAsked = new AtomicLong();
 
-    private final Map<Member, Dialer.CloseableChannel> channels = new HashMap<>();
+    private final Map<Member, Dialer.CloseableChannel> channels = new ConcurrentHashMap<>();
     private final Server server;
     private volatile Optional<Consumer<ServerCall<?, ?>>> diversion = Optional.empty();
 
     TestNode(Federation federation, Member self, Path root, LogRetention retention, Duration maxSilence)
             throws IOException {
         NodeCredentials credentials = credentials(root, self.name());
-        for (Member member : federation.members()) {
-            channels.put(member, connect(member, credentials));
-        }
+        Dialer dialer = Dialer.with(TlsContexts.forPeer(credentials));
+        List<Member> joined = federation.members().contains(self) ? List.of() : List.of(self);
         RaftSettings settings = new RaftSettings(
-                SeedMembers.of(federation), self, credentials, LOOPBACK, retention, maxSilence, health);
+                new SeedMembers(federation, joined, 1), self, credentials, LOOPBACK, retention, maxSilence, health);
         try {
             catalog = new RatisCatalog(
                     settings,
                     root.resolve(self.name()),
                     permit(root, self.name()),
-                    channels::get,
+                    member -> channels.computeIfAbsent(member, _ -> dialer.dial(member.host(), member.port())),
                     () -> {},
                     fatal::complete);
         } catch (RuntimeException e) {
@@ -165,5 +164,7 @@ final class TestNode implements AutoCloseable {
         server.shutdownNow().awaitTermination();
         channels.values().forEach(Dialer.CloseableChannel::close);
         catalog.close();
+        // It may have dialled another node meanwhile.
+        channels.values().forEach(Dialer.CloseableChannel::close);
     }
 }

@@ -94,8 +94,9 @@ public final class MembershipManager implements AutoCloseable {
             superviseVoter(voter.get());
         }
         ready = ready && node.replica().isRegistered(node.identity().registration());
-        if (!ready || (hasSeatOrOffer() && node.voter().isEmpty())) {
-            join();
+        boolean shouldStart = node.voter().isEmpty() && (hasSeatOrOffer() || mayHaveUnknownSeat());
+        if (!ready || shouldStart) {
+            join(shouldStart);
         }
         Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
     }
@@ -108,6 +109,14 @@ public final class MembershipManager implements AutoCloseable {
 
     private boolean hasSeatOrOffer() {
         return node.voters().contains(node.self()) || node.offer().isValid();
+    }
+
+    /**
+     * A seat counts from the moment that it is in a leader's log, but a replica hears of it only once it is committed,
+     * which may take this very seat's vote. So a node that has ever begun a log runs Ratis while the catalog is down.
+     */
+    private boolean mayHaveUnknownSeat() {
+        return !writer.knowsLeader() && supervisor.hasLog() && !catalogWorks();
     }
 
     private void superviseVoter(RaftVoter voter) throws InterruptedException, IOException {
@@ -128,9 +137,13 @@ public final class MembershipManager implements AutoCloseable {
             return;
         }
         voter.resetStaleConnections();
+        voter.takePartInElections();
         if (voter.leads()) {
             reportLaggingSeats(voter);
             voterAssignment.reconcile(voter);
+        } else if (node.leader().equals(node.self().name())) {
+            // Just elected. A voter that it needs may have to copy its state first, and not know its address.
+            peers.describe(peers.contacts());
         }
         if (ready
                 && node.replica()
@@ -150,7 +163,7 @@ public final class MembershipManager implements AutoCloseable {
         });
     }
 
-    private void join() throws InterruptedException, IOException {
+    private void join(boolean shouldStart) throws InterruptedException, IOException {
         if (catalogBootstrap.awaitsBootstrapNode() && !peers.sampleHasNews(catalogBootstrap::hasNews)) {
             return;
         }
@@ -159,8 +172,7 @@ public final class MembershipManager implements AutoCloseable {
                 || node.recovery().successor().isPresent()) {
             return;
         }
-        VoterSupervisor.Verdict verdict =
-                hasSeatOrOffer() && node.voter().isEmpty() ? supervisor.start(answers) : VoterSupervisor.Verdict.SOUND;
+        VoterSupervisor.Verdict verdict = shouldStart ? supervisor.start(answers) : VoterSupervisor.Verdict.SOUND;
         switch (verdict) {
             case UNDECIDED -> {}
             case SOUND -> register();

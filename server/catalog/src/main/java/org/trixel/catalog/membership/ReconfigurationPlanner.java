@@ -1,12 +1,13 @@
 package org.trixel.catalog.membership;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.model.federation.Federation;
@@ -14,29 +15,29 @@ import org.trixel.model.federation.Member;
 
 /**
  * Plans the next Raft configuration change on the way from the present voters to a {@link SeatPlan}: which sites have
- * vacant seats, and which seats must go. A step adds no more new voters than Ratis accepts, and never leaves half of
- * the voters or more silent. It only computes; {@link VoterAssignment} carries the step out.
+ * vacant seats, and which seats must go. No step has a smaller {@link SeatMargin} than the seats before it, whether the
+ * silent voters return or not, unless the plan itself needs less. During a step Raft needs a majority of the seats both
+ * before and after it, so the margin holds then too. It only computes; {@link VoterAssignment} carries the step out.
  */
 final class ReconfigurationPlanner {
-    /** A voter answers its leader several times a second. */
-    private static final Duration SILENT = Duration.ofSeconds(3);
-
+    private final Federation federation;
     private final SeatPlan plan;
     private final List<VoterSeat> seats;
-    private final Map<VoterSeat, Duration> silences;
+    private final Set<VoterSeat> silent;
     private final Map<String, Integer> vacancies;
 
     /** The seats that must go: those of draining nodes, and each site's surplus. The silent ones come first. */
     private final List<VoterSeat> leaving = new ArrayList<>();
 
-    ReconfigurationPlanner(
-            Federation federation, SeatPlan plan, List<VoterSeat> seats, Map<VoterSeat, Duration> silences) {
+    ReconfigurationPlanner(Federation federation, SeatPlan plan, List<VoterSeat> seats, Set<VoterSeat> silent) {
+        this.federation = federation;
         this.plan = plan;
         this.seats = seats;
-        this.silences = silences;
+        this.silent = silent;
         this.vacancies = new TreeMap<>(plan.seatsBySite());
         for (VoterSeat seat : seats.stream()
-                .sorted(Comparator.comparing(this::isSilent).thenComparing(VoterSeat::id))
+                .sorted(Comparator.comparing((VoterSeat seat) -> silent.contains(seat))
+                        .thenComparing(VoterSeat::id))
                 .toList()) {
             Member holder = federation.member(seat.node());
             if (federation.isActive(holder) && vacancies.containsKey(holder.site())) {
@@ -59,26 +60,62 @@ final class ReconfigurationPlanner {
     /** Who should lead instead, if the leader's own seat is to go. That spares the group an election. */
     Optional<VoterSeat> successorOf(VoterSeat leader) {
         return seats.stream()
-                .filter(seat -> leaving.contains(leader) && !leaving.contains(seat) && !isSilent(seat))
+                .filter(seat -> leaving.contains(leader) && !leaving.contains(seat) && !silent.contains(seat))
                 .findFirst();
     }
 
     /**
-     * The next seats, given some newcomers for the vacancies. Ratis wants those that stay to outnumber the new ones.
+     * The next seats, given some newcomers for the vacancies. The way to a plan may lead through weaker seats, as from
+     * one at each of three sites to three at each, so the number of seats changes all at once, when every vacancy has a
+     * newcomer. Until then, seats are only exchanged one for one. The leader keeps its seat.
      */
     List<VoterSeat> step(List<VoterSeat> newcomers, VoterSeat leader) {
-        List<VoterSeat> added =
-                newcomers.stream().limit(Math.max(1, (seats.size() - 1) / 2)).toList();
-        List<VoterSeat> next = new ArrayList<>(seats);
-        next.addAll(added);
-        leaving.stream()
-                .filter(seat -> !seat.equals(leader))
-                .limit(Math.max(0, Math.min(next.size() - plan.seats(), seats.size() - added.size() - 1)))
-                .forEach(next::remove);
-        return 2 * next.stream().filter(this::isSilent).count() < next.size() ? next : seats;
+        List<VoterSeat> retiring =
+                leaving.stream().filter(seat -> !seat.equals(leader)).toList();
+        List<VoterSeat> whole = exchange(seats, retiring, newcomers);
+        boolean fillsAll = seats.size() - leaving.size() + newcomers.size() == plan.seats();
+        if (fillsAll && isSafe(seats, whole)) {
+            return whole;
+        }
+        List<VoterSeat> next = seats;
+        for (VoterSeat newcomer : newcomers) {
+            next = seatInExchange(next, newcomer, retiring);
+        }
+        return next;
     }
 
-    private boolean isSilent(VoterSeat seat) {
-        return silences.getOrDefault(seat, Duration.ZERO).compareTo(SILENT) > 0;
+    /** Gives a newcomer the place of a retiring seat, at its own site if there is one, unless none is safe to take. */
+    private List<VoterSeat> seatInExchange(List<VoterSeat> present, VoterSeat newcomer, List<VoterSeat> retiring) {
+        return retiring.stream()
+                .filter(present::contains)
+                .sorted(Comparator.comparing(seat -> !siteOf(seat).equals(siteOf(newcomer))))
+                .map(seat -> exchange(present, List.of(seat), List.of(newcomer)))
+                .filter(next -> isSafe(present, next))
+                .findFirst()
+                .orElse(present);
+    }
+
+    private static List<VoterSeat> exchange(List<VoterSeat> present, List<VoterSeat> out, List<VoterSeat> in) {
+        return Stream.concat(present.stream().filter(seat -> !out.contains(seat)), in.stream())
+                .toList();
+    }
+
+    private boolean isSafe(List<VoterSeat> before, List<VoterSeat> after) {
+        SeatMargin needed = SeatMargin.of(plan.seats(), plan);
+        return Stream.of(Set.<VoterSeat>of(), silent)
+                .allMatch(lost -> margin(after, lost).keeps(margin(before, lost).atMost(needed)));
+    }
+
+    private SeatMargin margin(List<VoterSeat> all, Set<VoterSeat> lost) {
+        return SeatMargin.of(
+                all.size(),
+                SeatPlan.of(all.stream()
+                        .filter(seat -> !lost.contains(seat))
+                        .map(seat -> federation.member(seat.node()))
+                        .toList()));
+    }
+
+    private String siteOf(VoterSeat seat) {
+        return federation.member(seat.node()).site();
     }
 }

@@ -18,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
+import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.v1.Description;
@@ -28,7 +29,7 @@ import org.trixel.protocol.rpc.LocalHealth;
 /**
  * Automatic replacement of Raft voters, run by the leader. When a voter comes back with a new disk, its seat passes to
  * that disk. When a voter has long been silent, its seat passes to a spare node of the same site. Otherwise the leader
- * works towards the next {@code SeatPlan}, which also takes the seats of draining nodes away.
+ * works towards the next {@link SeatPlan}, which also takes the seats of draining nodes away.
  *
  * <p>One change runs at a time. A voter is removed only in exchange for one that has caught up, or if the plan has
  * fewer seats. A seat does not return to its former node merely because that node is back.
@@ -37,6 +38,9 @@ final class VoterAssignment {
     private static final Logger LOG = LoggerFactory.getLogger(VoterAssignment.class);
     /** How long a spare may fail to take a seat before the next is tried. */
     private static final Duration TURN = Duration.ofSeconds(30);
+
+    /** A voter answers its leader several times a second. */
+    private static final Duration SILENT = Duration.ofSeconds(3);
 
     /** Two minutes in all. A newcomer that needs longer loses nothing that it has copied, and is tried again. */
     private static final int MAX_SILENCES_TO_CATCH_UP = 4;
@@ -130,11 +134,12 @@ final class VoterAssignment {
     private void followPlan(RaftVoter leader) throws InterruptedException, IOException {
         List<VoterSeat> seats = leader.seats();
         Federation federation = node.federation();
-        ReconfigurationPlanner reconfigurationPlanner = new ReconfigurationPlanner(
-                federation, node.replica().view().seatPlan().next(federation), seats, leader.silences());
-        if (reconfigurationPlanner.isDone()) {
+        SeatPlan plan = node.replica().view().seatPlan().next(federation);
+        if (new ReconfigurationPlanner(federation, plan, seats, Set.of()).isDone()) {
             return;
         }
+        ReconfigurationPlanner reconfigurationPlanner =
+                new ReconfigurationPlanner(federation, plan, seats, silentSeats(leader));
         Optional<VoterSeat> nextLeader =
                 reconfigurationPlanner.successorOf(node.identity().seat());
         if (nextLeader.isPresent()) {
@@ -159,6 +164,22 @@ final class VoterAssignment {
                     next.stream().map(VoterSeat::node).toList());
             changeSeats(leader, next);
         }
+    }
+
+    /** The voters are asked too, since a leader that is new has had no time to miss any. */
+    private Set<VoterSeat> silentSeats(RaftVoter leader) throws InterruptedException {
+        List<VoterSeat> followers = new ArrayList<>(leader.seats());
+        followers.remove(node.identity().seat());
+        Map<Member, Description> answers =
+                peers.describe(followers.stream().map(this::nodeOf).toList());
+        Map<VoterSeat, Duration> silences = leader.silences();
+        followers.removeIf(seat -> {
+            Description answer = answers.getOrDefault(nodeOf(seat), Description.getDefaultInstance());
+            return answer.getRunsRaft()
+                    && answer.getDisk().equals(seat.disk())
+                    && silences.getOrDefault(seat, Duration.ZERO).compareTo(SILENT) <= 0;
+        });
+        return Set.copyOf(followers);
     }
 
     /** Returns the seats of those that run Ratis by now. */

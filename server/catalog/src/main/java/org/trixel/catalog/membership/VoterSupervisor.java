@@ -124,6 +124,11 @@ final class VoterSupervisor implements AutoCloseable {
         return lacks(FREE_BYTES_TO_GO_ON);
     }
 
+    /** Whether Ratis has ever run for the present seat. */
+    boolean hasLog() {
+        return folder.resolve(node.identity().seat().disk()).toFile().exists();
+    }
+
     /** Logs why this node does not vote, once until Ratis next starts. */
     void reportFullDisk() {
         if (!hasReportedFullDisk) {

@@ -1,9 +1,11 @@
 package org.trixel.catalog.peer;
 
+import com.google.common.collect.EvictingQueue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -25,6 +27,9 @@ import org.trixel.model.tile.Tiling;
  * each part. Thread-safe.
  */
 public final class CatalogNodeContext {
+    private static final int MAX_UNKNOWN_CALLERS = 16;
+
+    private final Queue<Member> callers = EvictingQueue.create(MAX_UNKNOWN_CALLERS);
     private final SeedMembers seedMembers;
     private final Member self;
     private final NodeIdentity identity;
@@ -66,6 +71,22 @@ public final class CatalogNodeContext {
                 .distinct()
                 .filter(member -> !federation.hasLeft(member))
                 .toList();
+    }
+
+    /** Remembers a caller that this node does not know. It may have joined, and taken a seat, while this one was away. */
+    synchronized void noteCaller(Member caller) {
+        if (isUnknown(caller) && !callers.contains(caller)) {
+            callers.add(caller);
+        }
+    }
+
+    synchronized List<Member> unknownCallers() {
+        return callers.stream().filter(this::isUnknown).toList();
+    }
+
+    private boolean isUnknown(Member member) {
+        return federation().find(member.name()).isEmpty()
+                && !seedMembers.joined().contains(member);
     }
 
     /** The error with which a node stops once it has left the federation. */

@@ -22,6 +22,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
@@ -29,6 +30,7 @@ import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Standing;
 import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.federation.Member;
+import org.trixel.model.federation.MemberSettings;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
@@ -57,11 +59,12 @@ public final class CatalogPeerClient {
 
     /**
      * The other voters that the replica knows of, and a few nodes at random: all those voters may be gone for good, and
-     * their seats elsewhere.
+     * their seats elsewhere, even with nodes that this one knows only because they have called it.
      */
     public List<Member> contacts() {
         List<Member> voters = node.voters();
         List<Member> others = new ArrayList<>(node.known());
+        others.addAll(node.unknownCallers());
         others.removeAll(voters);
         Collections.shuffle(others);
         return Stream.concat(voters.stream(), others.stream().limit(OTHERS_ASKED))
@@ -128,6 +131,7 @@ public final class CatalogPeerClient {
                         .orElse(Bootstrap.getDefaultInstance())
                         .getRecovery())
                 .setAsker(node.identity().registration())
+                .setAskerAddress(MemberRegistry.encode(node.self(), MemberSettings.DEFAULT))
                 .setWantsBootstrap(node.identity().bootstrap().isEmpty());
     }
 

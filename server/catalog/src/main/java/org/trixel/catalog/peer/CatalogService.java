@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.CopyStateRequest;
@@ -57,6 +58,9 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     @Override
     public void describe(DescribePeerRequest request, StreamObserver<Description> reply) {
         handleAtOnce(reply, () -> {
+            if (request.hasAskerAddress()) {
+                node.noteCaller(MemberRegistry.memberOf(request.getAskerAddress()));
+            }
             if (request.getOffersSeat()) {
                 node.offer().renew();
             }

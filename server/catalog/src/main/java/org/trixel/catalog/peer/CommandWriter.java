@@ -61,6 +61,11 @@ public final class CommandWriter {
         }
     }
 
+    /** Whether this node has lately heard of a leader, from Raft or from a peer. Only a hint. */
+    public boolean knowsLeader() {
+        return logLearner.leader().isPresent();
+    }
+
     private long write(Proposal proposal, IdleTimeout idleTimeout) {
         CatalogTimeout failure = new CatalogTimeout(node.replica()::index);
         CompletableFuture<Long> outcome = node.replica().expect(proposal);

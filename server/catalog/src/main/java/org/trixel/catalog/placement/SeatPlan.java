@@ -1,10 +1,14 @@
 package org.trixel.catalog.placement;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trixel.model.federation.Federation;
@@ -38,7 +42,8 @@ public record SeatPlan(Map<String, Integer> seatsBySite) {
 
     /**
      * The plan to work towards. It changes only for a stronger rule, or because a site has too few active nodes for its
-     * seats: more seats can make a catalog weaker, as four, three and three are than three at each.
+     * seats: more seats can make a catalog weaker, as four, three and three are than three at each. For the same
+     * reason a site may get fewer seats than it has room for. So no join makes the plan weaker.
      */
     public SeatPlan next(Federation federation) {
         Map<String, Integer> room = new LinkedHashMap<>();
@@ -46,15 +51,31 @@ public record SeatPlan(Map<String, Integer> seatsBySite) {
                 .active()
                 .forEach(member ->
                         room.merge(member.site(), 1, (had, _) -> Math.min(InitialVoters.SEATS_PER_SITE, had + 1)));
-        SeatPlan fullest = new SeatPlan(room.keySet().stream()
+        List<String> sites = room.keySet().stream()
                 .sorted(Comparator.comparingInt((String site) -> -room.getOrDefault(site, 0))
                         .thenComparingInt(site -> -seatsAt(site)))
                 .limit(InitialVoters.SITES)
-                .collect(Collectors.toMap(site -> site, room::get)));
+                .toList();
+        SeatPlan fullest = new SeatPlan(Maps.filterKeys(room, sites::contains));
         boolean fits = seatsBySite.keySet().stream().allMatch(site -> room.getOrDefault(site, 0) >= seatsAt(site));
-        boolean isStronger =
-                fullest.copyRule().implies(copyRule()) && !copyRule().implies(fullest.copyRule());
-        return fits && !isStronger ? this : fullest;
+        boolean keepsRule = fullest.copyRule().implies(copyRule());
+        if (fits) {
+            return keepsRule && !copyRule().implies(fullest.copyRule()) ? fullest : this;
+        }
+        return keepsRule ? fullest : largestThatKeepsRule(fullest).orElse(fullest);
+    }
+
+    /** Of the plans that have no more seats at any site than {@code limit} has. There are at most 216. */
+    private Optional<SeatPlan> largestThatKeepsRule(SeatPlan limit) {
+        List<List<Map.Entry<String, Integer>>> choices = limit.seatsBySite.entrySet().stream()
+                .map(site -> IntStream.rangeClosed(0, site.getValue())
+                        .mapToObj(seats -> Map.entry(site.getKey(), seats))
+                        .toList())
+                .toList();
+        return Lists.cartesianProduct(choices).stream()
+                .map(choice -> new SeatPlan(Maps.filterValues(ImmutableSortedMap.copyOf(choice), seats -> seats > 0)))
+                .filter(plan -> plan.seats() > 0 && plan.copyRule().implies(copyRule()))
+                .max(Comparator.comparingInt(SeatPlan::seats));
     }
 
     /** Whether these are its voters, and every slot's holders meet its rule, now and after the pending moves. */

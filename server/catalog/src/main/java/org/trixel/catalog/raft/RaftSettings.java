@@ -25,6 +25,7 @@ import org.trixel.catalog.raft.workarounds.FastLogBacktracking;
 import org.trixel.catalog.raft.workarounds.HandshakeLimit;
 import org.trixel.catalog.raft.workarounds.PreVoteCache;
 import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
+import org.trixel.catalog.raft.workarounds.VotesAcrossChanges;
 import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -74,6 +75,7 @@ public record RaftSettings(
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (server, _) -> server.channelFactory(() -> HandshakeLimit.newServerChannel(callers::hasLeft))
+                        .intercept(new VotesAcrossChanges(stateMachine::division))
                         .intercept(new PreVoteCache(stateMachine::division))
                         .intercept(new FastLogBacktracking(stateMachine::log))
                         .intercept(new CommitIndexGuard())
@@ -91,6 +93,8 @@ public record RaftSettings(
         setTimeouts(properties);
         setLog(properties);
         setCheckpoints(properties);
+        // Ratis forbids a majority of new voters because it cannot elect among them, which the workarounds mend.
+        RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
         return properties;
     }
 

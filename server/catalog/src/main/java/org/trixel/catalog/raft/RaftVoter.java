@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.workarounds.JointElections;
 import org.trixel.catalog.raft.workarounds.StaleConnectionReset;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.limits.ProposalCodec;
@@ -206,7 +207,7 @@ public final class RaftVoter implements AutoCloseable {
                 .thenApply(reply -> reply.isSuccess() ? OptionalLong.of(reply.getLogIndex()) : OptionalLong.empty());
     }
 
-    /** For the leader. Ratis lets the new seats catch up first, and refuses if they are half of all or more. */
+    /** For the leader. Ratis lets the new seats catch up first. */
     public CompletableFuture<Boolean> changeSeats(List<VoterSeat> seats) throws IOException {
         return server.setConfigurationAsync(new SetConfigurationRequest(
                         client,
@@ -238,6 +239,11 @@ public final class RaftVoter implements AutoCloseable {
                         successor,
                         TRANSFER_TIMEOUT_MILLIS))
                 .thenApply(RaftClientReply::isSuccess);
+    }
+
+    /** To be called about once a second. See {@link JointElections#letStand}. */
+    public void takePartInElections() {
+        JointElections.letStand(division);
     }
 
     /** To be called about once a second, by one thread. */

@@ -16,6 +16,7 @@ import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.raft.workarounds.CacheEviction;
+import org.trixel.catalog.raft.workarounds.JointElections;
 import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
 import org.trixel.catalog.raft.workarounds.TruncationWatch;
 import org.trixel.catalog.state.CatalogReplica;
@@ -48,6 +50,7 @@ import org.trixel.model.federation.Federation;
 final class RatisStateMachine extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachine.class);
     private static final Duration COPY_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration FIRST_ENTRY_TIMEOUT = Duration.ofSeconds(10);
 
     private final CatalogReplica replica;
     private final RaftCheckpoint checkpoint;
@@ -222,9 +225,7 @@ final class RatisStateMachine extends BaseStateMachine {
         Thread.startVirtualThread(() -> {
             try {
                 truncated.join();
-                checkState(
-                        replica.await(head -> head.getIndex() >= firstInLog.getIndex(), COPY_TIMEOUT),
-                        "No peer has sent the state yet");
+                awaitCopy(firstInLog.getIndex());
                 Head durable = replica.sync();
                 checkpoint.advanceTo(TermIndex.valueOf(durable.getTerm(), durable.getIndex()));
                 installed.complete(checkpoint.place().orElseThrow());
@@ -235,6 +236,25 @@ final class RatisStateMachine extends BaseStateMachine {
             }
         });
         return installed;
+    }
+
+    /**
+     * A leader can always go on from a copy that includes its first entry. But the log of a new voter may begin with an
+     * entry that cannot be committed without this one. That leader's checkpoint is just before it, so a copy that ends
+     * there will do.
+     */
+    private void awaitCopy(long firstInLog) throws InterruptedException {
+        checkState(
+                replica.await(head -> head.getIndex() >= Math.max(0, firstInLog - 1), COPY_TIMEOUT),
+                "No peer has sent the state yet");
+        var _ = replica.await(head -> head.getIndex() >= firstInLog, FIRST_ENTRY_TIMEOUT);
+    }
+
+    @Override
+    public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
+        if (leader.equals(self.getPeerId())) {
+            division().ifPresent(JointElections::keepJoint);
+        }
     }
 
     @Override

@@ -23,6 +23,8 @@ class SeatPlanTest {
             5 5 5 | 5 4 5 5 | {a=5, c=5, d=5} | true
             5 5 5 | 9 4 9 4 | {a=5, b=4, c=5} | false
             1 1 1 | 9 9     | {a=5, b=5}      | false
+            1 1 1 | 2 1 0 1 | {a=1, b=1, d=1} | true
+            3 3 3 | 5 3 0 3 | {a=3, b=3, d=3} | true
             3     | 2       | {a=2}           | false
             """)
     void seatsChangeOnlyToKeepOrStrengthenTheRule(String initialMembers, String active, String seats, boolean isKept) {

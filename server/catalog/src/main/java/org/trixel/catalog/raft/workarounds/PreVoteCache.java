@@ -82,7 +82,7 @@ public final class PreVoteCache implements ServerInterceptor {
     }
 
     @SuppressWarnings("unchecked")
-    private static <R> void answer(ServerCall<?, R> call, RequestVoteReplyProto reply) {
+    static <R> void answer(ServerCall<?, R> call, RequestVoteReplyProto reply) {
         call.sendHeaders(new Metadata());
         call.sendMessage((R) reply);
         call.close(Status.OK, new Metadata());

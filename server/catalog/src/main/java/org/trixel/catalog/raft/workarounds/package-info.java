@@ -24,11 +24,21 @@
  *       between servers: it lets other kinds pass.
  *   <li>{@link CallerGuard}. Ratis serves its client and admin services to every signed certificate, and never checks
  *       who sent a message. Shown by {@code CallerGuardTest}. Recheck that voters need no further call of each other.
+ *   <li>{@link JointElections#keepJoint}. A leader that is elected in a joint configuration goes straight to the new
+ *       seats, while the old ones may elect another. Shown by
+ *       {@code SeatChangesTest.aLeaderElectedHalfWayStillNeedsTheOldSeats}. Recheck that Ratis announces a leader before
+ *       that writes its first entry, and writes it through {@code LeaderStateImpl.raftLog}.
  * </ul>
  *
  * <h2>Liveness</h2>
  *
  * <ul>
+ *   <li>{@link VotesAcrossChanges}. Ratis gives no vote to a seat that the voter has not heard of, nor from a new voter
+ *       that has not heard of its own. Shown by {@code SeatChangesTest}. It casts real votes, so recheck it against
+ *       {@code RaftServerImpl.requestVote}: the lock, and what is synced.
+ *   <li>{@link JointElections#letStand}. In a joint configuration Ratis lets neither a retiring voter stand, nor a new
+ *       one that was started again. Shown by {@code SeatChangesTest.theLeaderIsLostHalfWayThroughADrain}. Recheck that
+ *       a leader stops sending to a retiring voter before it logs the configuration without it.
  *   <li>{@link PreVoteCache}. Ratis restarts its election timer whenever it grants a pre-vote. Shown by
  *       {@code DeafVotersTest}. Recheck that timer, that a vote is still served in {@code onHalfClose}, and that a
  *       reply still carries the voter's last entry.
@@ -58,6 +68,9 @@
  *   <li>{@code LeaderStateImpl.stagingTimeout}, for the time in which a new voter must answer.
  * </ul>
  *
+ * <p>{@link VotesAcrossChanges} and {@link JointElections} reach more private members, through {@link RatisInternals}.
+ * {@code SeatChangesTest} uses every one.
+ *
  * <h2>Workarounds in other packages</h2>
  *
  * <ul>
@@ -66,6 +79,8 @@
  *       "nothing to send".
  *   <li>{@code raft.RatisStateMachine} declines a snapshot that would end before the log does, since Ratis would move
  *       its writer back but keep the later entries ({@code SnapshotNoticeTest}).
+ *   <li>{@code raft.RatisStateMachine} also does not insist on a copy that includes the leader's first entry, which
+ *       may not be committed ({@code SnapshotNoticeTest}).
  *   <li>{@code raft.LogFiles} reads the segment files with Ratis's internal classes, and {@code raft.LogReplay} knows
  *       their folder. They tell a torn write from corruption, and remove a log that ends before its checkpoint
  *       ({@code DamagedLogTest}, {@code LoneNodeTest}).

@@ -139,7 +139,7 @@ public record MemberCommands(StateTransition transition, MemberRegistry memberRe
 
     long adoptSeatPlan() {
         SeatPlan next = memberRegistry.seats().next(memberRegistry.federation());
-        if (next.isMetBy(voters(), transition.map())) {
+        if (next.copyRule().implies(memberRegistry.seats().copyRule()) && next.isMetBy(voters(), transition.map())) {
             MemberRegistry.save(transition, memberRegistry.federation(), next);
         }
         return 0;
