@@ -44,7 +44,8 @@ public final class GridMatcher implements JoinMatcher {
     private final ScanCache<Object, StepTotals.Reached> byIdentity = new ScanCache<>(
             16, reached -> (long) BYTES_PER_CELL * reached.neighbourhood().targets().length);
 
-    private record Group(List<EligibleTimes.Span> spans, int[] queries) {}
+    /** Cells that have the steps of one time. Those may be thousands of spans, so they are not kept for every group. */
+    private record Group(long time, int[] queries) {}
 
     private record Found(int[] targets, StepTotals.Reached reached) {}
 
@@ -100,7 +101,7 @@ public final class GridMatcher implements JoinMatcher {
                             || stepsFor(times[order[to]]).equals(spans))) {
                 to++;
             }
-            groups.add(new Group(spans, Arrays.copyOfRange(order, from, to)));
+            groups.add(new Group(times[order[from]], Arrays.copyOfRange(order, from, to)));
         }
         return groups;
     }
@@ -131,12 +132,12 @@ public final class GridMatcher implements JoinMatcher {
             List<Group> groups = groupBySteps(QueryPoints.times(driver, step, cells, count));
             int unmatched = 0;
             for (Group group : groups) {
-                int steps = group.spans.stream()
-                        .mapToInt(span -> span.to() - span.from())
-                        .sum();
+                List<EligibleTimes.Span> spans = stepsFor(group.time);
+                int steps =
+                        spans.stream().mapToInt(span -> span.to() - span.from()).sum();
                 List<PartnerTotals> parts = mayReduceTimeFirst && steps > STEPS_FOR_TIME_FIRST * groups.size()
-                        ? List.of(stepTotals.timeFirst(found.reached, group.spans))
-                        : stepTotals.over(found.reached, group.spans);
+                        ? List.of(stepTotals.timeFirst(found.reached, spans))
+                        : stepTotals.over(found.reached, spans);
                 unmatched += finish(found.targets, parts, group.queries, values);
             }
             return unmatched;

@@ -1,5 +1,6 @@
 package org.trixel.compute.match.grid;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -67,18 +68,21 @@ final class StepTotals {
         return new PartnerTotals(reduce, layers.length, targets);
     }
 
-    /** Totals that together hold each of the spans' steps once. They must not be changed. */
+    /**
+     * Totals that together hold each of the spans' steps once. They must not be changed. There may be thousands, so each
+     * is made when it is read from the list, and should not be kept.
+     */
     List<PartnerTotals> over(Reached reached, List<EligibleTimes.Span> spans) {
-        List<PartnerTotals> parts = new ArrayList<>();
+        List<EligibleTimes.Span> parts = new ArrayList<>();
         for (EligibleTimes.Span span : spans) {
             int from = span.from();
             while (from < span.to()) {
                 int length = Integer.lowestOneBit(from | Integer.highestOneBit(span.to() - from));
-                parts.add(block(reached, from, length));
+                parts.add(new EligibleTimes.Span(from, from + length));
                 from += length;
             }
         }
-        return parts;
+        return Lists.transform(parts, part -> block(reached, part.from(), part.to() - part.from()));
     }
 
     /**
