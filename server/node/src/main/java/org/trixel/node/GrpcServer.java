@@ -22,6 +22,7 @@ import org.trixel.node.rpc.Principal;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.admission.AdmissionControl;
 import org.trixel.node.rpc.admission.InboundConnections;
+import org.trixel.node.rpc.admission.KnownFieldsMarshaller;
 import org.trixel.node.rpc.admission.RequestLimits;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.wan.WanScheduler;
@@ -86,8 +87,8 @@ public final class GrpcServer implements AutoCloseable {
                 .keepAliveTimeout(45, TimeUnit.SECONDS)
                 .permitKeepAliveTime(5, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .addService(
-                        ServerInterceptors.useInputStreamMessages(define(ClientsGrpc.getServiceDescriptor(), routes)))
+                .addService(ServerInterceptors.useInputStreamMessages(
+                        KnownFieldsMarshaller.forRequests(define(ClientsGrpc.getServiceDescriptor(), routes))))
                 .addService(define(PeersGrpc.getServiceDescriptor(), routes))
                 .addService(ServerServiceDefinition.builder(LinksGrpc.getServiceDescriptor())
                         .addMethod(
