@@ -129,3 +129,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b05-new-seat-cannot-be-elected](b05-new-seat-cannot-be-elected.md) | A voter that had missed a change of seats refused the only candidate. |
 | [b06-new-voter-crash](b06-new-voter-crash.md) | One crash of a new voter ended the catalog. |
 | [b08-join-during-drain](b08-join-during-drain.md) | A join during a drain made the seat plan weaker. |
+| [b31-keys-of-jobs-kept](b31-keys-of-jobs-kept.md) | The keys of every job's regions were kept. |
+| [b32-unknown-fields-kept](b32-unknown-fields-kept.md) | An ingest stream kept its unknown fields. |
+| [b33-totals-held-at-once](b33-totals-held-at-once.md) | A join within bounds held thousands of totals at once. |
+| [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |

@@ -67,6 +67,7 @@ public final class ChunkMerge {
 
     private final BitSet finished = new BitSet();
     private boolean hasRoom;
+    private int passesDone;
     private QuantileQuery quantileQuery = QuantileQuery.FIRST;
 
     public ChunkMerge(Job job, Chunk chunk) {
@@ -200,11 +201,20 @@ public final class ChunkMerge {
         return blocks;
     }
 
+    /**
+     * How much of the merge is done, given how much of this pass is. The number of passes is not known ahead, so each
+     * stands for half of what is left.
+     */
+    public double progress(double ofPass) {
+        return needsOnePass() ? ofPass : 1 - Math.scalb(1 - ofPass / 2, -passesDone);
+    }
+
     /** Ends a pass, and says whether another is needed. */
     public boolean nextPass() {
         if (needsOnePass()) {
             return false;
         }
+        passesDone++;
         makeRoom();
         selections.forEach(selection -> {
             YieldPoint.offer();

@@ -194,8 +194,12 @@ class ChunkScanTest {
     private static int passes(Setting setting, boolean mayShareValues) {
         ChunkMerge merge = new ChunkMerge(setting.job(), setting.chunk());
         int passes = 0;
+        double progress = 0;
         do {
             merge.add(setting.scan(merge.quantileQuery(), mayShareValues));
+            assertThat(merge.progress(0)).isEqualTo(progress);
+            progress = merge.progress(1);
+            assertThat(progress).isStrictlyBetween(merge.progress(0), 1.0);
             passes++;
         } while (merge.nextPass());
         return passes;

@@ -45,7 +45,7 @@ class BootstrapTest {
     void anOldCopyOfThePermitHasLapsed() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1)) {
             Files.writeString(nodes.permit("a1").file(), "2020-01-01T00:00:00Z\n");
-            assertThat(nodes.start("a1").awaitFatal()).hasMessageContaining("may-found");
+            assertThat(nodes.start("a1").awaitFatal()).hasMessageContainingAll("may-found", "has expired");
         }
     }
 

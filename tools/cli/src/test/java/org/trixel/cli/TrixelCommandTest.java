@@ -39,6 +39,7 @@ class TrixelCommandTest {
             dataset alter rain --halo-km NaN                 | BAD_ARGUMENT | between 0
             dataset create rain --like f.nc --variables a,a  | BAD_ARGUMENT | once
             cluster env --dir DIR                            | BAD_ARGUMENT | no cluster
+            cluster start-node a --dir DIR --no-compaction   | BAD_ARGUMENT | --no-compaction
             cluster up --dir DIR --sites 0                   | BAD_ARGUMENT | 0 sites
             cluster up --dir DIR --round-trip-ms 40,80       | BAD_ARGUMENT | 3 pairs
             """)

@@ -2,6 +2,7 @@ package org.trixel.catalog.membership;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -129,10 +130,11 @@ final class CatalogBootstrap {
         if (!permit.isValid()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
-                    "Node %s has an empty disk, and no node that it knows belongs to a federation. If nodes have joined"
+                    "Node %s has an empty disk, and no node that it knows belongs to a federation.%s If nodes have joined"
                             + " since its configuration was written, give it the current one. To bootstrap a new, empty"
                             + " federation instead, make %s an empty file, and start the node again.",
                     node.self(),
+                    Files.exists(permit.file()) ? " Its permit to bootstrap one has expired." : "",
                     permit.file());
         }
     }

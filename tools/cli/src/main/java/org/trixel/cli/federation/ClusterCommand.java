@@ -151,12 +151,6 @@ public final class ClusterCommand {
         @Parameters(paramLabel = "NAME", description = "As in D/cluster.json.")
         String name;
 
-        @Option(names = "--no-compaction", description = "Leaves small ingests as they are.")
-        boolean noCompaction;
-
-        @Option(names = "--compact-after", paramLabel = "T", description = "As `compaction --quiet` (at first: 10m).")
-        Optional<Duration> compactAfter = Optional.empty();
-
         record NodeStarted(String name, boolean ready) {}
 
         @Override

@@ -370,7 +370,7 @@ public final class MergeService {
                     add.run();
                 }
                 bands.merged(tiles);
-                double fraction = (double) covered.addAndGet(tiles.size()) / expected.get();
+                double fraction = merge.progress((double) covered.addAndGet(tiles.size()) / expected.get());
                 if (untilProgress.isOver()) {
                     untilProgress.progressed();
                     blockSender.add(() -> List.of(JobFrame.newBuilder()
