@@ -36,9 +36,12 @@ final class FormerMemberCall extends SimpleForwardingServerCall<DescribePeerRequ
 
     @Override
     public void sendMessage(Description whole) {
-        super.sendMessage(Description.newBuilder()
-                .setAskerHasLeft(true)
-                .setBootstrapId(whole.getBootstrapId())
-                .build());
+        Description.Builder told =
+                Description.newBuilder().setAskerHasLeft(true).setBootstrapId(whole.getBootstrapId());
+        if (whole.hasSuccessor()) {
+            // It believes only its own catalog, so it must hear of a recovery that it has missed.
+            told.setSuccessor(whole.getSuccessor());
+        }
+        super.sendMessage(told.build());
     }
 }

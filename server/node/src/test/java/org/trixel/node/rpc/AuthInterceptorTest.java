@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
@@ -123,6 +124,7 @@ class AuthInterceptorTest {
                         questions.add(request);
                         reply.onNext(Description.newBuilder()
                                 .setBootstrapId("ours")
+                                .setSuccessor(Bootstrap.newBuilder().setId("ours"))
                                 .setLeader("self")
                                 .build());
                         reply.onCompleted();
@@ -326,6 +328,7 @@ class AuthInterceptorTest {
                 .isEqualTo(Description.newBuilder()
                         .setAskerHasLeft(true)
                         .setBootstrapId("ours")
+                        .setSuccessor(Bootstrap.newBuilder().setId("ours"))
                         .build());
         allMethods()
                 .filter(method -> method != CatalogPeerGrpc.getDescribeMethod())
