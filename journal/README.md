@@ -133,3 +133,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b32-unknown-fields-kept](b32-unknown-fields-kept.md) | An ingest stream kept its unknown fields. |
 | [b33-totals-held-at-once](b33-totals-held-at-once.md) | A join within bounds held thousands of totals at once. |
 | [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |
+| [b21-dated-file-timeless](b21-dated-file-timeless.md) | B21: a dated file passed as timeless |
+| [b22-wrong-time-chosen](b22-wrong-time-chosen.md) | B22: of two times, the wrong one was taken |
+| [b23-levels-mixed](b23-levels-mixed.md) | B23: files with other levels were mixed into one series |
+| [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |

@@ -48,7 +48,8 @@ class Mirror:
         with self._writing(name) as rivals:
             receipt = self.cluster.json("ingest", name, *files, **options)
             with self._lock:
-                expected = self.reference.ingest(name, *files, version=receipt["version"])
+                hints = {k: v for k, v in options.items() if k not in _CLIENT_OPTIONS}
+                expected = self.reference.ingest(name, *files, version=receipt["version"], **hints)
                 if rivals():
                     # One of them may have an earlier version, and not have reached the reference yet.
                     del expected["replaced"]

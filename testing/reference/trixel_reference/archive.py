@@ -1,7 +1,7 @@
 """Datasets and their versions, held in memory."""
 
 import re
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from .calendars import parse_duration, parse_instant
@@ -62,9 +62,11 @@ class Archive:
         require(distance >= dataset.halo_millimetres and duration >= dataset.halo_milliseconds, "halos never narrow")
         dataset.halo_millimetres, dataset.halo_milliseconds = distance, duration
 
-    def ingest(self, name, *files, version=None):
+    def ingest(self, name, *files, version=None, **hints):
+        """Any hints override the dataset's, for these files."""
         dataset = self.dataset(name)
-        contents = [read_contents(Path(file), dataset.hints) for file in files]
+        hints = ({"time": None, "timeless": False} if {"time", "timeless"} & set(hints) else {}) | hints
+        contents = [read_contents(Path(file), replace(dataset.hints, **hints)) for file in files]
         for file, content in zip(files, contents, strict=True):
             require(content.schema == dataset.schema, f"{file} has another geometry, grid, calendar, units or scalars")
             for variable, own in dataset.schema.variables.items():

@@ -7,8 +7,9 @@ import h5py
 import netCDF4
 import zarr
 
+from ..calendars import DAY
 from ..errors import Refused, require
-from .leap_seconds import words
+from .signs import OBSERVING, WITHIN, attribute_may_be_date, is_of_making, plain, says
 
 TIME_WORDS = set("time times dtime date dates datetime timestamp year doy utc jd mjd".split())
 # Each start with its ends. A start may stand alone if it has None among them.
@@ -22,16 +23,7 @@ _CONVENTIONS = {
     "start_time": ["end_time", "stop_time"],
     "IMAGE_ACQUISITION_TIME": [None],
 }
-_OBSERVING = "start|begin|stop|period|temporal|day|month|acquisition|sensing|(obs|ref|valid|base)(date|time)"
-_HOUSEKEEPING = (
-    "creat|modif|process|produced|production|generat|issue|histor|version|update|revis|build|compil|publi|releas"
-    "|writ|download|access|conver"
-)
 _DAY = dt.timedelta(days=1)
-
-
-def plain(name):
-    return re.sub("[^a-z0-9]", "", name.lower())
 
 
 def group_attributes(path):
@@ -60,10 +52,18 @@ def find_period(groups, variable):
 
 def require_undated(attributes):
     for name, value in attributes.items():
-        is_about_time = words(name) & TIME_WORDS or re.search(_OBSERVING, plain(name))
-        require(not (name.startswith("NETCDF_DIM_") and words(name) & TIME_WORDS), f"{name} is its time")
-        if is_about_time and not re.search(_HOUSEKEEPING, plain(name)):
-            require(not re.search(r"(?<![\d.])((18|19|20)\d\d|1\d{9})", _text(value)), f"{name} may be its date")
+        require(not attribute_may_be_date(name, value), f"{name} may be its date")
+
+
+def require_within(attributes, start, end):
+    """A date of observation outside the period puts the period in doubt."""
+    for name, value in attributes.items():
+        is_date = says(name, OBSERVING) or (says(name, WITHIN) and not is_of_making(name))
+        try:
+            moment = _moment({plain(name): _text(value)}, name)[0].timestamp() * 1000 if is_date else start
+        except Refused:
+            continue
+        require(start - DAY < moment < end + DAY, f"{name} is outside the period")
 
 
 def _period(attributes, conventions):

@@ -19,6 +19,7 @@ from .series import (
     is_sum,
     joined_text,
     may_be_running_totals,
+    other_levels,
     scalar_coordinates,
     usual_length,
 )
@@ -39,6 +40,11 @@ class Hints:
     swath: bool = False
     leap_seconds: str | None = None
     packing: str | None = None
+    ignore_levels: bool = False
+
+    @property
+    def dated_by_attributes(self):
+        return self.time == ["attributes"]
 
 
 def read_contents(path, hints):
@@ -56,9 +62,10 @@ class _Layout:
             find_position(variables, hints.latitude, "latitude", "north", hints.variables),
             find_position(variables, hints.longitude, "longitude", "east", hints.variables),
         )
-        finder = TimeFinder(variables, hints, self.latitude, self.longitude)
+        finder = TimeFinder(variables, texts, hints, self.latitude, self.longitude)
         self.times = finder.from_variables()
-        self.named_times = [named(variables, name) for name in hints.time or ()]
+        self.named_times = [named(variables, name) for name in hints.time or () if not hints.dated_by_attributes]
+        self.ignores_levels = hints.ignore_levels
         self.sizes = {}
         for position in (self.latitude, self.longitude):
             self.sizes.update(zip(position.dimensions, position.load().shape, strict=True))
@@ -72,7 +79,9 @@ class _Layout:
         for variable in self.data:
             require(not variable.refusal, f"{variable.name}: {variable.refusal}")
             require(self._spans_cells(variable), f"{variable.name} is not given for every cell")
-        if not self.times:
+        if self.times:
+            finder.require_no_rival(self.times, self.data, global_attributes)
+        else:
             finder.require_single_step(self.data)
             self.times = None if hints.timeless else finder.from_attributes(path, self.data)
         self.cell_dimensions = [name for name in self.data[0].dimensions if name in self.sizes]
@@ -176,13 +185,21 @@ class _Layout:
         others = [v for v in self.variables + self.texts if self._further(v.dimensions) == list(v.dimensions)]
         others = [v for v in others if v not in (variable, self.latitude, self.longitude)]
         has_bounds = not self.is_swath and self.times is not None and self.times.bounds is not None
-        return scalar_coordinates(
+        scalars = scalar_coordinates(
             variable,
             others,
             self.global_attributes,
             self.named_times,
             is_swath=self.is_swath,
             has_bounds=has_bounds,
+        )
+        if self.ignores_levels:
+            return scalars
+        others = [v for v in self.variables + self.texts if not set(v.dimensions) & set(self.sizes)]
+        others = [v for v in others if v not in (variable, self.latitude, self.longitude)]
+        further = self._further(variable.dimensions)
+        return scalars | other_levels(
+            variable, others, further, self.step_dimensions, self.global_attributes, is_swath=self.is_swath
         )
 
     def _levels(self, variable, dimension):

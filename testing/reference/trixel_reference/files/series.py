@@ -9,6 +9,7 @@ from ..calendars import DAY, MINUTE
 from ..errors import require
 from .attribute_dates import TIME_WORDS
 from .leap_seconds import words
+from .signs import numbers_of, says, strings_of, text_of
 from .values import decode
 
 _MEMBER = {"realization", "member", "ens", "ensemble", "perturbation"}
@@ -26,6 +27,14 @@ _EXPERIMENT = "experiment_id driving_experiment_id driving_experiment_name scena
 STATISTICS = {"maximum", "minimum", "median", "mode", "range", "variance", "standard_deviation"}
 _SPELLINGS = dict.fromkeys(["hpa", "mb", "mbar", "millibar", "millibars"], "hPa")
 _SPELLINGS |= dict.fromkeys(["meter", "meters", "metre", "metres"], "m")
+_LEVEL_WORDS = (
+    "[pmz]?lev(el)?s?|lvl|z|layers?|heights?|altitudes?|depths?|pres(sure)?s?|isobaric|sigma|hybrid|theta|vertical"
+    "|bands?|channels?|wavelengths?|members?"
+)
+_NO_LEVEL = "processing|product|data|quality|confidence|compression|deflate|min|max|minimum|maximum|mean|range|bits?"
+_NO_LEVEL += "|average|std|deviation|total|distance|radius|sun|solar|satellite|spacecraft|platform"
+_LEVEL_UNITS = "(?i)[hk]?pa|mb|[md]?bars?|millibars?|[kcn]?m|um|(kilo|centi)?met(er|re)s?|ft|feet|[gm]hz"
+_INDEX_UNITS = "(?i)|1|-|none|n/a|(level|layer|index|count|number)s?"
 _MONTH = 365.25 * DAY / 12
 
 
@@ -53,6 +62,61 @@ def scalar_coordinates(variable, others, global_attributes, time_sources, *, is_
     if is_unbounded_sum:
         found |= {("interval", each) for each in re.findall(r"sum \(interval: (.+?)\)", variable.text("cell_methods"))}
     return frozenset(found)
+
+
+def other_levels(variable, others, further, steps, global_attributes, *, is_swath):
+    """Auxiliary coordinates, unlisted scalars and attributes. `others` are the arrays not along the positions."""
+    listed, found = variable.text("coordinates").split(), set()
+    others = [v for v in others if " since " not in v.text("units") and (_is_level(v) or not _is_of_one_file(v))]
+    others = [v for v in others if v.name in [*listed, *further] or not _is_measured(v)]
+    for name in further:
+        own = [v for v in others if v.name == name and (v.dimensions == (name,) or v.dtype == "S1")]
+        is_counted = all(re.fullmatch(_INDEX_UNITS, axis.text("units")) for axis in own)
+        for other in (v for v in others if name in v.dimensions and v not in own):
+            is_plain = not is_swath and (other.dtype == "S1" or len(other.dimensions) == 1)
+            if is_counted or is_plain if other.name in listed else is_counted and (is_plain or _may_be_level(other)):
+                found.add((name, other.text("standard_name") or other.name, _level_values(other, steps)))
+    for other in () if is_swath else filter(_may_be_level, others):
+        is_of_steps = other.dimensions and set(other.dimensions) <= set(steps)
+        if other.dtype.kind in "iuf" and (other.name in listed if is_of_steps else not other.dimensions):
+            found.add((other.text("standard_name") or other.name, _level_values(other, steps)))
+    for name, value in [*({} if is_swath else global_attributes).items(), *variable.attributes.items()]:
+        takes_text = name in variable.attributes or re.fullmatch(_LEVEL_WORDS, name.lower())
+        if (
+            says(name, _LEVEL_WORDS)
+            and not says(name, _NO_LEVEL)
+            and re.match("." if takes_text else r"-?\d", text_of(value))
+        ):
+            found.add((name, _rounded(numbers_of(value)) or text_of(value)))
+    return found
+
+
+def _is_level(variable):
+    is_vertical = variable.text("axis") == "Z" or "positive" in variable.attributes
+    return is_vertical or _words(variable) & _LEVEL or variable.text("units") in ("Pa", "hPa")
+
+
+def _may_be_level(variable):
+    return _is_level(variable) or says(variable, _LEVEL_WORDS) or re.fullmatch(_LEVEL_UNITS, variable.text("units"))
+
+
+def _is_measured(variable):
+    return "cell_methods" in variable.attributes or says(variable.name, _NO_LEVEL)
+
+
+def _level_values(variable, steps):
+    if variable.dtype.kind not in "iuf":
+        return tuple(strings_of(variable))
+    axes = [axis for axis, name in enumerate(variable.dimensions) if name in steps]
+    values = np.moveaxis(decode(variable), axes, range(len(axes)))
+    by_step = {_rounded(step.ravel()) for step in values.reshape(-1, *values.shape[len(axes) :], 1)}
+    require(len(by_step) == 1, f"the levels {variable.name} change from step to step")
+    units = variable.text("units")
+    return by_step.pop(), "" if units == "1" else _SPELLINGS.get(units.lower(), units)
+
+
+def _rounded(numbers):
+    return tuple(str(float(each) if float(each).is_integer() else float(np.float32(each))) for each in numbers)
 
 
 def dimension_meanings(variable, dimensions, numeric, texts):

@@ -5,17 +5,18 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from ..calendars import DAY, HOUR, MINUTE, SECOND, STANDARD, decode_times, unit_milliseconds
-from ..errors import require
+from ..calendars import DAY, HOUR, MINUTE, NOLEAP, SECOND, STANDARD, decode_times, unit_milliseconds
+from ..errors import Refused, require
 from . import attribute_dates, leap_seconds
-from .attribute_dates import TIME_WORDS, plain
+from .attribute_dates import TIME_WORDS
 from .coordinates import named, without_bounds
 from .leap_seconds import words
+from .rivals import Rivals
+from .signs import OBSERVING, WITHIN, has_date, is_map_of_dates, plain, says, variable_may_be_time
 from .values import decode
 
 _OFFSET_NAMES = {"sstdtime", "dtime", "deltatime", "timeoffset"}
 _LEAD_TIMES = {"step", "lead", "leadtime", "forecastperiod", "forecasthour", "forecasttime", "predictiontimedelta"}
-_PARTS_OF_A_DATE = set("month week day dayofyear hour season pentad dekad yyyymm yyyymmdd ymd".split())
 
 
 @dataclass
@@ -25,16 +26,20 @@ class Times:
     calendar: object
     sources: list  # the variables that they came from
     bounds: np.ndarray | None = None
+    offsets: object = None  # the variable that was added to them
 
 
 class TimeFinder:
-    def __init__(self, variables, hints, latitude, longitude):
+    def __init__(self, variables, texts, hints, latitude, longitude):
+        self.texts, self.longitude = texts, longitude
         self.variables, self.hints, self.latitude = variables, hints, latitude
         self.cell_dimensions = {*latitude.dimensions, *longitude.dimensions}
         self.has_axes = len(latitude.dimensions) == len(longitude.dimensions) == 1 and len(self.cell_dimensions) == 2
 
     def from_variables(self):
         """None if no variable gives times."""
+        if self.hints.dated_by_attributes:
+            return None
         given = [named(self.variables, name) for name in self.hints.time or ()]
         if self.hints.timeless:
             require(not given, "a timeless dataset has no time")
@@ -44,29 +49,78 @@ class TimeFinder:
         if len(given) == 2:
             return _plus(self._elapsed(given[0]), given[1])
         found = given or self._candidates()
+        found = self._preferred(found) if len(found) > 1 else found
         require(len(found) <= 1, "the file has several candidates for time")
         return self._refined(self._elapsed(found[0])) if found else self._date_fields()
 
     def from_attributes(self, path, data):
         """For data without a time variable. None if nothing in the file gives a time."""
-        suspects = [v for v in self.variables if _is_named_time(v) or _has_epoch(v) or _is_marked(v)]
-        suspects += [v for v in self.variables if not v.dimensions and plain(v.name) in _PARTS_OF_A_DATE]
-        suspects = [v for v in suspects if not (self.has_axes and self.cell_dimensions <= set(v.dimensions))]
-        for suspect in suspects:
-            is_related = any(set(suspect.dimensions) & set(variable.dimensions) for variable in data)
-            require(not is_related and not _is_marked(suspect), f"{suspect.name} is not understood as a time")
         groups = attribute_dates.group_attributes(path)
         periods = {attribute_dates.find_period(groups, variable) for variable in data}
         require(len(periods) == 1, "the variables have different dates")
+        if self.hints.dated_by_attributes:
+            require(periods != {None}, "no attribute gives the time")
+        else:
+            self._require_no_other_time(groups, data, *periods)
         if periods == {None}:
-            require(not suspects, "a variable may give the file's time")
-            require(not any("time" in variable.dimensions for variable in data), "nothing gives the step's time")
-            for attributes in [*groups.values(), *(variable.attributes for variable in data)]:
-                attribute_dates.require_undated(attributes)
             return None
         start, end = periods.pop()
         bounds = np.array([[start, end]]) if start < end else None
         return Times((), np.array(float((start + end) // 2)), STANDARD, [], bounds)
+
+    def _require_no_other_time(self, groups, data, period):
+        dimensions = {name for variable in data for name in variable.dimensions}
+        listed = {name for variable in data for name in variable.text("coordinates").split()}
+        suspects = [v for v in self.variables if _is_named_time(v) or _has_epoch(v) or _is_marked(v)]
+        for suspect in suspects:
+            if not (self.has_axes and self.cell_dimensions <= set(suspect.dimensions)):
+                is_related = dimensions & set(suspect.dimensions) or _is_marked(suspect)
+                require(period and not is_related, f"{suspect.name} is not understood as a time")
+        for other in self.others():
+            is_beside = _group(other) == _group(data[0]) and (_has_epoch(other) or says(other, OBSERVING))
+            if (
+                not period
+                or is_beside
+                or other.name in listed
+                or (dimensions & set(other.dimensions) and [other] != data)
+            ):
+                is_time = variable_may_be_time(other, self.cell_dimensions, self.has_axes)
+                require(not is_time, f"{other.name} may give the file's time")
+        further = dimensions - self.cell_dimensions - set(self.single_steps() if period else ())
+        require(not any(says(name, WITHIN) for name in further), "nothing gives the steps' times")
+        if period:
+            for attributes in [groups[""], *(variable.attributes for variable in data)]:
+                attribute_dates.require_within(attributes, *period)
+        else:
+            require(not any(is_map_of_dates(v, self.cell_dimensions) for v in self.others()), "the cells have dates")
+            require(not any(has_date(variable.path) for variable in data), "a variable's name has a date")
+            scalars = [v for v in self.variables + self.texts if not v.dimensions]
+            for attributes in [*groups.values(), *(variable.attributes for variable in data + scalars)]:
+                attribute_dates.require_undated(attributes)
+
+    def require_no_rival(self, times, data, global_attributes):
+        if not self.hints.time:
+            Rivals(self, times, data).require_none(global_attributes)
+
+    def others(self):
+        """All that is neither a position nor bounds."""
+        return [v for v in without_bounds(self.variables) + self.texts if v not in (self.latitude, self.longitude)]
+
+    def differs(self, times, other, only_if_later=False):
+        """Whether a time, or a length of time added to `times`, gives other times. Rounding does not count."""
+        if not _has_epoch(other):
+            return (np.abs(decode(other) * unit_milliseconds(other.text("units"))) >= SECOND).any()
+        calendar = other.text("calendar", times.sources[0].text("calendar", "standard"))
+        values = decode(other)
+        try:
+            own = np.where(
+                np.isnan(values), np.nan, decode_times(np.nan_to_num(values), other.text("units"), calendar)[0]
+            )
+        except Refused:
+            return True
+        dimensions = tuple(dict.fromkeys(times.dimensions + other.dimensions))
+        apart = _spread(own, other.dimensions, dimensions) - _spread(times.milliseconds, times.dimensions, dimensions)
+        return ((apart if only_if_later else np.abs(apart)) >= SECOND).any()
 
     def single_steps(self):
         """The time dimensions of length 1, which are set aside where no variable gives the time."""
@@ -80,8 +134,20 @@ class TimeFinder:
         steps = times - self.cell_dimensions - set(self.single_steps())
         require(not any(steps & set(variable.dimensions) for variable in data), "no variable gives the steps' times")
 
+    def _preferred(self, found):
+        """First those that variables name; then a step's time on a plain grid, or else a cell's; then axes."""
+        listed = {name for v in self.variables for name in v.text("coordinates").split()}
+
+        def rank(time):
+            is_axis = time.dimensions == (time.name,)
+            is_of_cells = bool(self.cell_dimensions & set(time.dimensions))
+            return is_axis or time.name in listed, is_of_cells != self.has_axes, is_axis
+
+        return [time for time in found if rank(time) == max(map(rank, found))]
+
     def _candidates(self):
         found = [v for v in without_bounds(self.variables) if _has_epoch(v)]
+        listed = {name for v in self.variables for name in v.text("coordinates").split()}
         beside = [v for v in self.variables if _group(v) == _group(self.latitude)]
         return (
             [v for v in found if v.text("standard_name") == "time"]
@@ -89,7 +155,7 @@ class TimeFinder:
             or [
                 v
                 for v in found
-                if self.cell_dimensions & set(v.dimensions) or not v.dimensions or v.name in v.dimensions
+                if self.cell_dimensions & set(v.dimensions) or v.name in listed or v.name in v.dimensions
             ]
             or [v for v in beside if leap_seconds.is_hdf_eos_time(v)]
         )
@@ -189,20 +255,28 @@ def _is_named_time(variable):
     return bool(words(variable.name) & TIME_WORDS)
 
 
+def _spread(values, own, dimensions):
+    values = np.transpose(values, [own.index(name) for name in dimensions if name in own])
+    return np.expand_dims(values, [axis for axis, name in enumerate(dimensions) if name not in own])
+
+
 def _plus(reference, offsets):
     unit = unit_milliseconds(offsets.text("units"))
     require(unit, f"{offsets.name} is not a duration")
     dimensions = tuple(dict.fromkeys(reference.dimensions + offsets.dimensions))
 
-    def spread(values, own):
-        values = np.transpose(values, [own.index(name) for name in dimensions if name in own])
-        return np.expand_dims(values, [axis for axis, name in enumerate(dimensions) if name not in own])
-
-    times = spread(reference.milliseconds, reference.dimensions) + spread(
-        np.rint(decode(offsets) * unit), offsets.dimensions
-    )
+    start = _spread(reference.milliseconds, reference.dimensions, dimensions)
+    times = start + _spread(np.rint(decode(offsets) * unit), offsets.dimensions, dimensions)
+    if reference.sources[0].text("calendar").lower() in ("noleap", "365_day"):
+        times = _after_without_leap_days(start, times - start)
     # A swath's offsets are one of its variables too.
-    return Times(dimensions, times, reference.calendar, reference.sources)
+    return Times(dimensions, times, reference.calendar, reference.sources, offsets=offsets)
+
+
+def _after_without_leap_days(start, offsets):
+    whole = np.nan_to_num(start).astype(np.int64)
+    end = NOLEAP.days(*STANDARD.date(whole // DAY)) * DAY + whole % DAY + np.nan_to_num(offsets).astype(np.int64)
+    return np.where(np.isnan(offsets), np.nan, STANDARD.days(*NOLEAP.date(end // DAY)) * DAY + end % DAY)
 
 
 def _from_fields(fields):

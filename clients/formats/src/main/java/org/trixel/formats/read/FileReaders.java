@@ -16,8 +16,16 @@ import org.trixel.model.error.TrixelException;
  */
 public final class FileReaders {
     /** The keys that {@code options} may have. */
-    public static final List<String> OPTIONS =
-            List.of("latitude", "longitude", "time", "accumulation", "timeless", "swath", "leap-seconds", "packing");
+    public static final List<String> OPTIONS = List.of(
+            "latitude",
+            "longitude",
+            "time",
+            "accumulation",
+            "timeless",
+            "swath",
+            "leap-seconds",
+            "packing",
+            "ignore-levels");
 
     /** For each open file. It fills only where chunks are read in parts. */
     private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 5;

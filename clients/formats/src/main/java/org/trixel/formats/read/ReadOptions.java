@@ -40,14 +40,17 @@ record ReadOptions(CoordinateHints hints, PackingChoice packing, Optional<Durati
         if (timeless && swath) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Options 'swath' and 'timeless' contradict. Give one.");
         }
+        boolean datedByAttributes = time.equals(List.of("attributes"));
         return new ReadOptions(
                 new CoordinateHints(
                         option.apply("latitude"),
                         option.apply("longitude"),
-                        time,
+                        datedByAttributes ? List.of() : time,
+                        datedByAttributes,
                         timeless,
                         swath,
-                        choice(options, "leap-seconds", "counted", "ignored")),
+                        choice(options, "leap-seconds", "counted", "ignored"),
+                        choice(options, "ignore-levels", "true", "false").orElse(false)),
                 option.apply("packing").map(PackingChoice::parse).orElse(PackingChoice.NONE),
                 option.apply("accumulation").map(Durations::parse));
     }

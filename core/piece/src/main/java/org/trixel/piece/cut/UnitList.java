@@ -33,11 +33,11 @@ final class UnitList {
             if (other != null) {
                 throw new TrixelException(
                         ErrorCode.BAD_FILE,
-                        "This ingest has %s twice: in %s and in %s. Leave one out, or ingest them one after the other,"
-                                + " so that the second replaces the first.",
+                        "This ingest has %s twice: in %s and in %s. %s",
                         describe(unit),
                         other,
-                        source.name());
+                        source.name(),
+                        remedyFor(unit));
             }
             units.add(unit);
         }
@@ -46,6 +46,14 @@ final class UnitList {
 
     List<IngestUnit> toList() {
         return List.copyOf(units);
+    }
+
+    /** Granules of one name, from two folders, are as likely to be different data as two versions of the same. */
+    private static String remedyFor(IngestUnit unit) {
+        return unit instanceof IngestUnit.Granule
+                ? "A granule is known by its file's base name, and replaces any other of that name. To keep both, rename one;"
+                        + " otherwise leave one out."
+                : "A dataset can hold only one of them. Leave one out, or give each a dataset of its own.";
     }
 
     private String describe(IngestUnit unit) {

@@ -13,11 +13,12 @@ import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /**
  * {@code trixel ingest}: where an ingest begins. It gives {@code TrixelClient.ingest} a way to open each file with
- * {@link FileReaders}, using the reader options that were stored with the dataset. The client sends the cells, and all
+ * {@link FileReaders}, using the reader options that were stored with the dataset and any given here. The client sends the cells, and all
  * files are committed together as one version.
  */
 @Command(
@@ -34,6 +35,9 @@ public final class IngestCommand extends NamedDatasetCommand {
             description = "With the dataset's grid and variables.")
     List<Path> files;
 
+    @Mixin
+    ReaderOptions reader;
+
     @Override
     public void run() {
         // A mistyped last name should not cost the upload of all the files before it.
@@ -43,7 +47,7 @@ public final class IngestCommand extends NamedDatasetCommand {
             }
         }
         List<Function<Dataset, CellSource>> sources =
-                files.stream().map(IngestCommand::opener).toList();
+                files.stream().map(this::opener).toList();
         IngestReport report = request(
                 "Ingesting " + HumanFormat.count(files.size(), "file") + " into " + name,
                 (client, progress) -> client.ingest(name, sources, progress));
@@ -67,10 +71,10 @@ public final class IngestCommand extends NamedDatasetCommand {
         return text.append('.').toString();
     }
 
-    private static Function<Dataset, CellSource> opener(Path file) {
+    private Function<Dataset, CellSource> opener(Path file) {
         return dataset -> FileReaders.open(
                 file,
-                dataset.readerOptions(),
+                reader.over(dataset.readerOptions()),
                 dataset.schema().variables().stream().map(Variable::name).toList());
     }
 }

@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 
 /**
  * The options that say how to read files that do not describe themselves by the CF conventions. {@code dataset create}
- * stores them with the dataset, and every ingest uses them.
+ * stores them with the dataset, and every ingest uses them, unless it is given others for its own files.
  */
 final class ReaderOptions {
     @Option(names = "--latitude", paramLabel = "VARIABLE", description = "The variable that holds latitudes.")
@@ -21,7 +21,7 @@ final class ReaderOptions {
             paramLabel = "VARIABLES",
             description =
                     "The variable that holds times; a reference time and the offsets from it; or the date's fields from"
-                            + " year to millisecond. Commas separate them.")
+                            + " year to millisecond. Commas separate them. Or 'attributes', for the period that those give.")
     Optional<String> time = Optional.empty();
 
     @Option(names = "--timeless", description = "The cells hold at every time, whatever date the file gives.")
@@ -49,6 +49,22 @@ final class ReaderOptions {
             description = "For GRIB2: which length of accumulation to read, as in 6h.")
     Optional<String> accumulation = Optional.empty();
 
+    @Option(
+            names = "--ignore-levels",
+            description = "Files may differ in auxiliary coordinates and attributes that look like levels.")
+    boolean ignoreLevels;
+
+    /** These options, and those of a dataset that they do not contradict. */
+    Map<String, String> over(Map<String, String> stored) {
+        Map<String, String> options = new TreeMap<>(stored);
+        if (time.isPresent() || timeless) {
+            options.remove("time");
+            options.remove("timeless");
+        }
+        options.putAll(toMap());
+        return options;
+    }
+
     Map<String, String> toMap() {
         Map<String, String> options = new TreeMap<>();
         latitude.ifPresent(value -> options.put("latitude", value));
@@ -62,6 +78,9 @@ final class ReaderOptions {
         }
         if (swath) {
             options.put("swath", "true");
+        }
+        if (ignoreLevels) {
+            options.put("ignore-levels", "true");
         }
         return options;
     }

@@ -32,7 +32,7 @@ import org.trixel.model.time.Calendar;
  *
  * <p>In order: {@link ProductAttributes} restates other conventions as CF, {@link ProjectedPositions} adds positions to
  * projected grids, {@link VariableSelection} chooses variables that share their coordinates, {@link FileIngestUnits}
- * reads the time steps, and {@link FileGeometry} tells a grid from a swath.
+ * reads the time steps, {@link RivalTimes} looks for other times that may be meant, and {@link FileGeometry} tells a grid from a swath.
  */
 public final class CfFile {
     private final ArrayDirectory directory;
@@ -66,13 +66,17 @@ public final class CfFile {
                 ? VariableSelection.ofAllUsable(directory, finder)
                 : VariableSelection.of(variables, directory, finder);
         frame = selection.frame();
-        Optional<TimeCoverage> coverage = frame.time().isPresent() || hints.timeless()
-                ? Optional.empty()
-                : new FileDate(directory, file.groupAttributes().get()).coverageOf(selection);
+        var fileDate = new FileDate(directory, file.groupAttributes().get(), cache);
+        Optional<TimeCoverage> coverage = hints.datedByAttributes()
+                ? Optional.of(fileDate.statedCoverageOf(selection))
+                : frame.time().isPresent() || hints.timeless() ? Optional.empty() : fileDate.coverageOf(selection);
         FileIngestUnits dated = coverage.isPresent()
                 ? FileIngestUnits.of(coverage.get())
                 : FileIngestUnits.of(frame, granule, directory, cache);
         ArrayAttributes global = file.globalAttributes();
+        if (frame.time().isPresent() && hints.time().isEmpty()) {
+            new RivalTimes(directory, frame, frame.time().get(), cache).checkNone(selection.variables(), global);
+        }
         OptionalLong granuleTime = GranuleTime.of(frame, dated, global, hints);
         fileUnits = granuleTime.isPresent() ? FileIngestUnits.ofGranule(granule) : dated;
         experiment = fileUnits.areTimeSteps() ? SeriesAttributes.experimentOf(global) : Experiment.UNKNOWN;
@@ -82,12 +86,17 @@ public final class CfFile {
 
         Calendar calendar = frame.time().map(TimeCoordinates::calendar).orElse(Calendar.STANDARD);
         var scalars = new ScalarCoordinates(global, directory, frame, fileUnits, cache);
+        var otherLevels = new OtherLevels(directory, global, frame, fileUnits.isGranule(), cache);
         Function<FileArray, TimeSampling> samplingOf = fileUnits.areTimeSteps()
                 ? new SamplingFinder(global, frame, fileUnits, calendar)::of
                 : _ -> TimeSampling.UNKNOWN;
         var described = new ArrayList<Variable>();
         for (FileArray variable : selection.variables()) {
-            described.add(describe(variable, scalars, samplingOf.apply(variable)));
+            var identifying = new ArrayList<>(scalars.of(variable));
+            if (!hints.ignoresLevels()) {
+                identifying.addAll(otherLevels.of(variable, identifying));
+            }
+            described.add(describe(variable, identifying, samplingOf.apply(variable)));
         }
         schema = new Schema(
                 fileGeometry.geometry(),
@@ -164,7 +173,8 @@ public final class CfFile {
         return (decoder.isPacked() ? "packed " : "") + decoder.type();
     }
 
-    private Variable describe(FileArray variable, ScalarCoordinates scalars, TimeSampling sampling) throws IOException {
+    private Variable describe(FileArray variable, List<Variable.ScalarCoordinate> scalars, TimeSampling sampling)
+            throws IOException {
         var dimensions = new ArrayList<Variable.Dimension>();
         for (ArrayDimension further : frame.furtherDimensionsOf(variable)) {
             Optional<FileArray> axis = directory.axisOf(variable, further).filter(FileArray::holdsNumbers);
@@ -180,11 +190,7 @@ public final class CfFile {
                     DimensionMeanings.of(variable, further, directory)));
         }
         return new Variable(
-                variable.name(),
-                variable.attributes().text("units"),
-                List.copyOf(dimensions),
-                scalars.of(variable),
-                sampling);
+                variable.name(), variable.attributes().text("units"), List.copyOf(dimensions), scalars, sampling);
     }
 
     private void addLayers() {

@@ -104,7 +104,8 @@ final class CoordinateFinder {
         if (hinted.get(CoordinateRole.LATITUDE).isEmpty()) {
             positionCheck.checkLikely(variable, spatial);
         }
-        Optional<TimeCoordinates> timeCoordinates = hints.timeless() ? Optional.empty() : timeOf(variable, spatial);
+        Optional<TimeCoordinates> timeCoordinates =
+                hints.timeless() || hints.datedByAttributes() ? Optional.empty() : timeOf(variable, spatial);
         var frame = new CoordinateFrame(
                 spatial.latitude(),
                 spatial.longitude(),

@@ -32,7 +32,7 @@ final class DimensionMeanings {
                 .orElse("");
     }
 
-    private static String usualSpelling(String units) {
+    static String usualSpelling(String units) {
         if (units.matches("(?i)hpa|mb|mbar|millibars?")) {
             return "hPa";
         }

@@ -88,9 +88,8 @@ sealed interface TimeCoordinates {
 
         @Override
         public long timeOf(double[] values) {
-            long start = reference.timeOf(values);
             double offset = Math.rint(values[1] * unitMillis);
-            return start != TimeUnits.NONE && Math.abs(offset) < 1e15 ? start + (long) offset : TimeUnits.NONE;
+            return Math.abs(offset) < 1e15 ? reference.units().timeOf(values[0], (long) offset) : TimeUnits.NONE;
         }
     }
 

@@ -89,12 +89,19 @@ record TimeUnits(double unitMillis, long epoch, FileCalendar calendar, boolean c
 
     /** In the dataset's calendar, or {@link #NONE}. */
     long timeOf(double value) {
+        return timeOf(value, 0);
+    }
+
+    /** The offset passes in the file's own calendar, which may lack a 29 February that the dataset's has. */
+    long timeOf(double value, long offsetMillis) {
         double millis = Math.rint(value * unitMillis);
         // The least 64-bit integer is how numpy, and so xarray, writes "not a time".
         if (!(Math.abs(millis) < MAX_OFFSET_MILLIS) || value == (double) Long.MIN_VALUE) {
             return NONE;
         }
-        return countsLeapSeconds ? LeapSeconds.after(epoch, (long) millis) : calendar.convert(epoch + (long) millis);
+        return countsLeapSeconds
+                ? LeapSeconds.after(epoch, (long) millis) + offsetMillis
+                : calendar.convert(epoch + (long) millis + offsetMillis);
     }
 
     static OptionalLong epochOf(String text, FileCalendar calendar) {

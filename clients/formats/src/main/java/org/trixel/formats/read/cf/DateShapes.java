@@ -1,0 +1,67 @@
+package org.trixel.formats.read.cf;
+
+import java.math.BigDecimal;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/**
+ * Tells whether text or a number has the shape of a date, in any of the usual ways of writing one. It does not say
+ * which date, so it serves to refuse a file and never to read one: that is {@link DateText}'s work.
+ */
+final class DateShapes {
+    private static final String YEAR = "(?:1[89]|20)\\d\\d";
+    private static final String MONTH = "(?:0[1-9]|1[0-2])";
+    private static final String DAY = "(?:0[1-9]|[12]\\d|3[01])";
+    private static final String MONTH_NAME = "(?<![a-z])(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?"
+            + "|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)(?![a-z])";
+    private static final String PACKED = YEAR + "(?:" + MONTH + DAY + "(?:\\d\\d){0,3}|[0-2]\\d\\d|3[0-6]\\d)";
+
+    private static final Pattern IN_TEXT = Pattern.compile("(?i)(?<!\\d)(?<!\\d\\.)(?:"
+            + String.join(
+                    "|",
+                    PACKED,
+                    YEAR + "[-/._ ]\\d\\d?[-/._ ]\\d\\d?",
+                    YEAR + "[-/](?:" + MONTH + "|[0-3]\\d\\d|W\\d\\d|Q[1-4])",
+                    "\\d\\d?[-/._ ]\\d\\d?[-/._ ]" + YEAR,
+                    "\\d\\d?/(?:\\d\\d?/\\d\\d|" + YEAR + ")",
+                    "\\d\\d?(?:st|nd|rd|th)?[-/. ]{0,2}" + MONTH_NAME + "[-/., ]{0,2}(?:" + YEAR + "|\\d\\d)",
+                    MONTH_NAME + "[-/., ]{0,2}(?:\\d\\d?(?:st|nd|rd|th)?[-/, ]{1,2}(?:[\\d:]{5,8} (?:[a-z]{3,4} )?)?)?"
+                            + YEAR,
+                    YEAR + "[-/. ]?" + MONTH_NAME)
+            + ")(?!\\d)");
+
+    /** Also a year alone, with its month, or with a fraction; a Julian day; and seconds or milliseconds since 1970. */
+    private static final Pattern NUMBER =
+            Pattern.compile("(?:" + PACKED + "|" + YEAR + MONTH + "?|24[0-7]\\d{4}|1\\d{9}(?:\\d{3})?)(?:\\.\\d+)?");
+
+    private static final Pattern AFTER_MAKING = Pattern.compile(
+            "(?i)(?:creat|modifi|generat|updat|releas|revis|access|download|publish|produc|process|retriev|writt)"
+                    + "(?:ed|en|ion)(?: (?:by|with|using) .*\\b(?:on|at))?\\W*(?:(?:on|at|in|date)\\W*)?(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\\W*)?$");
+    private static final int LOOK_BACK = 80;
+
+    private DateShapes() {}
+
+    /** Anywhere in the text, but not as in "created on 1 May 2020". */
+    static boolean areIn(String text) {
+        return IN_TEXT.matcher(text).results().anyMatch(date -> !followsMaking(date, text));
+    }
+
+    static boolean isMonth(String text) {
+        return text.matches("(?i)" + MONTH_NAME);
+    }
+
+    static boolean fit(double number) {
+        return Double.isFinite(number) && NUMBER.matcher(digitsOf(number)).matches();
+    }
+
+    /** Without an exponent, or a fraction of 0. */
+    static String digitsOf(double finite) {
+        return BigDecimal.valueOf(finite).stripTrailingZeros().toPlainString();
+    }
+
+    private static boolean followsMaking(MatchResult date, String text) {
+        return AFTER_MAKING
+                .matcher(text.substring(Math.max(0, date.start() - LOOK_BACK), date.start()))
+                .find();
+    }
+}

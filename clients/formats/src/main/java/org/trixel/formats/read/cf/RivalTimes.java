@@ -1,0 +1,298 @@
+package org.trixel.formats.read.cf;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayDimension;
+import org.trixel.formats.read.array.ChunkCache;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.model.cells.LayerValues;
+
+/**
+ * Refuses a file in which something other than the time that {@link CoordinateFinder} chose may be the cells' time, or
+ * may have to be added to it. Such a <i>rival</i> is known by its units and dimensions, and is harmless if it gives the
+ * same times. The check is not made once the user has named the time.
+ */
+final class RivalTimes {
+    /** Two ways of writing one time may differ by their rounding. */
+    private static final long ROUNDING_MILLIS = 1000;
+
+    private static final int CELLS_AT_ONCE = 1 << 16;
+    private static final Pattern START = TimeWords.anyOf(
+            "ref(erence|time|date)?|init[a-z]*|base(time|date)?|start(time)?|analysis|run(time)?|issu[a-z]*|cycle|epoch");
+    private static final Pattern EDGE = TimeWords.anyOf("start|begin(ning)?|end|stop|first|last|bounds?|bnds");
+    private static final Pattern VALID = TimeWords.anyOf("valid[a-z]*|verif[a-z]*|target");
+    private static final Pattern LEAD =
+            TimeWords.anyOf("lead(time)?|forecast[a-z]*|fcst|fc|fhr|fhour|frtime|horizon|tau|prediction");
+    private static final Pattern OFFSET = TimeWords.anyOf("offsets?|delay|delta|elapsed|since|after|dtime|dt");
+
+    private final ArrayDirectory directory;
+    private final CoordinateFrame frame;
+    private final TimeCoordinates time;
+    private final FileArray first;
+    private final DateSigns signs;
+    private final ChunkCache cache;
+
+    RivalTimes(ArrayDirectory directory, CoordinateFrame frame, TimeCoordinates time, ChunkCache cache) {
+        this.directory = directory;
+        this.frame = frame;
+        this.time = time;
+        this.cache = cache;
+        first = time.arrays().getFirst();
+        signs = new DateSigns(directory, frame, cache);
+    }
+
+    void checkNone(List<FileArray> variables, ArrayAttributes global) throws IOException {
+        for (FileArray array : directory.all()) {
+            List<FileArray> served = variables.stream()
+                    .filter(variable -> mayServe(array, variable))
+                    .toList();
+            if (!served.isEmpty()) {
+                check(array, served);
+            }
+        }
+        if (time instanceof TimeCoordinates.Elapsed && isStart()) {
+            checkNoLeadIn(global);
+            variables.forEach(variable -> checkNoLeadIn(variable.attributes()));
+        }
+    }
+
+    private boolean mayServe(FileArray array, FileArray variable) {
+        List<ArrayDimension> own = ownDimensions(array);
+        boolean isRelated = variable.group().startsWith(array.group())
+                || !Collections.disjoint(own, variable.dimensions())
+                || directory.lists(variable, array);
+        return isRelated
+                && own.stream()
+                        .allMatch(along ->
+                                along.length() == 1 || variable.dimensions().contains(along))
+                && time.arrays().stream().noneMatch(array::isSameAs)
+                && !frame.isPosition(array)
+                && !directory.isBounds(array)
+                && !TimeWords.areOfMaking(array.name());
+    }
+
+    private void check(FileArray array, List<FileArray> variables) throws IOException {
+        boolean isListed = variables.stream().anyMatch(variable -> directory.lists(variable, array));
+        String units = array.attributes().text("units");
+        if (TimeUnits.resembles(units) && array.holdsNumbers()) {
+            if (mayReplace(array, isListed)
+                    && differs(array, isEarlierByName(array) ? RivalTimes::isLater : RivalTimes::isApart)) {
+                throw doubt(array.path(), "If so, give `--time %s`".formatted(array.path()));
+            }
+        } else if (time instanceof TimeCoordinates.Elapsed elapsed) {
+            if (TimeUnits.isDuration(units) && array.holdsNumbers()) {
+                if (mayBeAdded(array, isListed)
+                        && differs(TimeCoordinates.AfterReference.of(elapsed, array), RivalTimes::isApart)) {
+                    throw doubt(
+                            "that plus " + array.path(),
+                            "If so, give `--time %s,%s`".formatted(first.path(), array.path()));
+                }
+            } else if (mayBeTimeInOtherTerms(array, isListed)) {
+                throw doubt(
+                        "given by " + array.path(),
+                        "If so, make that numbers with units like 'hours since 2020-01-01', and name it with --time");
+            }
+        }
+    }
+
+    /** For an array with CF's units of time. */
+    private boolean mayReplace(FileArray array, boolean isListed) {
+        Set<ArrayDimension> own = varying(array.dimensions());
+        Set<ArrayDimension> chosen = varying(time.dimensions());
+        if (chosen.containsAll(own) && !own.containsAll(chosen)) {
+            return false;
+        }
+        boolean isDeclared = CoordinateRole.standardName(array).equals("time");
+        if (signs.isPerCell(array) && !isListed && !isDeclared) {
+            // A measured time, such as that of the day's highest wind, unless the cells have only a reference.
+            return !frame.hasAxes() && chosen.isEmpty();
+        }
+        boolean isOfOthers = !isListed
+                && !array.isAxis()
+                && directory.all().stream().anyMatch(other -> directory.lists(other, array))
+                && isDeclared(first);
+        if (isOfOthers && chosen.containsAll(own) && !isStart()) {
+            return false;
+        }
+        if (CoordinateRole.standardName(array).equals("forecast_reference_time")) {
+            return false;
+        }
+        boolean isEdge = says(array, EDGE) && !isDeclared && !says(array, VALID);
+        return !(isEdge && chosen.containsAll(own) && !isStart());
+    }
+
+    /** A forecast's start is no rival to its valid time, so long as it does come first. */
+    private boolean isEarlierByName(FileArray array) {
+        return says(array, START)
+                && !says(array, VALID)
+                && !isStart()
+                && varying(time.dimensions()).containsAll(varying(array.dimensions()));
+    }
+
+    /** For an array whose units are a length of time. */
+    private boolean mayBeAdded(FileArray array, boolean isListed) {
+        if (!CoordinateRole.standardName(array).matches("|time|forecast_period")) {
+            return false;
+        }
+        Set<ArrayDimension> chosen = varying(time.dimensions());
+        if (signs.isPerCell(array)) {
+            boolean isOffset = says(array, OFFSET) || says(array, LEAD) || isDeclared(array);
+            boolean mayBeGranule = frame.isSwath()
+                    || frame.positionDimensions().size() == 1
+                    || isStart()
+                    || TimeWords.areWithin(TimeWords.namesOf(array));
+            return isListed
+                    || (!frame.hasAxes()
+                            && !signs.isPerCell(first)
+                            && (isOffset || (chosen.isEmpty() && mayBeGranule)));
+        }
+        if (!chosen.containsAll(varying(array.dimensions())) || isStart() || (isListed && says(array, OFFSET))) {
+            return true;
+        }
+        return !isValidTime() && (isListed || array.isAxis() || says(array, LEAD) || says(array, OFFSET));
+    }
+
+    /** As text, say, or as numbers like 20200131. These cannot be compared, so they need some sign of being meant. */
+    private boolean mayBeTimeInOtherTerms(FileArray array, boolean isListed) throws IOException {
+        if (signs.isPerCell(array) && frame.hasAxes()) {
+            return false;
+        }
+        Set<ArrayDimension> chosen = varying(time.dimensions());
+        if (!chosen.containsAll(varying(ownDimensions(array)))) {
+            boolean isMeant = isListed || (chosen.isEmpty() && (!signs.isPerCell(array) || DateSigns.isElapsed(array)));
+            return (array.isAxis() && TimeWords.say(array.name(), LEAD)) || (isMeant && signs.mayBeTime(array));
+        }
+        if (isStart()) {
+            return !says(array, START) && !signs.isPerCell(array) && (says(array, LEAD) || signs.mayBeTime(array));
+        }
+        return !isValidTime() && TimeWords.areOfObserving(TimeWords.namesOf(array)) && signs.mayBeTime(array);
+    }
+
+    private void checkNoLeadIn(ArrayAttributes attributes) {
+        for (String name : attributes.readableNames()) {
+            boolean isLead = TimeWords.say(name, LEAD)
+                    && !TimeWords.say(name, START)
+                    && attributes.text(name).matches("(?s)\\+?0*[1-9].*");
+            if (isLead || (TimeWords.say(name, VALID) && TimeWords.areWithin(name))) {
+                throw doubt(
+                        "given by the attribute " + name,
+                        "If so, add a variable with units like 'hours since 2020-01-01', and name it with --time");
+            }
+        }
+    }
+
+    /** Whether the chosen time calls itself the start of a forecast, or a reference. */
+    private boolean isStart() {
+        return time instanceof TimeCoordinates.Elapsed && says(first, START) && !says(first, VALID);
+    }
+
+    /** It says so, or the forecast's start is in another variable. */
+    private boolean isValidTime() {
+        return isDeclared(first)
+                || says(first, VALID)
+                || directory.all().stream()
+                        .anyMatch(other ->
+                                !other.isSameAs(first) && CoordinateRole.TIME.fits(other) && says(other, START));
+    }
+
+    private static boolean isDeclared(FileArray array) {
+        return CoordinateRole.standardName(array).equals("time");
+    }
+
+    private static boolean says(FileArray array, Pattern words) {
+        return TimeWords.say(TimeWords.namesOf(array), words);
+    }
+
+    /** Without the one along which characters make up a string. */
+    private static List<ArrayDimension> ownDimensions(FileArray array) {
+        return switch (array.content()) {
+            case FileArray.Text _ -> List.of();
+            case FileArray.Labels _ -> array.dimensions().stream().limit(1).toList();
+            case FileArray.Numbers _ -> array.dimensions();
+            case FileArray.Opaque _ ->
+                array.holdsNumbers() || array.dimensions().size() < 2
+                        ? array.dimensions()
+                        : array.dimensions().subList(0, array.dimensions().size() - 1);
+        };
+    }
+
+    private static Set<ArrayDimension> varying(List<ArrayDimension> dimensions) {
+        return dimensions.stream().filter(along -> along.length() > 1).collect(Collectors.toSet());
+    }
+
+    private boolean differs(FileArray array, LongPredicate matters) throws IOException {
+        ArrayAttributes own = array.attributes();
+        String calendar = (own.has("calendar") ? own : first.attributes()).text("calendar");
+        TimeUnits units;
+        try {
+            units = TimeUnits.parse(own.text("units"), calendar);
+        } catch (UnreadableFile _) {
+            return true;
+        }
+        return differs(new TimeCoordinates.Elapsed(array, units), matters);
+    }
+
+    /** What cannot be read is taken to differ. */
+    private boolean differs(TimeCoordinates rival, LongPredicate matters) throws IOException {
+        List<ArrayDimension> all = Stream.concat(rival.dimensions().stream(), time.dimensions().stream())
+                .distinct()
+                .toList();
+        if (all.stream().anyMatch(along -> along.length() == 0)) {
+            return false;
+        }
+        ArrayPlane plane = all.size() < 2
+                ? ArrayPlane.oneColumn(all)
+                : ArrayPlane.inFileOrder(all.subList(0, all.size() - 1), all.getLast());
+        int band = Math.max(1, CELLS_AT_ONCE / plane.columns());
+        for (int row = 0; row < plane.rows(); row += band) {
+            int rows = Math.min(band, plane.rows() - row);
+            long[] chosen = read(time, plane, row, rows);
+            long[] others;
+            try {
+                others = read(rival, plane, row, rows);
+            } catch (UnreadableFile _) {
+                return true;
+            }
+            for (int cell = 0; cell < chosen.length; cell++) {
+                if (chosen[cell] != TimeUnits.NONE
+                        && others[cell] != TimeUnits.NONE
+                        && matters.test(others[cell] - chosen[cell])) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static boolean isLater(long millis) {
+        return millis >= ROUNDING_MILLIS;
+    }
+
+    private static boolean isApart(long millis) {
+        return isLater(Math.abs(millis));
+    }
+
+    private long[] read(TimeCoordinates coordinates, ArrayPlane plane, int row, int rows) throws IOException {
+        var columns = new ArrayList<LayerValues>();
+        for (FileArray array : coordinates.arrays()) {
+            columns.add(new PlaneReader(array, plane, cache).read(Map.of(), row, rows));
+        }
+        return coordinates.times(columns);
+    }
+
+    private UnreadableFile doubt(String rival, String remedy) {
+        String chosen = time.arrays().stream().map(FileArray::path).collect(Collectors.joining(","));
+        return new UnreadableFile(
+                "its cells' time may be not %s, but %s. %s; if not, `--time %s`", chosen, rival, remedy, chosen);
+    }
+}

@@ -1,0 +1,15 @@
+# B21: a dated file passed as timeless
+
+**How it showed.** A file that gave its date as `SDATE`, `datadate`, "15.01.2020", a text variable `reftime` or a variable's own attribute `time` became a
+timeless dataset. It matched in every year, and the next day's file replaced it. Eleven files of Debian's `libncarg-data` were read so.
+
+**Cause.** A date was recognised only by a list of whole words in its name, together with a year at the start of a number.
+
+**Fix.** The rule is turned round. `DateSigns` suspects any attribute or array whose value has the shape of a date (`DateShapes`), or whose names or units hint at time,
+and its lists are now of what is harmless: the file's making, citations and sizes. The remedies are `--timeless`, or a period in the attributes, which
+`--time attributes` confirms where something contests it. `ingest` now takes the reader's options, so that a remedy can be followed there too.
+
+**Test.** `answers/test_doubts.py`: `test_a_date_of_any_name_or_shape_does_not_pass_as_timeless`, `test_a_period_in_attributes_that_something_else_contests_is_refused` and
+`test_an_ingest_takes_the_remedy_too`.
+
+**Cost.** A true mask with a date in its title or source needs `--timeless`. A date that is only in the file's name, or is a bare year within a sentence, is still not seen.

@@ -1,0 +1,13 @@
+# B22: of two times, the wrong one was taken
+
+**How it showed.** A swath's lines went to its reference time, a forecast to its start, and an instant to the middle of an interval. A `noleap` forecast landed on 29 February.
+
+**Cause.** `CoordinateFinder` ranked the candidates and took the first, and doubt was raised only by a few names. A lead time was added after the start had been
+moved to the standard calendar.
+
+**Fix.** Once a time is chosen, `RivalTimes` looks at every other array along the variables, by its units and dimensions, and compares the times that it would give.
+If they differ, the file is refused with the `--time` for each reading. Offsets are added in the file's own calendar.
+
+**Test.** `answers/test_doubts.py`: `test_a_second_time_is_refused_and_the_remedy_gives_the_one_that_is_meant` and `test_a_lead_time_passes_in_the_file_s_own_calendar`.
+
+**Cost.** Lead times along a dimension of their own now need `--time`. A possible rival is read once when the file is opened.
