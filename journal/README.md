@@ -137,3 +137,4 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b22-wrong-time-chosen](b22-wrong-time-chosen.md) | B22: of two times, the wrong one was taken |
 | [b23-levels-mixed](b23-levels-mixed.md) | B23: files with other levels were mixed into one series |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
+| [b09-deaf-leader](b09-deaf-leader.md) | A busy leader that could send but not hear went on leading. |

@@ -30,6 +30,8 @@ public final class MembershipManager implements AutoCloseable {
     private static final Duration JOINING_PAUSE = Duration.ofMillis(200);
     private static final Duration SETTLED_PAUSE = Duration.ofMillis(500);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
+    /** Longer than Ratis's own limit, which it checks only while no writes come and no seats change. */
+    private static final Duration MAX_TIME_UNHEARD = Duration.ofSeconds(3);
 
     private final CatalogNodeContext node;
     private final CatalogPeerClient peers;
@@ -138,6 +140,11 @@ public final class MembershipManager implements AutoCloseable {
         }
         voter.resetStaleConnections();
         voter.takePartInElections();
+        if (voter.leads() && !voter.hearsMajority(health.stretch(MAX_TIME_UNHEARD))) {
+            LOG.warn("{} steps down, since it hears from no majority.", node.self());
+            voter.stepDown();
+            return;
+        }
         if (voter.leads()) {
             reportLaggingSeats(voter);
             voterAssignment.reconcile(voter);

@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -27,6 +28,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -174,6 +176,20 @@ public final class RaftVoter implements AutoCloseable {
                         follower -> VoterSeat.parse(follower.getId().getId().toStringUtf8()),
                         follower -> Duration.ofMillis(follower.getLastRpcElapsedTimeMs()),
                         Comparators::min));
+    }
+
+    /** For the leader: whether a majority has answered within this time. During a change of seats it takes two. */
+    public boolean hearsMajority(Duration within) {
+        Map<VoterSeat, Duration> silences = silences();
+        RaftConfiguration seats = division.getRaftConf();
+        return Stream.of(seats.getCurrentPeers(), seats.getPreviousPeers()).allMatch(voters -> {
+            long silent = voters.stream()
+                    .map(peer ->
+                            silences.getOrDefault(VoterSeat.parse(peer.getId().toString()), Duration.ZERO))
+                    .filter(silence -> silence.compareTo(within) > 0)
+                    .count();
+            return voters.isEmpty() || 2 * silent < voters.size();
+        });
     }
 
     /** By seat id, the index up to which each voter is known to have synced the committed log. */

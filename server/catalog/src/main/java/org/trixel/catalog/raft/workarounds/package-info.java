@@ -89,6 +89,8 @@
  *   <li>{@code membership.PendingReconfiguration} times out a configuration change that Ratis would wait for without
  *       end, and {@code membership.VoterAssignment} transfers leadership when Ratis has stopped serving a voter
  *       ({@code DeadVotersTest}).
+ *   <li>{@code membership.MembershipManager} has a leader step down that hears no majority, which Ratis notices only
+ *       after 2 s without a write ({@code DeafVotersTest}).
  *   <li>{@code membership.StuckLogWatchdog} restarts a follower that takes no entries for any other reason
  *       ({@code StuckLogTest}).
  * </ul>
