@@ -16,9 +16,10 @@ class SmallDisks:
 
     SIZE = 96 * MIB
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, *names):
+        """Under the nodes that are named, or else under all."""
         self.cluster = cluster
-        self.folders = {node["name"]: Path(node["dir"]) for node in cluster.nodes()}
+        self.folders = {name: Path(cluster.node(name)["dir"]) for name in names or cluster.names()}
         self._mounts = contextlib.ExitStack()
 
     def __enter__(self):

@@ -1,6 +1,15 @@
-"""Tests of the bugs that are still open. Each asserts the right behaviour, and is expected to fail."""
+"""For the tests of the bugs that are still open. Each asserts the right behaviour, and is expected to fail."""
 
+import contextlib
+import os
+import subprocess
+import time
+
+import numpy as np
 import pytest
+
+from .cluster import REPOSITORY, Outcome
+from .files import write_grid
 
 
 class BrokenPromise(Exception):
@@ -15,3 +24,58 @@ def known_bug(number, *, strict=True):
 def promise(is_kept, seen):
     if not is_kept:
         raise BrokenPromise(str(seen))
+
+
+def within(seconds, condition):
+    """Whether the condition came true in that time."""
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.2)
+    return True
+
+
+@contextlib.contextmanager
+def running(cluster, *arguments, node=None, user=None):
+    """A client's command, which is killed at the end of the `with`."""
+    env = os.environ | cluster.env()
+    env |= {"TRIXEL_URL": cluster.node(node)["url"]} if node else {}
+    env |= {"TRIXEL_USER": user} if user else {}
+    pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen([REPOSITORY / "trixel", *map(str, arguments)], env=env, text=True, **pipes) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def call_for(seconds, cluster, *arguments, **options):
+    """For a command that may hang. Its status is None if it was still running after that time."""
+    with running(cluster, *arguments, **options) as process:
+        try:
+            stdout, stderr = process.communicate(timeout=seconds)
+        except subprocess.TimeoutExpired:
+            return Outcome(process.args[1:], None, "", f"It was still running after {seconds} s.")
+        return Outcome(process.args[1:], process.returncode, stdout, stderr)
+
+
+def write_globe(path, degrees, hours=(0,), dtype=np.float32):
+    """A global grid of noise, `v`, which does not compress."""
+    lat, lon = np.arange(degrees / 2 - 90, 90, degrees), np.arange(degrees / 2 - 180, 180, degrees)
+    noise = np.random.default_rng(0).random((len(hours), len(lat), len(lon)), dtype)
+    return write_grid(path, lat, lon, list(hours), {"v": noise})
+
+
+def load(cluster, name, file, **options):
+    """Without the reference, for data that is large or that no answer is compared with."""
+    cluster.call("dataset", "create", name, like=file, **options).succeeded()
+    cluster.call("ingest", name, file).succeeded()
+
+
+def total_of(name, end="2016-01-02"):
+    return {"from": name, "time": ["2016-01-01", end], "compute": {"total": f"sum({name}.v)"}}
+
+
+def only_number(csv):
+    return float(csv.read_text().split()[-1])

@@ -1,0 +1,59 @@
+"""A disk that gives errors is a lost disk, for as long as it gives them."""
+
+import os
+import resource
+import time
+
+import pytest
+import yaml
+
+from harness.failing_disks import FailingDisks
+from harness.known import known_bug, load, promise, total_of, within, write_globe
+
+SECONDS_TO_NOTICE = 30
+
+
+@known_bug("B11")
+def test_status_notices_a_dead_disk(federation, tmp_path):
+    """The disk is that of the one node without a vote. A voter's is noticed, since its log stops."""
+    cluster = federation(1, 6).cluster
+    with FailingDisks(cluster) as disks:
+        load(cluster, "rain", write_globe(tmp_path / "rain.nc", 2))
+        cluster.await_full_replication()
+        (learner,) = (node["name"] for node in cluster.status()["nodes"] if not node["voter"])
+        voter = next(name for name in cluster.names() if name != learner)
+        disks.destroy(learner)
+
+        time.sleep(SECONDS_TO_NOTICE)
+        # More than one look, since a loaded machine can make a node look down for a moment.
+        is_overlooked = within(60, lambda: cluster.status(node=voter)["fully_replicated"])
+        promise(not is_overlooked, f"the disk of {learner} is dead, and the federation is fully replicated")
+
+
+@known_bug("B16")
+@pytest.mark.skipif(not hasattr(resource, "prlimit"), reason="this needs Linux's prlimit")
+def test_the_catalog_returns_when_write_errors_have_passed(federation, tmp_path):
+    """A limit on the size of files stands for an exceeded quota, or for a filer that fails for a while."""
+    mirror = federation(1, 3)
+    cluster = mirror.cluster
+    load(cluster, "rain", write_globe(tmp_path / "rain.nc", 10))
+    job = mirror.write(total_of("rain"))
+
+    def limit_files(size):
+        for name in filter(cluster.is_running, cluster.names()):
+            resource.prlimit(cluster.node(name)["pid"], resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    def run(timeout):
+        return cluster.call("run", job, "-o", tmp_path / "out.csv", timeout=timeout)
+
+    # These make the catalog's files longer than the limit, which leaves room for the nodes' logs.
+    for _ in range(2):
+        mirror.run(f"# {os.urandom(120_000).hex()}\n{yaml.safe_dump(total_of('rain'))}")
+    for _ in range(3):
+        limit_files(200_000)
+        run("8s").failed(3)
+        limit_files(resource.RLIM_INFINITY)
+        if stopped := [name for name in cluster.names() if not cluster.is_running(name)]:
+            cluster.start(*stopped)
+        outcome = run("30s")
+        promise(outcome.status == 0, outcome)

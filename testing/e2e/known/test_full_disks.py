@@ -1,0 +1,96 @@
+"""Full disks cost no more than they must, and are named as the cause."""
+
+import base64
+import json
+import os
+
+import numpy as np
+import yaml
+
+from harness.bare import BareClient, client, error_code, grpc, new_id
+from harness.cluster import eventually
+from harness.disks import MIB, SmallDisks
+from harness.known import known_bug, load, promise, total_of, write_globe
+
+RESERVE = SmallDisks.SIZE // 4
+
+
+def await_refusals(cluster):
+    """Until the voters have reported their full disks, and the catalog refuses large jobs."""
+    with BareClient(cluster) as bare:
+        eventually(lambda: submit_padded(bare, 40_000) == "DISK_FULL", "the catalog knows that it is full", pause=1)
+
+
+def submit_padded(bare, size):
+    """Returns the error's code, if there is one."""
+    text = f"# {base64.b64encode(os.urandom(size * 3 // 4)).decode()}\n{yaml.safe_dump(total_of('rain'))}"
+    try:
+        bare.clients.Submit(client.SubmitRequest(id=new_id(), text=text, timeout_millis=60_000))
+    except grpc.RpcError as error:
+        return error_code(error)
+
+
+@known_bug("B17")
+def test_a_widening_that_does_not_fit_leaves_room_for_ingests(federation, tmp_path):
+    cluster = federation(1, 1).cluster
+    with SmallDisks(cluster):
+        small = write_globe(tmp_path / "small.nc", 2, range(24))
+        cluster.call("dataset", "create", "other", like=small).succeeded()
+        # 15 MB, of which the wider halo takes six more copies.
+        load(cluster, "rain", write_globe(tmp_path / "rain.nc", 0.5, range(8), np.float64))
+        widening = cluster.call("dataset", "alter", "rain", halo_time="12d")
+        if widening.status != 0:
+            cluster.call("dataset", "alter", "rain", cancel=True)
+        ingest = cluster.call("ingest", "other", small, timeout="15s")
+        promise(widening.status != 0 and ingest.status == 0, f"{widening}\n{ingest}")
+
+
+@known_bug("B17")
+def test_a_widening_can_be_cancelled_on_full_disks(federation, tmp_path):
+    cluster = federation(1, 1).cluster
+    with SmallDisks(cluster) as disks, BareClient(cluster) as bare:
+        load(cluster, "rain", write_globe(tmp_path / "rain.nc", 5, range(12)))
+
+        def halos():
+            dataset = bare.clients.DescribeDatasets(client.DescribeRequest(timeout_millis=60_000)).datasets[0].dataset
+            return dataset.halo.millimetres, dataset.ingest_halo.millimetres
+
+        # Gathering the halo supplements takes far longer than hanging up.
+        wide = 15_000 * 10**6
+        request = client.AlterRequest(dataset="rain", halo_millimetres=wide, force=True, timeout_millis=60_000)
+        call = bare.clients.AlterDataset(request)
+        eventually(lambda: halos()[1] == wide, "the widening has begun", pause=0.001)
+        call.cancel()
+        disks.fill(*cluster.names(), leave=RESERVE - 4 * MIB)
+        await_refusals(cluster)
+        assert halos() == (0, wide)
+
+        outcome = cluster.call("dataset", "alter", "rain", cancel=True, timeout="5s")
+        promise(outcome.status == 0, outcome)
+
+
+@known_bug("S2")
+def test_a_widening_on_full_disks_blames_them(federation, tmp_path):
+    cluster = federation(1, 3).cluster
+    with SmallDisks(cluster) as disks:
+        load(cluster, "rain", write_globe(tmp_path / "rain.nc", 10))
+        disks.fill(*cluster.names(), leave=RESERVE - 4 * MIB)
+        await_refusals(cluster)
+        # The last try of a command decides what it blames, so one command proves little.
+        for attempt in range(40):
+            outcome = cluster.call("dataset", "alter", "rain", halo_km=5, timeout=f"{2 + attempt % 3}s", json=True)
+            outcome.failed(3)
+            promise(json.loads(outcome.stdout)["error"]["code"] == "DISK_FULL", f"{attempt}: {outcome}")
+
+
+@known_bug("S3")
+def test_jobs_do_not_stop_the_vote_of_one_full_node(federation, tmp_path):
+    cluster = federation(1, 3).cluster
+    with SmallDisks(cluster) as disks, BareClient(cluster) as bare:
+        load(cluster, "rain", write_globe(tmp_path / "rain.nc", 10))
+        disks.fill(cluster.names()[-1], leave=RESERVE - MIB)
+        eventually(lambda: cluster.status()["disks_full"] == 1, "the node knows that it is full")
+        for number in range(2 * RESERVE // 100_000):
+            code = submit_padded(bare, 100_000)
+            promise(not cluster.times_logged("It will not vote"), f"a voter stopped after {number} jobs")
+            assert code in (None, "DISK_FULL")
