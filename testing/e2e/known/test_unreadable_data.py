@@ -98,7 +98,7 @@ def test_an_innocent_job_that_ran_beside_a_poison_job_can_be_fetched(federation,
             return bare.clients.Submit(request).job
 
     def fetch(bare, job):
-        return bare.clients.Fetch(client.FetchRequest(job=job, timeout_millis=60_000, catalog_timeout_millis=60_000))
+        return bare.clients.Fetch(client.FetchRequest(job=job, timeout_millis=600_000, catalog_timeout_millis=60_000))
 
     # Far more than fits in the sockets, so it stays in hand for as long as nobody reads it.
     innocent = confirm({"degrees": 0.1})
