@@ -14,8 +14,12 @@ SECONDS_TO_NOTICE = 30
 
 
 @known_bug("B11")
-def test_status_notices_a_dead_disk(federation, tmp_path):
-    """The disk is that of the one node without a vote. A voter's is noticed, since its log stops."""
+def test_status_notices_a_dead_disk(federation, tmp_path, monkeypatch):
+    """The disk is that of the one node without a vote. A voter's is noticed, since its log stops.
+
+    The scrub would notice too. But on a large disk it rests for a day between passes, and so it does here.
+    """
+    monkeypatch.setenv("JDK_JAVA_OPTIONS", "-Dtrixel.firstScrubSeconds=86400")
     cluster = federation(1, 6).cluster
     with FailingDisks(cluster) as disks:
         load(cluster, "rain", write_globe(tmp_path / "rain.nc", 2))

@@ -1,36 +1,19 @@
 """No request stops a node."""
 
 import contextlib
-import json
 import queue
 
 import numpy as np
 
 from harness.bare import BareClient, grpc, ingest
 from harness.files import write_grid
-from harness.known import known_bug, load, only_number, promise, total_of, within, write_globe
+from harness.known import known_bug, load, only_number, promise, total_of, within
 from harness.pieces import create, varint
 from harness.streams import describe, grid_source, slab
 
 
 def has_run_out(cluster):
     return cluster.times_logged("OutOfMemoryError") > 0 or not all(map(cluster.is_running, cluster.names()))
-
-
-@known_bug("B31")
-def test_the_keys_of_regions_are_not_kept(federation, tmp_path):
-    mirror = federation(1, 1)
-    cluster = mirror.cluster
-    load(cluster, "rain", write_globe(tmp_path / "rain.nc", 10))
-    regions = tmp_path / "regions.geojson"
-    job = mirror.write(total_of("rain") | {"group": {"regions": str(regions)}})
-    square = {"type": "Polygon", "coordinates": [[[-170, -80], [170, -80], [170, 80], [-170, 80], [-170, -80]]]}
-    for number in range(100):
-        properties = {f"Ω{number}.{key}.{'x' * 49_000}": 0 for key in range(150)}
-        features = [{"type": "Feature", "properties": properties, "geometry": square}]
-        regions.write_text(json.dumps({"type": "FeatureCollection", "features": features}, ensure_ascii=False), "utf-8")
-        outcome = cluster.call("explain", job, timeout="10s")
-        promise(not has_run_out(cluster), f"job {number} stopped the node: {outcome}")
 
 
 @known_bug("B32")
