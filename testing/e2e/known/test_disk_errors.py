@@ -53,7 +53,8 @@ def test_the_catalog_returns_when_write_errors_have_passed(federation, tmp_path)
     # These make the catalog's files longer than the limit, which leaves room for the nodes' logs.
     for _ in range(2):
         mirror.run(f"# {os.urandom(120_000).hex()}\n{yaml.safe_dump(total_of('rain'))}")
-    for _ in range(3):
+    # A node is harmed only if it writes to its state meanwhile, and it takes two. The harm adds up.
+    for _ in range(12):
         limit_files(200_000)
         run("8s").failed(3)
         limit_files(resource.RLIM_INFINITY)
