@@ -138,3 +138,6 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b23-levels-mixed](b23-levels-mixed.md) | B23: files with other levels were mixed into one series |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
 | [b09-deaf-leader](b09-deaf-leader.md) | A busy leader that could send but not hear went on leading. |
+| [b01-restored-disk-votes](b01-restored-disk-votes.md) | A restored disk voted, and an acknowledged ingest was lost. |
+| [b02-restored-first-node](b02-restored-first-node.md) | A restored first node led a catalog of its own. |
+| [b07-swapped-disks](b07-swapped-disks.md) | Two nodes with each other's disks voided a seat. |

@@ -92,6 +92,11 @@ public interface Catalog extends AutoCloseable {
     /** Whether this node has caught up since it started, and its disk is registered and not completely full. */
     boolean isReady();
 
+    /** Why this node does not vote with its disk yet, and for whom it waits, in words. Empty if it does not wait. */
+    default String waitsFor() {
+        return "";
+    }
+
     /**
      * This node's disk incarnation, for its receipts once it is ready. It is drawn anew when the node starts on an
      * empty folder, or finds that its folder was rolled back.

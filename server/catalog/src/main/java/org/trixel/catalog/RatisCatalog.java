@@ -171,6 +171,11 @@ public final class RatisCatalog extends LoggedCatalog {
     }
 
     @Override
+    public String waitsFor() {
+        return membership.waitsFor();
+    }
+
+    @Override
     public boolean leads() {
         return node.voter().filter(RaftVoter::leads).isPresent();
     }
@@ -182,7 +187,9 @@ public final class RatisCatalog extends LoggedCatalog {
 
     @Override
     public Optional<VoterSeat> runningSeat() {
-        return node.voter().filter(RaftVoter::isAlive).map(_ -> node.identity().seat());
+        return node.voter()
+                .filter(voter -> voter.isAlive() && voter.isProven())
+                .map(_ -> node.identity().seat());
     }
 
     @Override

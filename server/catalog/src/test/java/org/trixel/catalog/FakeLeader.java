@@ -38,6 +38,7 @@ import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.SeedMembers;
+import org.trixel.catalog.raft.VoterStart;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Entry;
@@ -90,7 +91,7 @@ final class FakeLeader implements AutoCloseable {
                 federation.without(new Member(GONE, member.site(), TestNode.LOOPBACK, 1, 2)),
                 100,
                 () -> {});
-        this.voter = RaftVoter.start(settings, bootstrap, seat, root.resolve("raft"), replica, -1);
+        this.voter = RaftVoter.start(settings, bootstrap, seat, root.resolve("raft"), replica, VoterStart.FRESH);
     }
 
     /** To the voter's Raft port, with the certificate of a node of this name. */

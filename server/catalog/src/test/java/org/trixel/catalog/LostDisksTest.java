@@ -25,6 +25,7 @@ import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.SeedMembers;
+import org.trixel.catalog.raft.VoterStart;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Command;
@@ -206,7 +207,12 @@ class LostDisksTest {
                     new LocalHealth());
 
             try (RaftVoter _ = RaftVoter.start(
-                    settings, bootstrap, new VoterSeat("a3", "new"), root.resolve("new/raft"), empty, -1)) {
+                    settings,
+                    bootstrap,
+                    new VoterSeat("a3", "new"),
+                    root.resolve("new/raft"),
+                    empty,
+                    VoterStart.FRESH)) {
                 each(nodes.allBut("a3"), nodes::start);
                 nodes.awaitReady(nodes.allBut("a3"));
                 String leader = nodes.leaderKnownTo("a1");

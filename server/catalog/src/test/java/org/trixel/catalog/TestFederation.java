@@ -36,11 +36,14 @@ import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.trixel.catalog.membership.BootstrapPermit;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.DiskMark;
 import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
+import org.trixel.catalog.store.DurableFile;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.IdentityRecord;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
@@ -237,6 +240,15 @@ final class TestFederation implements AutoCloseable {
     void rollBack(String name) throws IOException {
         wipe(name);
         Files.move(folder(name + "-backup"), folder(name));
+    }
+
+    /** Of a stopped node. A machine that is restored as a whole has been through one too. */
+    void reboot(String name) throws IOException {
+        String disk = new DurableFile(folder(name).resolve("identity"))
+                .read(IdentityRecord.parser())
+                .orElseThrow()
+                .getDisk();
+        Files.deleteIfExists(new DiskMark(disk).file());
     }
 
     /** Runs a node in a process of its own, so that it can be frozen or killed. */

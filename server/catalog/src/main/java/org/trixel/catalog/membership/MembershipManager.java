@@ -42,6 +42,7 @@ public final class MembershipManager implements AutoCloseable {
     private final VoterAssignment voterAssignment;
     private final StuckLogWatchdog watchdog;
     private final RecoveryParticipant recovery;
+    private final RollCall rollCall;
     private final LaggingVoterMonitor laggingVoterMonitor = new LaggingVoterMonitor();
     private volatile boolean ready;
 
@@ -61,6 +62,7 @@ public final class MembershipManager implements AutoCloseable {
         this.catalogBootstrap = new CatalogBootstrap(node, permit);
         this.supervisor = new VoterSupervisor(node, settings, logFolder, makeRoom);
         this.voterAssignment = new VoterAssignment(node, peers, settings.maxSilence(), health);
+        this.rollCall = new RollCall(node, peers);
         this.watchdog = new StuckLogWatchdog(node.replica()::index, health);
         this.recovery = new RecoveryParticipant(node, logFolder, this::renewDisk);
         node.identity().bootstrap().ifPresent(bootstrap -> {
@@ -75,6 +77,11 @@ public final class MembershipManager implements AutoCloseable {
      */
     public boolean isReady() {
         return ready && !supervisor.isOutOfRoom();
+    }
+
+    /** Why this node does not use its seat yet, and for whom it waits. Empty if it does not wait. */
+    public String waitsFor() {
+        return node.voters().contains(node.self()) ? supervisor.waitsFor() : "";
     }
 
     /**
@@ -95,6 +102,7 @@ public final class MembershipManager implements AutoCloseable {
         if (voter.isPresent()) {
             superviseVoter(voter.get());
         }
+        supervisor.examineDisk();
         ready = ready && node.replica().isRegistered(node.identity().registration());
         boolean shouldStart = node.voter().isEmpty() && (hasSeatOrOffer() || mayHaveUnknownSeat());
         if (!ready || shouldStart) {
@@ -139,6 +147,10 @@ public final class MembershipManager implements AutoCloseable {
             return;
         }
         voter.resetStaleConnections();
+        if (!voter.isProven()) {
+            supervisor.reviewFloor(voter, peers);
+            return;
+        }
         voter.takePartInElections();
         if (voter.leads() && !voter.hearsMajority(health.stretch(MAX_TIME_UNHEARD))) {
             LOG.warn("{} steps down, since it hears from no majority.", node.self());
@@ -146,6 +158,8 @@ public final class MembershipManager implements AutoCloseable {
             return;
         }
         if (voter.leads()) {
+            stopIfForked();
+            rollCall.callIfDue(voter);
             reportLaggingSeats(voter);
             voterAssignment.reconcile(voter);
         } else if (node.leader().equals(node.self().name())) {
@@ -159,6 +173,14 @@ public final class MembershipManager implements AutoCloseable {
                         .contains(node.identity().seat().id())) {
             node.offer().forget();
             supervisor.removeOldLogs();
+        }
+    }
+
+    /** A replica that is up to date knows every node that has ever led its catalog. */
+    private void stopIfForked() {
+        Optional<Member> stranger = node.unknownLeader();
+        if (stranger.isPresent() && catalogWorks() && node.unknownLeader().equals(stranger)) {
+            throw node.identity().markForked(stranger.get());
         }
     }
 
@@ -179,6 +201,7 @@ public final class MembershipManager implements AutoCloseable {
                 || node.recovery().successor().isPresent()) {
             return;
         }
+        supervisor.examineDisk();
         VoterSupervisor.Verdict verdict = shouldStart ? supervisor.start(answers) : VoterSupervisor.Verdict.SOUND;
         switch (verdict) {
             case UNDECIDED -> {}

@@ -110,6 +110,7 @@ final class RecoveryParticipant {
         if (recovered.getSeatsList().contains(node.identity().seat().id())) {
             logs.beginAfter(founding, node.identity().seat());
         }
+        node.setTestimony(null);
         caughtUpWith = recovered.getId();
         return true;
     }

@@ -14,19 +14,25 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogNodeContext;
+import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.LogReplay;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.raft.VoterStart;
+import org.trixel.catalog.raft.VoterStates;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Testimony;
+import org.trixel.catalog.v1.VoterState;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 
 /**
  * Starts and stops Ratis on a node that has a seat, or has been offered one. Raft is safe only if a voter remembers its
- * votes and its log, so the supervisor first compares the disk with what the peers remember of it. A disk that was
+ * votes and its log, so the supervisor first compares the disk with its mark ({@link DiskTrust}) and with what the
+ * peers remember of it. A disk that was
  * rolled back, or whose log is corrupt or lacks acknowledged entries, never votes again: {@link MembershipManager}
  * gives it a new incarnation, which needs a new seat. Nor does Ratis run on a full disk. For one thread.
  */
@@ -52,6 +58,7 @@ final class VoterSupervisor implements AutoCloseable {
     private final RaftSettings settings;
     private final Path folder;
     private final Runnable makeRoom;
+    private final DiskTrust trust;
     private int triesToBind;
     private boolean unfit;
     private boolean hasReportedFullDisk;
@@ -63,20 +70,54 @@ final class VoterSupervisor implements AutoCloseable {
         this.settings = settings;
         this.folder = folder;
         this.makeRoom = makeRoom;
+        this.trust = new DiskTrust(node, folder);
+    }
+
+    /** See {@link DiskTrust#waitsFor}. For any thread. */
+    String waitsFor() {
+        return trust.waitsFor();
+    }
+
+    /** While Ratis does not run, since peers may wait to hear of this disk whether or not it knows of its seat. */
+    void examineDisk() {
+        Optional<Bootstrap> bootstrap = node.identity().bootstrap();
+        try {
+            if (bootstrap.isPresent() && node.voter().isEmpty()) {
+                trust.examine(bootstrap.get());
+            }
+        } catch (IOException _) {
+            // It is judged when Ratis is to start.
+        }
+    }
+
+    /** Lets a voter that started on an unproven disk stand for election once it has caught up. */
+    void reviewFloor(RaftVoter voter, CatalogPeerClient peers) throws InterruptedException {
+        if (voter.leader().isEmpty()) {
+            trust.floor(ours(peers.describe(peers.contacts()))).ifPresent(voter::replaceFloor);
+            trust.stopWaiting();
+        }
+        if (voter.leaveFloorIfReached()) {
+            close();
+        }
     }
 
     /** Starts Ratis if these answers allow it. */
     Verdict start(Map<Member, Description> answers) throws InterruptedException {
-        Map<Member, Description> ours = Maps.filterValues(
-                answers,
-                answer -> answer.getBootstrapId().equals(node.identity().bootstrapId()));
+        Map<Member, Description> ours = ours(answers);
         Collection<Description> peerAnswers = ours.values();
-        if (unfit || peerAnswers.stream().anyMatch(Description::getAskerIsRolledBack)) {
-            return distrust("Its peers remember a later start than it does");
+        Testimony.Standing standing =
+                node.testimony().map(Testimony::getStanding).orElse(Testimony.Standing.UNKNOWN);
+        if (unfit || standing == Testimony.Standing.LOST) {
+            return distrust("It has less than its mark says, so it was rolled back", ours);
         }
-        // Waiting for these costs nothing: a vote is of no use until a majority is up.
+        if (peerAnswers.stream().anyMatch(Description::getAskerIsRolledBack)) {
+            return distrust("Its peers remember a later start than it does", ours);
+        }
+        Optional<VoterState> floor =
+                standing == Testimony.Standing.UNPROVEN ? trust.floor(ours) : Optional.of(VoterStates.EMPTY);
+        // Waiting for half the voters costs nothing: a vote is of no use until a majority is up.
         List<Member> voters = node.voters();
-        if (voters.stream().filter(ours::containsKey).count() < voters.size() / 2) {
+        if (floor.isEmpty() || voters.stream().filter(ours::containsKey).count() < voters.size() / 2) {
             return Verdict.UNDECIDED;
         }
         VoterSeat seat = node.identity().seat();
@@ -96,7 +137,14 @@ final class VoterSupervisor implements AutoCloseable {
             return Verdict.UNDECIDED;
         }
         try {
-            node.setVoter(RaftVoter.start(settings, bootstrap, seat, seatFolder, node.replica(), acknowledged));
+            Testimony disk = trust.examine(bootstrap);
+            if (disk.getStanding() != standing) {
+                return Verdict.UNDECIDED;
+            }
+            node.setTestimony(null);
+            VoterStart start = new VoterStart(disk.getState(), acknowledged, floor.get());
+            node.setVoter(RaftVoter.start(settings, bootstrap, seat, seatFolder, node.replica(), start));
+            trust.stopWaiting();
             seatIsUnused = false;
             hasReportedFullDisk = false;
             return Verdict.SOUND;
@@ -115,7 +163,8 @@ final class VoterSupervisor implements AutoCloseable {
                                 reason)
                         .causedBy(e);
             }
-            return distrust(reason);
+            stopIfAlone(reason);
+            return distrust(reason, ours);
         }
     }
 
@@ -140,6 +189,7 @@ final class VoterSupervisor implements AutoCloseable {
     /** Forgets the verdict, since the node has a new disk incarnation. */
     void startAfresh() {
         close();
+        trust.stopWaiting();
         unfit = false;
         seatIsUnused = true;
     }
@@ -175,12 +225,18 @@ final class VoterSupervisor implements AutoCloseable {
         }
     }
 
-    private Verdict distrust(String reason) {
-        stopIfAlone(reason);
+    private Map<Member, Description> ours(Map<Member, Description> answers) {
+        return Maps.filterValues(
+                answers,
+                answer -> answer.getBootstrapId().equals(node.identity().bootstrapId()));
+    }
+
+    private Verdict distrust(String reason, Map<Member, Description> answers) {
         if (!unfit) {
             LOG.warn("{} will not vote with this disk, and will ask for a new seat. {}.", node.self(), reason);
         }
         unfit = true;
+        trust.condemn(answers);
         return Verdict.UNFIT;
     }
 

@@ -13,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.tables.MemberRegistry;
+import org.trixel.catalog.v1.Bootstrap;
+import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
+import org.trixel.catalog.v1.Testimony;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -38,6 +42,9 @@ public final class CatalogNodeContext {
     private final ProposalAdmission proposals;
     private final RecoveryInbox recovery;
     private volatile @Nullable RaftVoter voter;
+    private volatile @Nullable Testimony testimonyAtRest;
+    private volatile @Nullable Member callerAhead;
+    private volatile @Nullable Member unknownLeader;
 
     public CatalogNodeContext(
             SeedMembers seedMembers,
@@ -64,10 +71,11 @@ public final class CatalogNodeContext {
         return replica.view().federation();
     }
 
-    /** The nodes that the replica or the configuration knows of, unless they are known to have left. */
+    /** The nodes that the replica or the configuration knows of, and the {@link #callerAhead}, unless they are known to have left. */
     public List<Member> known() {
         Federation federation = federation();
-        return Stream.concat(federation.members().stream(), seedMembers.joined().stream())
+        return Stream.of(federation.members().stream(), seedMembers.joined().stream(), callerAhead().stream())
+                .flatMap(members -> members)
                 .distinct()
                 .filter(member -> !federation.hasLeft(member))
                 .toList();
@@ -87,6 +95,45 @@ public final class CatalogNodeContext {
     private boolean isUnknown(Member member) {
         return federation().find(member.name()).isEmpty()
                 && !seedMembers.joined().contains(member);
+    }
+
+    /** The last node to call that had come further, and has no seat that this one knows of. It may know of later ones. */
+    Optional<Member> callerAhead() {
+        return Optional.ofNullable(callerAhead);
+    }
+
+    /** A node that called as the leader of this catalog, though the replica does not have it as a member. */
+    public Optional<Member> unknownLeader() {
+        return Optional.ofNullable(unknownLeader)
+                .filter(leader -> federation().find(leader.name()).isEmpty());
+    }
+
+    void noteProgressOf(DescribePeerRequest request) {
+        Bootstrap own = identity.bootstrap().orElse(null);
+        if (own == null || !CatalogLineage.origin(own).equals(request.getAskerOrigin())) {
+            return;
+        }
+        Member caller = MemberRegistry.memberOf(request.getAskerAddress());
+        if (request.getAskerIndex() > replica.index() && !voters().contains(caller)) {
+            callerAhead = caller;
+        }
+        if (request.getAskerLeads()
+                && request.getRecovery().equals(own.getRecovery())
+                && federation().find(caller.name()).isEmpty()) {
+            unknownLeader = caller;
+        }
+    }
+
+    /** What this node can say of its Raft log. Empty while Ratis starts or stops. */
+    public Optional<Testimony> testimony() {
+        Optional<RaftVoter> running = voter();
+        return (running.isPresent() ? running.get().testimony() : Optional.ofNullable(testimonyAtRest))
+                .filter(testimony -> testimony.getDisk().equals(identity.seat().disk()));
+    }
+
+    /** For the time that Ratis does not run. */
+    public void setTestimony(@Nullable Testimony testimony) {
+        this.testimonyAtRest = testimony;
     }
 
     /** The error with which a node stops once it has left the federation. */

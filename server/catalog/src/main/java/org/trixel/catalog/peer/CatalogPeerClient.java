@@ -22,6 +22,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
@@ -67,7 +68,12 @@ public final class CatalogPeerClient {
         others.addAll(node.unknownCallers());
         others.removeAll(voters);
         Collections.shuffle(others);
-        return Stream.concat(voters.stream(), others.stream().limit(OTHERS_ASKED))
+        return Stream.of(
+                        voters.stream(),
+                        node.callerAhead().filter(others::contains).stream(),
+                        others.stream().limit(OTHERS_ASKED))
+                .flatMap(members -> members)
+                .distinct()
                 .filter(member -> !member.equals(node.self()))
                 .toList();
     }
@@ -124,12 +130,22 @@ public final class CatalogPeerClient {
         return answers;
     }
 
+    /** Makes this node known to another, and does not wait for the answer. */
+    public void greet(Member member) {
+        DescribePeerRequest request = question().build();
+        var _ = this.<Description>call(member, DESCRIBE_TIMEOUT, (stub, reply) -> stub.describe(request, reply));
+    }
+
     private DescribePeerRequest.Builder question() {
         return DescribePeerRequest.newBuilder()
                 .setRecovery(node.identity()
                         .bootstrap()
                         .orElse(Bootstrap.getDefaultInstance())
                         .getRecovery())
+                .setAskerOrigin(
+                        node.identity().bootstrap().map(CatalogLineage::origin).orElse(""))
+                .setAskerIndex(node.replica().index())
+                .setAskerLeads(node.voter().filter(RaftVoter::leads).isPresent())
                 .setAsker(node.identity().registration())
                 .setAskerAddress(MemberRegistry.encode(node.self(), MemberSettings.DEFAULT))
                 .setWantsBootstrap(node.identity().bootstrap().isEmpty());

@@ -67,6 +67,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
             if (request.getWithdrawsSeat()) {
                 node.offer().backOff();
             }
+            node.noteProgressOf(request);
             complete(reply, describe(request));
         });
     }
@@ -95,13 +96,14 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
             checkBootstrap(request.getBootstrapId());
             boolean ahead = node.replica().await(head -> head.getIndex() > request.getAfterIndex(), FOLLOW_WAIT);
             List<Entry> entries = node.replica().entriesAfter(request.getAfterIndex());
-            complete(
-                    reply,
-                    FollowReply.newBuilder()
-                            .addAllEntries(entries)
-                            .setTooFarBehind(ahead && entries.isEmpty())
-                            .setLeader(node.leader())
-                            .build());
+            FollowReply.Builder answer = FollowReply.newBuilder()
+                    .addAllEntries(entries)
+                    .setTooFarBehind(ahead && entries.isEmpty())
+                    .setLeader(node.leader());
+            if (answer.getTooFarBehind()) {
+                node.replica().historyOf(request.getVersion()).ifPresent(answer::setVersionHistory);
+            }
+            complete(reply, answer.build());
         });
     }
 
@@ -162,6 +164,9 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         bootstrap
                 .filter(own -> CatalogLineage.ORDER.compare(own.getRecovery(), request.getRecovery()) > 0)
                 .ifPresent(description::setSuccessor);
+        node.testimony()
+                .filter(testimony -> testimony.getDisk().equals(description.getDisk()))
+                .ifPresent(description::setTestimony);
         if (request.getWantsBootstrap()) {
             description.setBootstrap(bootstrap.orElseGet(() -> Bootstrap.newBuilder()
                     .addAllFederation(node.federationText())

@@ -19,6 +19,7 @@ import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.CopyStateRequest;
 import org.trixel.catalog.v1.FollowReply;
 import org.trixel.catalog.v1.FollowRequest;
+import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.StatePage;
 import org.trixel.model.federation.Member;
 
@@ -54,9 +55,11 @@ final class LogFetcher {
     /** Waits a moment if the source has nothing new yet. Empty if it fails. */
     Optional<Fetched> fetch(Member source) throws InterruptedException {
         Duration timeout = longerTimeouts.getOrDefault(source, MIN_TIMEOUT);
+        Head head = node.replica().head();
         FollowRequest request = FollowRequest.newBuilder()
                 .setBootstrapId(node.identity().bootstrapId())
-                .setAfterIndex(node.replica().index())
+                .setAfterIndex(head.getIndex())
+                .setVersion(head.getVersion())
                 .build();
         try {
             FollowReply reply = peers.<FollowReply>call(
@@ -71,6 +74,7 @@ final class LogFetcher {
             }
             reply.getEntriesList().forEach(node.replica()::apply);
             if (reply.getTooFarBehind()) {
+                checkHistory(head.getVersion(), reply);
                 LOG.info("Copying the catalog from {}, since entry {} is no longer kept.", source, before + 1);
                 copyState(source);
             }
@@ -81,6 +85,14 @@ final class LogFetcher {
                 longerTimeouts.put(source, Comparators.min(timeout.multipliedBy(2), MAX_TIMEOUT));
             }
             return Optional.empty();
+        }
+    }
+
+    /** A copy would replace any versions that only this replica has. */
+    private void checkHistory(long version, FollowReply reply) {
+        Optional<Long> own = node.replica().historyOf(version);
+        if (own.isPresent() && (!reply.hasVersionHistory() || reply.getVersionHistory() != own.get())) {
+            node.replica().stopAsForked();
         }
     }
 

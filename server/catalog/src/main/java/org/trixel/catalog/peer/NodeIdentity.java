@@ -5,10 +5,13 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.DiskMark;
 import org.trixel.catalog.store.DurableFile;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.IdentityRecord;
 import org.trixel.catalog.v1.Registration;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 
 /**
@@ -21,16 +24,36 @@ public final class NodeIdentity {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final DurableFile file;
+    private final Path folder;
     private final String node;
     private final long nonce = RANDOM.nextLong();
     private volatile IdentityRecord record;
 
-    /** Reads the identity from its file, or draws a new one, and durably counts this start. */
+    /**
+     * Reads the identity from its file, or draws a new one, and durably counts this start.
+     *
+     * @throws TrixelException if the disk is another node's, or has led a catalog of its own
+     */
     public NodeIdentity(Path folder, Member self) {
         this.file = new DurableFile(folder.resolve("identity"));
+        this.folder = folder;
         this.node = self.name();
         this.record = file.read(IdentityRecord.parser())
-                .orElseGet(() -> IdentityRecord.newBuilder().setDisk(newDisk()).build());
+                .orElseGet(() -> IdentityRecord.newBuilder()
+                        .setNode(node)
+                        .setDisk(newDisk())
+                        .build());
+        if (!record.getNode().equals(node)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The data in %s belongs to node %s, not to %s. Give each node its own data folder, or an empty one.",
+                    folder,
+                    record.getNode(),
+                    node);
+        }
+        if (!record.getForkedFrom().isEmpty()) {
+            throw forkedError();
+        }
         save(record.toBuilder().setStarts(record.getStarts() + 1));
     }
 
@@ -72,7 +95,25 @@ public final class NodeIdentity {
 
     /** Gives up this disk's seat and receipts, as if it had been emptied. */
     public synchronized void renewDisk() {
+        DiskMark former = new DiskMark(record.getDisk());
         save(record.toBuilder().setDisk(newDisk()));
+        former.retire();
+    }
+
+    /** Keeps this disk out of use for good, since the real catalog is another's. Returns the error to stop with. */
+    public synchronized TrixelException markForked(Member realLeader) {
+        save(record.toBuilder().setForkedFrom(realLeader.name()));
+        return forkedError();
+    }
+
+    private TrixelException forkedError() {
+        return new TrixelException(
+                ErrorCode.IO_FAILURE,
+                "Node %s was restored from before node %s joined, and has led a catalog of its own since. The federation"
+                        + " lacks what was written through it meanwhile, so its data is left as it is. To join again, move"
+                        + " its data folder away, and start it with the current configuration.",
+                node,
+                record.getForkedFrom());
     }
 
     private void save(IdentityRecord.Builder next) {
@@ -80,7 +121,9 @@ public final class NodeIdentity {
         record = next.build();
     }
 
-    private static String newDisk() {
-        return HexFormat.of().toHexDigits(RANDOM.nextLong());
+    private String newDisk() {
+        String disk = HexFormat.of().toHexDigits(RANDOM.nextLong());
+        new DiskMark(disk).create(folder);
+        return disk;
     }
 }

@@ -36,6 +36,15 @@ final class PacedAppender extends GrpcLogAppender {
     @Override
     public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
             throws RaftLogIOException {
+        AppendEntriesRequestProto request = nextRequest(callId, heartbeat);
+        if (request != null) {
+            // Its commit index counts this leader's own copy of the entries.
+            ((RatisStateMachine) getServer().getStateMachine()).promises().recordSynced();
+        }
+        return request;
+    }
+
+    private @Nullable AppendEntriesRequestProto nextRequest(long callId, boolean heartbeat) throws RaftLogIOException {
         if (heartbeat || !holdsBack()) {
             return super.newAppendEntriesRequest(callId, heartbeat);
         }

@@ -80,6 +80,8 @@ public record RaftSettings(
                         .intercept(new FastLogBacktracking(stateMachine::log))
                         .intercept(new CommitIndexGuard())
                         .intercept(new SerialRpcInterceptor(stateMachine::log, stateMachine.data()))
+                        .intercept(stateMachine.promises())
+                        .intercept(stateMachine.floor())
                         .intercept(new AddresseeGuard(seat))
                         // The last is the first to see a call.
                         .intercept(callers));

@@ -43,8 +43,11 @@ import org.trixel.catalog.raft.workarounds.StaleConnectionReset;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Bootstrap;
+import org.trixel.catalog.v1.DiskMarkRecord;
+import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Proposal;
-import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.v1.Testimony;
+import org.trixel.catalog.v1.VoterState;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
@@ -67,7 +70,7 @@ public final class RaftVoter implements AutoCloseable {
     /** The indices up to which a voter's own log is on its disk, and known by it to be committed. */
     public record Progress(long synced, long committed) {}
 
-    private final CatalogView view;
+    private final CatalogReplica replica;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RatisStateMachine stateMachine;
@@ -76,9 +79,13 @@ public final class RaftVoter implements AutoCloseable {
     private final AtomicLong calls = new AtomicLong();
 
     private RaftVoter(
-            CatalogView view, RaftServer server, RaftGroupId group, RatisStateMachine stateMachine, LocalHealth health)
+            CatalogReplica replica,
+            RaftServer server,
+            RaftGroupId group,
+            RatisStateMachine stateMachine,
+            LocalHealth health)
             throws IOException {
-        this.view = view;
+        this.replica = replica;
         this.server = server;
         this.division = server.getDivision(group);
         this.stateMachine = stateMachine;
@@ -88,8 +95,7 @@ public final class RaftVoter implements AutoCloseable {
     /**
      * Starts Ratis on the log in a folder.
      *
-     * @param acknowledged the index up to which peers remember this seat to hold the log
-     * @throws IOException also if the log is corrupt, or does not reach that index
+     * @throws IOException also if the log is corrupt, or lacks entries that it has acknowledged
      */
     public static RaftVoter start(
             RaftSettings settings,
@@ -97,12 +103,21 @@ public final class RaftVoter implements AutoCloseable {
             VoterSeat seat,
             Path folder,
             CatalogReplica replica,
-            long acknowledged)
+            VoterStart start)
             throws IOException, InterruptedException {
         Files.createDirectories(folder);
         RaftGroupId group = RaftGroupId.valueOf(UUID.fromString(bootstrap.getId()));
+        RaftCheckpoint checkpoint = new RaftCheckpoint(folder);
+        PromiseRecorder promises = new PromiseRecorder(
+                new DiskMark(seat.disk()),
+                DiskMarkRecord.newBuilder()
+                        .setFolder(folder.toAbsolutePath().toString())
+                        .setBootstrapId(bootstrap.getId())
+                        .build(),
+                checkpoint,
+                () -> replica.view().federation().members().size() > 1);
         RatisStateMachine stateMachine =
-                new RatisStateMachine(replica, new RaftCheckpoint(folder), settings.retention(), acknowledged);
+                new RatisStateMachine(replica, checkpoint, settings.retention(), start, promises);
         List<RaftPeer> initialMembers = bootstrap.getSeatsList().stream()
                 .map(VoterSeat::parse)
                 .map(first -> RaftSettings.peer(first, settings.seedMembers().initialMembers()))
@@ -120,7 +135,7 @@ public final class RaftVoter implements AutoCloseable {
         try {
             server.start();
             AdaptiveTimeouts.install(server.getDivision(group), settings.health());
-            return new RaftVoter(replica.view(), server, group, stateMachine, settings.health());
+            return new RaftVoter(replica, server, group, stateMachine, settings.health());
         } catch (IOException | RuntimeException e) {
             // Ratis would leave its port and its lock behind if it were closed by an interrupted thread.
             boolean interrupted = Thread.interrupted();
@@ -141,6 +156,8 @@ public final class RaftVoter implements AutoCloseable {
     public Optional<String> leader() {
         boolean fed = isAlive()
                 && !stateMachine.awaitsCopy()
+                // One whose elections are paused never forgets its last leader.
+                && !division.getInfo().isCandidate()
                 && division.getRaftConf().getPeer(division.getId()) != null;
         return Optional.ofNullable(division.getInfo().getLeaderId())
                 .filter(_ -> fed)
@@ -152,6 +169,62 @@ public final class RaftVoter implements AutoCloseable {
         return division.getInfo().isFollower()
                 && division.getInfo().getLeaderId() != null
                 && !stateMachine.awaitsCopy();
+    }
+
+    /** Empty if Ratis has closed its log. */
+    public Optional<Testimony> testimony() {
+        PromiseRecorder promises = stateMachine.promises();
+        Testimony.Standing standing = isProven() ? Testimony.Standing.PROVEN : Testimony.Standing.UNPROVEN;
+        try {
+            VoterState.Builder state =
+                    promises.withVote(logUpTo(division.getRaftLog().getNextIndex() - 1).toBuilder());
+            RaftConfiguration seats = division.getRaftConf();
+            seats.getCurrentPeers().forEach(peer -> state.addSeats(peer.getId().toString()));
+            seats.getPreviousPeers()
+                    .forEach(peer -> state.addFormerSeats(peer.getId().toString()));
+            return Optional.of(Testimony.newBuilder()
+                    .setDisk(VoterSeat.parse(division.getId().toString()).disk())
+                    .setStanding(standing)
+                    .setState(state)
+                    .build());
+        } catch (IllegalStateException | IllegalArgumentException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** False while its log is short of its {@link VoteFloor}. */
+    public boolean isProven() {
+        return stateMachine.promises().hasBegun();
+    }
+
+    public void replaceFloor(VoterState floor) {
+        stateMachine.floor().replace(floor);
+    }
+
+    /**
+     * Makes this an ordinary voter if its log has reached the floor.
+     *
+     * @return whether Ratis must be started again, since it will not resume an election that it has skipped
+     */
+    public boolean leaveFloorIfReached() {
+        long synced = Math.min(progress().synced(), stateMachine.data().firstRemoved() - 1);
+        VoterState log = logUpTo(synced);
+        if (!stateMachine.floor().isReachedBy(log)) {
+            return false;
+        }
+        stateMachine
+                .promises()
+                .begin(stateMachine.promises().withVote(log.toBuilder()).build());
+        stateMachine.promises().recordSynced();
+        stateMachine.floor().replace(VoterStates.EMPTY);
+        VoteFloor.pauseElections(division, false);
+        return division.getInfo().isCandidate();
+    }
+
+    private VoterState logUpTo(long index) {
+        VoterState.Builder state = VoterStates.EMPTY.toBuilder();
+        VoterStates.extend(state, stateMachine.promises().entryAt(index));
+        return state.build();
     }
 
     public Progress progress() {
@@ -207,7 +280,10 @@ public final class RaftVoter implements AutoCloseable {
     /** Completes with the index at which the proposal was committed, or with none if this voter does not lead. */
     public CompletableFuture<OptionalLong> append(Proposal proposal) throws IOException {
         checkArgument(proposal.getCommand().size() <= ProposalCodec.MAX_PACKED_BYTES, "The proposal is too large");
+        Head head = replica.head();
         Proposal stamped = proposal.toBuilder()
+                .setLeaderIndex(head.getIndex())
+                .setLeaderHistory(head.getHistory())
                 .setTimeMillis(Duration.ofNanos(System.nanoTime()).toMillis())
                 .putAllAcknowledged(acknowledged())
                 .build();
@@ -231,7 +307,8 @@ public final class RaftVoter implements AutoCloseable {
                         division.getMemberId().getGroupId(),
                         calls.incrementAndGet(),
                         seats.stream()
-                                .map(seat -> RaftSettings.peer(seat, view.federation()))
+                                .map(seat ->
+                                        RaftSettings.peer(seat, replica.view().federation()))
                                 .toList()))
                 .thenApply(RaftClientReply::isSuccess);
     }

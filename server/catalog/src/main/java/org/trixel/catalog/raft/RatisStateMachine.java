@@ -55,20 +55,35 @@ final class RatisStateMachine extends BaseStateMachine {
     private final CatalogReplica replica;
     private final RaftCheckpoint checkpoint;
     private final LogRetention retention;
-    private final long acknowledged;
-    private final TruncationWatch truncations = new TruncationWatch();
+    private final VoterStart start;
+    private final PromiseRecorder promises;
+    private final VoteFloor floor;
     private volatile @Nullable LogPurger purger;
     private volatile boolean awaitsCopy;
     private volatile boolean logFailed;
     /** The latest configuration entry. Ratis announces its content just before it announces its term and index. */
     private volatile Entry settled = Entry.getDefaultInstance();
 
-    /** @param acknowledged the index up to which peers remember this seat to hold the log */
-    RatisStateMachine(CatalogReplica replica, RaftCheckpoint checkpoint, LogRetention retention, long acknowledged) {
+    RatisStateMachine(
+            CatalogReplica replica,
+            RaftCheckpoint checkpoint,
+            LogRetention retention,
+            VoterStart start,
+            PromiseRecorder promises) {
         this.retention = retention;
         this.replica = replica;
         this.checkpoint = checkpoint;
-        this.acknowledged = acknowledged;
+        this.start = start;
+        this.promises = promises;
+        this.floor = new VoteFloor(start.floor());
+    }
+
+    PromiseRecorder promises() {
+        return promises;
+    }
+
+    VoteFloor floor() {
+        return floor;
     }
 
     /** Whether the leader has purged entries that this voter lacks, so that they must come from a peer. */
@@ -101,18 +116,26 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public TruncationWatch data() {
-        return truncations;
+        return promises.truncationWatch();
     }
 
     /** Ratis calls this before it listens or stands for election, so a log that has lost entries never votes. */
     @Override
     public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage) throws IOException {
         super.initialize(server, group, storage);
-        LogFiles.prepare(storage, checkpoint.index(), acknowledged);
+        LogFiles.prepare(storage, checkpoint.index(), start.acknowledged());
         // A recovered catalog's log begins at a checkpoint. Its next entries must not have lower terms.
         long term = checkpoint.place().map(TermIndex::getTerm).orElse(0L);
         if (storage.getMetadataFile().getMetadata().getTerm() < term) {
             storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
+        }
+        RaftServer.Division division = server.getDivision(group);
+        promises.watch(division);
+        floor.raiseTerm(storage, server.getId());
+        if (floor.isReachedBy(start.state())) {
+            promises.begin(promises.withVote(start.state().toBuilder()).build());
+        } else {
+            VoteFloor.pauseElections(division, true);
         }
         purger = new LogPurger(retention, storage);
         reinitialize();
@@ -135,6 +158,7 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
+        promises.record(TermIndex.valueOf(entry));
         replica.apply(decode(entry));
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         purgeIfDue(entry.getSerializedSize());
@@ -151,6 +175,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
+        promises.record(TermIndex.valueOf(term, index));
         Entry last = settled;
         replica.apply(
                 last.getTerm() == term && last.getIndex() == index

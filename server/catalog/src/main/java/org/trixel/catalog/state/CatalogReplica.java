@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -50,12 +51,16 @@ public final class CatalogReplica implements AutoCloseable {
     private final StateView view;
     private final CatalogStateMachine catalogStateMachine;
     private final RecentEntries recent;
+    private final HistoryChain history;
     private final Runnable onChange;
     private final Map<ByteString, CompletableFuture<Long>> expected = new ConcurrentHashMap<>();
     private final Map<CostClass, Duration> lastApplyTimes = new ConcurrentHashMap<>();
     private final List<IngestRegistry.Listener> releaseListeners = new CopyOnWriteArrayList<>();
     /** Replaced each time the state moves on. Waiting for it takes no lock that a long command could hold. */
     private volatile CountDownLatch moved = new CountDownLatch(1);
+
+    /** The index of an entry that has contradicted this replica's history. It then takes nothing more. */
+    private volatile OptionalLong contradiction = OptionalLong.empty();
 
     /**
      * @param entriesKept how many of the latest entries followers can get from here, unless they are large
@@ -70,6 +75,7 @@ public final class CatalogReplica implements AutoCloseable {
         this.view = viewOf(store, initialMembers);
         this.catalogStateMachine = new CatalogStateMachine(store);
         this.recent = new RecentEntries(store, entriesKept);
+        this.history = new HistoryChain(store, recent);
         this.onChange = onChange;
     }
 
@@ -115,13 +121,21 @@ public final class CatalogReplica implements AutoCloseable {
         return head().getIndex();
     }
 
-    /** Applies the next entry. An earlier one is skipped, and a later one is an error. */
+    /**
+     * Applies the next entry. An earlier one is skipped, and a later one is an error.
+     *
+     * @throws TrixelException if this entry, or one before, was from another history. The node must stop.
+     */
     public synchronized void apply(Entry entry) {
         resumeAfterFullDisk();
+        checkState(entry.getIndex() <= index() + 1, "Entry %s cannot follow entry %s", entry.getIndex(), index());
+        if (contradiction.isEmpty() && history.contradicts(head(), entry)) {
+            contradiction = OptionalLong.of(entry.getIndex());
+        }
+        checkHistory();
         if (entry.getIndex() <= index()) {
             return;
         }
-        checkState(entry.getIndex() == index() + 1, "Entry %s cannot follow entry %s", entry.getIndex(), index());
         Stopwatch applying = new Stopwatch();
         CatalogStateMachine.Outcome outcome = view.whileApplying(budget -> write(entry, budget));
         if (!outcome.head().getSeatsList().equals(head().getSeatsList())) {
@@ -148,9 +162,14 @@ public final class CatalogReplica implements AutoCloseable {
     }
 
     private CatalogStateMachine.Outcome write(Entry entry, EntryBudget budget) {
-        CatalogStateMachine.Outcome outcome = catalogStateMachine.apply(view, entry, budget);
+        long before = head().getHistory();
+        CatalogStateMachine.Outcome outcome =
+                catalogStateMachine.apply(view, entry, budget).withHistory(HistoryChain.next(before, entry));
         outcome.pendingWrites().put(CatalogTable.HEAD.key, outcome.head());
-        recent.add(outcome.pendingWrites(), entry);
+        HistoryChain.keep(outcome.pendingWrites(), head(), outcome.head());
+        recent.add(
+                outcome.pendingWrites(),
+                entry.toBuilder().setHistoryBefore(before).build());
         if (outcome.kind() == Command.KindCase.COMPACT) {
             view.compactionReadGuard().write(() -> store.write(outcome.pendingWrites()));
         } else {
@@ -194,6 +213,17 @@ public final class CatalogReplica implements AutoCloseable {
         return recent.between(index + 1, index());
     }
 
+    /** The hash of all entries up to the one that made a version. Empty if this replica has made no such version. */
+    public Optional<Long> historyOf(long version) {
+        return history.ofVersion(version);
+    }
+
+    /** For a replica whose newest version is not in the history of a peer that is far ahead. Always throws. */
+    public void stopAsForked() {
+        contradiction = OptionalLong.of(index());
+        checkHistory();
+    }
+
     /** The whole state at one index. Entries go on being applied meanwhile. */
     public void export(Consumer<StatePage> pages) throws IOException {
         StateCopy.export(store, pages);
@@ -208,6 +238,7 @@ public final class CatalogReplica implements AutoCloseable {
         long copied = copy.finish();
         synchronized (this) {
             resumeAfterFullDisk();
+            checkHistory();
             if (copied > index()) {
                 copy.install();
                 announceReplacedState();
@@ -238,11 +269,12 @@ public final class CatalogReplica implements AutoCloseable {
     }
 
     /**
-     * Stops the node if a read has met corruption, which only a restart repairs.
+     * Stops the node if a read has met corruption, which only a restart repairs, or if the history differs from the log's.
      *
      * @throws TrixelException {@code IO_FAILURE} in that case
      */
     public void checkNotCorrupt() {
+        checkHistory();
         if (store.isCorrupt()) {
             throw new TrixelException(
                     ErrorCode.IO_FAILURE,
@@ -261,6 +293,18 @@ public final class CatalogReplica implements AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private void checkHistory() {
+        contradiction.ifPresent(index -> {
+            throw new TrixelException(
+                    ErrorCode.IO_FAILURE,
+                    "The catalog on this node's disk, at version %d, has another history than its peers' by entry %d. It"
+                            + " may have writes that they lack, so it is left as it is. To join them, move the node's data"
+                            + " folder away and start it again.",
+                    head().getVersion(),
+                    index);
+        });
     }
 
     private void resumeAfterFullDisk() {

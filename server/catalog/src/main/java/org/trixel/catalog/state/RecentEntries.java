@@ -48,11 +48,16 @@ public final class RecentEntries {
                         .array());
     }
 
+    /** Empty if it is no longer kept. */
+    Optional<Entry> at(long index) {
+        return store.get(CatalogTable.RECENT_ENTRIES.key.and(index), Entry.parser());
+    }
+
     /** The first of those from one index to another, both included. None if the first is no longer kept. */
     List<Entry> between(long first, long last) {
         List<Entry> entries = new ArrayList<>();
         for (long next = first, bytes = 0; next <= last && bytes < MAX_BYTES_AT_ONCE; next++) {
-            Optional<Entry> entry = store.get(CatalogTable.RECENT_ENTRIES.key.and(next), Entry.parser());
+            Optional<Entry> entry = at(next);
             if (entry.isEmpty()) {
                 break;
             }

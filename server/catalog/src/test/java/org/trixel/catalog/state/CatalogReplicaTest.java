@@ -142,7 +142,9 @@ class CatalogReplicaTest {
         try (TestLog log = new TestLog(folder)) {
             IntStream.range(0, 200).forEach(_ -> log.confirm());
             int last = log.entries.size() - 1;
-            assertThat(log.replica.entriesAfter(last - 100)).isEqualTo(log.entries.subList(last - 99, last + 1));
+            assertThat(log.replica.entriesAfter(last - 100))
+                    .map(kept -> kept.toBuilder().clearHistoryBefore().build())
+                    .isEqualTo(log.entries.subList(last - 99, last + 1));
             assertThat(log.replica.entriesAfter(last - 101)).isEmpty();
         }
     }

@@ -118,6 +118,7 @@ final class StatusService {
                 .setDiskFull(!pieces.hasRoom())
                 .setLeader(catalog.leads())
                 .setRunningSeat(catalog.runningSeat().map(VoterSeat::id).orElse(""))
+                .setWaitsFor(catalog.waitsFor())
                 .setVectorLoops(vectorLoopUse())
                 .build();
     }

@@ -65,6 +65,7 @@ public final class StatusCommand extends ClientCommand {
             int slots,
             boolean up,
             boolean caughtUp,
+            String waitsFor,
             long missingPieces,
             long bytesStored,
             boolean diskFull,
@@ -82,6 +83,7 @@ public final class StatusCommand extends ClientCommand {
                     node.getSlots(),
                     node.getUp(),
                     node.getCaughtUp(),
+                    node.getWaitsFor(),
                     node.getMissingPieces(),
                     node.getBytesStored(),
                     node.getDiskFull(),
@@ -173,6 +175,13 @@ public final class StatusCommand extends ClientCommand {
                     .collect(Collectors.joining("; "));
         }
 
+        private String describeWaits() {
+            return nodes.stream()
+                    .filter(node -> !node.waitsFor().isEmpty())
+                    .map(node -> "%s does not vote yet. %s.\n\n".formatted(node.name(), node.waitsFor()))
+                    .collect(Collectors.joining());
+        }
+
         private String describeNodes() {
             String full = disksFull == 0 ? "" : "; %d with a FULL DISK, which takes no more data".formatted(disksFull);
             return nodesUp + " up, " + nodesDown + " down" + full;
@@ -183,6 +192,7 @@ public final class StatusCommand extends ClientCommand {
                     new ArrayList<>(List.of(List.of("NODE", "SITE", "VOTER", "WEIGHT", "SLOTS", "STATE", "STORED")));
             nodes.forEach(node -> rows.add(node.cells()));
             return HumanFormat.table(rows) + "\n\n"
+                    + describeWaits()
                     + HumanFormat.table(List.of(
                             List.of("version", version + (catalogAvailable ? "" : UNAVAILABLE)),
                             List.of("nodes", describeNodes()),

@@ -1,6 +1,7 @@
 package org.trixel.catalog.raft.workarounds;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.apache.ratis.statemachine.StateMachine;
 
 /**
@@ -12,7 +13,18 @@ import org.apache.ratis.statemachine.StateMachine;
 public final class TruncationWatch implements StateMachine.DataApi {
     private static final long NONE = Long.MAX_VALUE;
 
+    private final LongConsumer beforeTruncation;
     private volatile long firstRemoved = NONE;
+
+    /** @param beforeTruncation told the first index to go, while that is still on the disk */
+    public TruncationWatch(LongConsumer beforeTruncation) {
+        this.beforeTruncation = beforeTruncation;
+    }
+
+    /** Since the last sync. Beyond all indices if there was no truncation. */
+    public long firstRemoved() {
+        return firstRemoved;
+    }
 
     boolean hasUnsyncedReplacements(long lastInLog) {
         return lastInLog >= firstRemoved;
@@ -22,6 +34,7 @@ public final class TruncationWatch implements StateMachine.DataApi {
     @Override
     public CompletableFuture<Void> truncate(long index) {
         firstRemoved = index;
+        beforeTruncation.accept(index);
         return CompletableFuture.completedFuture(null);
     }
 

@@ -107,6 +107,8 @@ public final class VotesAcrossChanges implements ServerInterceptor {
     /** A running voter forgets its leader at its election timeout. One that has yet to get its seat has no timer. */
     private static boolean followsAnother(DivisionInfo voter, RaftPeerId candidate) {
         return voter.getLifeCycleState() == LifeCycle.State.RUNNING
+                // One whose elections are paused never forgets it.
+                && !voter.isCandidate()
                 && voter.getLeaderId() != null
                 && !voter.getLeaderId().equals(candidate);
     }

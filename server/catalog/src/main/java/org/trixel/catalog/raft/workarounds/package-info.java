@@ -81,6 +81,8 @@
  *       its writer back but keep the later entries ({@code SnapshotNoticeTest}).
  *   <li>{@code raft.RatisStateMachine} also does not insist on a copy that includes the leader's first entry, which
  *       may not be committed ({@code SnapshotNoticeTest}).
+ *   <li>{@code raft.VoteFloor} pauses elections by reflection on {@code RoleInfo}, and raises the term before Ratis loads
+ *       it. {@code raft.VoterStates} reads the file of the term and the vote ({@code RestoredDisksTest}).
  *   <li>{@code raft.LogFiles} reads the segment files with Ratis's internal classes, and {@code raft.LogReplay} knows
  *       their folder. They tell a torn write from corruption, and remove a log that ends before its checkpoint
  *       ({@code DamagedLogTest}, {@code LoneNodeTest}).

@@ -54,7 +54,12 @@ public final class CatalogStateMachine {
             Optional<String> changedDataset,
             Command.KindCase kind,
             long value,
-            @Nullable RuntimeException refusal) {}
+            @Nullable RuntimeException refusal) {
+        public Outcome withHistory(long history) {
+            Head chained = head.toBuilder().setHistory(history).build();
+            return new Outcome(chained, map, pendingWrites, released, changedDataset, kind, value, refusal);
+        }
+    }
 
     private final KeyValueStore store;
 

@@ -78,6 +78,8 @@ public enum CatalogTable {
     TOMBSTONES(51),
     /** Request id and dataset name → why it was refused. */
     REFUSALS(42),
+    /** Version → the replica's history when it was made. See {@code HistoryChain}. */
+    VERSION_HISTORIES(60),
     /**
      * Index → {@code Entry}, for the latest. From here on, tables are no part of the state, and differ between nodes.
      */

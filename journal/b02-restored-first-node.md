@@ -1,0 +1,20 @@
+# B2: a restored first node led a catalog of its own
+
+**How it showed.** A federation of one node was backed up with its `node.yaml`, and grew to three sites. Restored, the node elected itself with both peers up, missed an
+ingest, gave its version to another, and said `fully_replicated`.
+
+**Cause.** It knew of no other node, so it needed no witness, and it ignored the real leader's calls.
+
+**Fix.** Beside [B1's](b01-restored-disk-votes.md):
+
+- The mark says whether the federation had other members. If so, a disk that is short of it never votes, even if it believes that it is alone.
+- The leader calls the silent voters, and the initial voters without a seat, every second (`RollCall`). Every call says how to reach the caller. The restored node learns the log from it, and takes a new seat with no operator.
+- Without a mark, and with no proven peer, a node listens for such a call for 6 s before it votes. It also waits for any node that its configuration has and its replica lacks.
+- A leader that is called by another, which its up-to-date replica does not have as a member, has forked. It stops, says so, and refuses that disk from then on.
+
+**What no fix can cover.** If the whole machine, its configuration included, is restored from before any other node joined, and no other node can reach it, then all that it can see is what a lone node
+sees after a reboot, which must work. It leads alone until the first call, and what is written through it meanwhile stays on its disk alone. The current `node.yaml`, or an empty `dir`, prevents that.
+
+**Tests.** `faults/test_restored_disks.py`: restored files, a restored machine, and the fork that is found later.
+
+**What it cost.** A lone node starts 6 s later after a reboot. The leader makes a call a second to each silent voter.

@@ -1,0 +1,167 @@
+package org.trixel.catalog.membership;
+
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.peer.CatalogNodeContext;
+import org.trixel.catalog.raft.DiskMark;
+import org.trixel.catalog.raft.VoterStates;
+import org.trixel.catalog.v1.Bootstrap;
+import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.DiskMarkRecord;
+import org.trixel.catalog.v1.Testimony;
+import org.trixel.catalog.v1.VoterState;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
+
+/**
+ * Finds out, for {@link VoterSupervisor}, whether this node's disk remembers all that it promised as a voter. Its
+ * {@link DiskMark} proves or disproves that. Without a mark it takes a {@link VoterSurvey}, and this class says for
+ * whom that waits. For one thread, but for {@link #waitsFor}.
+ */
+final class DiskTrust {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskTrust.class);
+
+    /** For a leader to call, if all the seats that this node knows of are as old as its own. Leaders call every second. */
+    private static final Duration TIME_TO_BE_CALLED = Duration.ofSeconds(6);
+
+    private static final String UNPROVEN = "It cannot tell whether its disk is an old copy, as after a reboot";
+
+    private final CatalogNodeContext node;
+    private final Path folder;
+    /** The nodes that have answered, and had come no further than this one. */
+    private final Set<Member> noFurther = new HashSet<>();
+
+    private @Nullable IdleTimeout timeToBeCalled;
+    private volatile String waitsFor = "";
+
+    /** @param folder has a folder for each seat */
+    DiskTrust(CatalogNodeContext node, Path folder) {
+        this.node = node;
+        this.folder = folder;
+    }
+
+    /**
+     * Compares the disk with its mark, once for each time that Ratis stops, and lets the peers know.
+     *
+     * @throws IOException if the log cannot be read
+     */
+    Testimony examine(Bootstrap bootstrap) throws IOException {
+        Optional<Testimony> known = node.testimony();
+        if (known.isPresent()) {
+            return known.get();
+        }
+        String disk = node.identity().seat().disk();
+        VoterState state = VoterStates.read(
+                bootstrap, folder.resolve(disk), node.replica().head().getSeatsList());
+        Testimony.Standing standing = new DiskMark(disk)
+                .read()
+                .filter(mark -> List.of("", bootstrap.getId()).contains(mark.getBootstrapId()))
+                .map(mark -> standingBy(mark, state))
+                .orElse(Testimony.Standing.UNPROVEN);
+        Testimony.Builder testimony = Testimony.newBuilder().setDisk(disk).setStanding(standing);
+        if (standing != Testimony.Standing.LOST) {
+            testimony.setState(state);
+        }
+        node.setTestimony(testimony.build());
+        return testimony.build();
+    }
+
+    /** Tells the peers not to wait for this disk. */
+    void condemn(Map<Member, Description> answers) {
+        node.setTestimony(Testimony.newBuilder()
+                .setDisk(node.identity().seat().disk())
+                .setStanding(Testimony.Standing.LOST)
+                .build());
+        List<String> silent = node.voters().stream()
+                .filter(voter -> !voter.equals(node.self()) && !answers.containsKey(voter))
+                .map(Member::name)
+                .toList();
+        await("Its disk is old or damaged, so the other voters must elect a leader without it", silent);
+    }
+
+    /** The floor for an unproven disk. Empty while that cannot be known. */
+    Optional<VoterState> floor(Map<Member, Description> answers) {
+        Map<String, Description> byName = new HashMap<>();
+        answers.forEach((member, answer) -> byName.put(member.name(), answer));
+        node.testimony()
+                .ifPresent(own -> byName.put(
+                        node.self().name(),
+                        Description.newBuilder()
+                                .setDisk(own.getDisk())
+                                .setTestimony(own)
+                                .build()));
+        return switch (new VoterSurvey(byName).outcome()) {
+            case VoterSurvey.Floor(VoterState floor) -> mayBeOutgrown(answers) ? Optional.empty() : Optional.of(floor);
+            case VoterSurvey.Awaited(var nodes) -> {
+                await(UNPROVEN, nodes);
+                yield Optional.empty();
+            }
+        };
+    }
+
+    /**
+     * Whether all the disks that answer may be from before nodes joined that have the catalog now. Such nodes call, or
+     * are in the configuration.
+     */
+    private boolean mayBeOutgrown(Map<Member, Description> answers) {
+        if (timeToBeCalled == null) {
+            timeToBeCalled = new IdleTimeout(TIME_TO_BE_CALLED);
+        }
+        boolean mayYetBeCalled = !timeToBeCalled.isOver();
+        if (answers.values().stream()
+                .anyMatch(answer ->
+                        answer.getIndex() >= 0 && answer.getTestimony().getStanding() == Testimony.Standing.PROVEN)) {
+            return false;
+        }
+        noFurther.addAll(Maps.filterValues(
+                        answers, answer -> answer.getIndex() <= node.replica().index())
+                .keySet());
+        List<String> unheard = node.known().stream()
+                .filter(member -> !node.federation().members().contains(member) && !noFurther.contains(member))
+                .filter(member -> !member.equals(node.self()))
+                .map(Member::name)
+                .toList();
+        if (!unheard.isEmpty()) {
+            await(UNPROVEN, unheard);
+        }
+        return mayYetBeCalled || !unheard.isEmpty();
+    }
+
+    /** Why this node does not vote yet, and for whom it waits. Empty if it does not wait. */
+    String waitsFor() {
+        return waitsFor;
+    }
+
+    void stopWaiting() {
+        waitsFor = "";
+    }
+
+    /** Nobody else can have what a lone node's backup lacks. */
+    private static Testimony.Standing standingBy(DiskMarkRecord mark, VoterState state) {
+        if (VoterStates.covers(state, mark.getState())) {
+            return Testimony.Standing.PROVEN;
+        }
+        return mark.getHasPeers() ? Testimony.Standing.LOST : Testimony.Standing.UNPROVEN;
+    }
+
+    private void await(String reason, Collection<String> nodes) {
+        String text = "%s. It waits for %s"
+                .formatted(reason, nodes.isEmpty() ? "the catalog's leader" : String.join(", ", nodes));
+        if (!text.equals(waitsFor)) {
+            LOG.warn("{} does not vote yet. {}.", node.self(), text);
+        }
+        waitsFor = text;
+    }
+}

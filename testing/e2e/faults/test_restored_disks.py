@@ -1,0 +1,120 @@
+"""Disks and machines that come back from a backup. `RestoredDisksTest` has the finer cases, but no growth."""
+
+import shutil
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from harness.cluster import Cluster, eventually
+from harness.mirror import Mirror
+from harness.weather import MAIN_JOB, Weather
+
+
+@contextmanager
+def loaded(tmp_path, seed, sites):
+    with Cluster(tmp_path / "cluster", sites=sites, nodes_per_site=1, heap="384m") as cluster:
+        mirror, weather = Mirror(cluster, tmp_path), Weather(np.random.default_rng(seed), tmp_path)
+        mirror.load("cloud", weather.cloud(day=0), weather.cloud(day=1))
+        mirror.load("rain", weather.rain(day=0))
+        yield cluster, mirror, weather
+
+
+class Backup:
+    """Of a node's data and configuration, at one instant."""
+
+    def __init__(self, cluster, name):
+        self.cluster, self.name = cluster, name
+        self.disk, self.copy = Path(cluster.node(name)["dir"]), cluster.folder.parent / f"backup-{name}"
+        self.config = cluster.folder / "config" / f"{name}.yaml"
+        self.settings = self.config.read_text()
+        cluster.freeze(name)
+        shutil.copytree(self.disk, self.copy)
+        cluster.thaw(name)
+
+    def restore(self, *, reboot):
+        """Leaves the node stopped. A reboot loses the disk's mark."""
+        self.cluster.wipe(self.name)
+        shutil.copytree(self.copy, self.disk, dirs_exist_ok=True)
+        self.config.write_text(self.settings)
+        if reboot:
+            for seat in (self.disk / "catalog" / "raft").iterdir():
+                for mark in Path("/dev/shm").glob(f"trixel-*/{seat.name}"):
+                    mark.unlink()
+
+
+def grow(cluster, mirror):
+    """Ends with a delete, which only the catalog has. An ingest would have to wait for the rebalancing."""
+    others = cluster.add("lima") + cluster.add("perth")
+    eventually(lambda: all(node["voter"] for node in cluster.status()["nodes"]), "all three vote")
+    mirror.delete("rain", time=["2016-01-01T00:00", "2016-01-01T06:00"])
+    return others
+
+
+def test_a_restored_voter_waits_for_the_witness_of_an_ingest_and_says_so(tmp_path, seed):
+    with loaded(tmp_path, seed, sites=3) as (cluster, mirror, weather):
+        witness, restored, behind = cluster.names()
+        cluster.await_full_replication()
+        backup = Backup(cluster, restored)
+        cluster.kill(behind)
+        mirror.ingest("rain", weather.rain(day=1))
+        cluster.kill(witness)
+        backup.restore(reboot=False)
+
+        cluster.start(restored, behind)
+        status = cluster.status(node=behind)
+        assert not status["catalog_available"]
+        assert witness in next(node["waits_for"] for node in status["nodes"] if node["name"] == restored)
+        assert cluster.times_logged(f"It waits for {witness}")
+
+        cluster.start(witness)
+        mirror.check(MAIN_JOB, node=restored)
+        cluster.await_full_replication()
+
+
+@pytest.mark.parametrize("reboot", [False, True], ids=["files", "machine"])
+def test_a_first_node_restored_from_before_the_others_joined_rejoins_them(tmp_path, seed, reboot):
+    with loaded(tmp_path, seed, sites=1) as (cluster, mirror, _):
+        (first,) = cluster.names()
+        backup = Backup(cluster, first)
+        grow(cluster, mirror)
+
+        backup.restore(reboot=reboot)
+        cluster.start(first)
+        mirror.check(MAIN_JOB, node=first)
+        cluster.await_full_replication()
+
+
+def test_a_restored_machine_waits_for_the_later_nodes_that_its_configuration_names(tmp_path, seed):
+    with loaded(tmp_path, seed, sites=1) as (cluster, mirror, _):
+        (first,) = cluster.names()
+        backup = Backup(cluster, first)
+        others = grow(cluster, mirror)
+        cluster.kill(*others)
+        backup.settings = backup.config.read_text()
+        backup.restore(reboot=True)
+        cluster.start(first)
+        eventually(lambda: others[0] in cluster.status(node=first)["nodes"][0]["waits_for"], "it says that it waits")
+        assert not cluster.status(node=first)["catalog_available"]
+
+        cluster.start(*others)
+        mirror.check(MAIN_JOB, node=first)
+
+
+def test_a_first_node_that_has_led_alone_meanwhile_stops_when_the_others_return(tmp_path, seed):
+    """Nothing on the restored machine tells of the others, and they are silent. It cannot know until they call."""
+    with loaded(tmp_path, seed, sites=1) as (cluster, mirror, _):
+        (first,) = cluster.names()
+        backup = Backup(cluster, first)
+        others = grow(cluster, mirror)
+        cluster.freeze(*others)
+        backup.restore(reboot=True)
+        cluster.start(first)
+        eventually(lambda: cluster.status(node=first)["catalog_available"], "it leads alone")
+
+        cluster.thaw(*others)
+        eventually(lambda: not cluster.is_running(first), "it has stopped")
+        assert cluster.times_logged("has led a catalog of its own")
+        eventually(lambda: cluster.status(node=others[0])["catalog_available"], "the others carry on")
+        assert cluster.status(node=others[0])["version"] == mirror.reference.version
