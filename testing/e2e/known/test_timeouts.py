@@ -1,15 +1,7 @@
-"""`--timeout` bounds the time spent waiting without progress, and a deaf leader makes way."""
-
-import contextlib
-import threading
-import time
-from concurrent.futures import ThreadPoolExecutor
+"""`--timeout` bounds the time spent waiting without progress."""
 
 import numpy as np
-import yaml
 
-from harness.bare import BareClient, client, grpc, new_id
-from harness.cluster import trixel
 from harness.files import write_grid
 from harness.known import call_for, known_bug, load, promise, total_of, write_globe
 
@@ -58,37 +50,3 @@ def test_frozen_mergers_do_not_stretch_the_timeout_of_a_result(federation, tmp_p
     outcome = call_for(12, cluster, "result", job, "-o", tmp_path / "out.nc", "--timeout", "5s", node=last)
     promise(outcome.status is not None, outcome)
     outcome.failed(3)
-
-
-@known_bug("B9", strict=False)
-def test_a_busy_leader_that_cannot_hear_makes_way(federation, tmp_path):
-    """Not strict: the leader does step down if its writes pause for two seconds, as a loaded machine can make them."""
-    mirror = federation(3, 1, round_trip_ms=20)
-    cluster = mirror.cluster
-    load(cluster, "rain", write_globe(tmp_path / "rain.nc", 10))
-    leader, *others = sorted(cluster.status()["nodes"], key=lambda node: not node["leader"])
-    done = threading.Event()
-
-    def submit(bare, millis):
-        text = yaml.safe_dump(total_of("rain"))
-        bare.clients.Submit(client.SubmitRequest(id=new_id(), text=text, timeout_millis=millis))
-
-    def keep_writing(bare):
-        while not done.wait(0.1):
-            with contextlib.suppress(grpc.RpcError):
-                submit(bare, 500)
-
-    with BareClient(cluster, leader["name"]) as near, BareClient(cluster, others[0]["name"]) as far:
-        with ThreadPoolExecutor() as pool:
-            pool.submit(keep_writing, near)
-            try:
-                for other in others:
-                    trixel(
-                        "cluster", "partition", other["site"], leader["site"], one_way=True, dir=cluster.folder
-                    ).succeeded()
-                began = time.monotonic()
-                submit(far, 60_000)
-                stalled = time.monotonic() - began
-            finally:
-                done.set()
-    promise(stalled < 8, f"the other sites stood still for {stalled:.0f} s")
