@@ -173,6 +173,36 @@ class SeatChangesTest {
         }
     }
 
+    /** The new voters are then a majority of the new seats, which Ratis by itself does not allow. */
+    @ParameterizedTest
+    @ValueSource(ints = {1})
+    void aSiteIsLostWhileThreeSeatsBecomeNine(int seed) throws Exception {
+        Random random = new Random(seed * 7919L);
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            found(nodes);
+            List<String> all = List.of("a1", "b1", "c1", "a2", "b2", "c2", "a3", "b3", "c3");
+            List<String> holders =
+                    all.stream().filter(_ -> random.nextBoolean()).toList();
+            // Without the last two, no plan is stronger.
+            each(all.subList(3, 7), nodes::join);
+            try (HalfChange change = new HalfChange(nodes, all.subList(0, 7), holders::contains)) {
+                for (String name : all.subList(7, 9)) {
+                    nodes.startNew(name);
+                    change.include(name);
+                }
+                change.awaitLeader();
+                each(all, nodes::stop);
+            }
+
+            char site = "abc".charAt(random.nextInt(3));
+            each(all.stream().filter(name -> name.charAt(0) == site).toList(), nodes::wipe);
+            each(all, nodes::start);
+
+            assertThat(currentVersion(nodes, "b2")).isEqualTo(1);
+            await("there are nine seats", () -> nodes.voters("b2").size() == 9);
+        }
+    }
+
     private static String roleOf(String name) {
         return switch (name) {
             case "c1" -> "retiring";
