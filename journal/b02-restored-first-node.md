@@ -15,6 +15,6 @@ ingest, gave its version to another, and said `fully_replicated`.
 **What no fix can cover.** If the whole machine, its configuration included, is restored from before any other node joined, and no other node can reach it, then all that it can see is what a lone node
 sees after a reboot, which must work. It leads alone until the first call, and what is written through it meanwhile stays on its disk alone. The current `node.yaml`, or an empty `dir`, prevents that.
 
-**Tests.** `faults/test_restored_disks.py`: restored files, a restored machine, and the fork that is found later.
+**Tests.** `faults/test_restored_disks.py`: restored files, a restored machine, and the fork that is found later. `known/test_restored_machine.py` shows what is left.
 
 **What it cost.** A lone node starts 6 s later after a reboot. The leader makes a call a second to each silent voter.

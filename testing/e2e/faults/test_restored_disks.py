@@ -1,12 +1,11 @@
 """Disks and machines that come back from a backup. `RestoredDisksTest` has the finer cases, but no growth."""
 
-import shutil
 from contextlib import contextmanager
-from pathlib import Path
 
 import numpy as np
 import pytest
 
+from harness.backup import Backup
 from harness.cluster import Cluster, eventually
 from harness.mirror import Mirror
 from harness.weather import MAIN_JOB, Weather
@@ -19,29 +18,6 @@ def loaded(tmp_path, seed, sites):
         mirror.load("cloud", weather.cloud(day=0), weather.cloud(day=1))
         mirror.load("rain", weather.rain(day=0))
         yield cluster, mirror, weather
-
-
-class Backup:
-    """Of a node's data and configuration, at one instant."""
-
-    def __init__(self, cluster, name):
-        self.cluster, self.name = cluster, name
-        self.disk, self.copy = Path(cluster.node(name)["dir"]), cluster.folder.parent / f"backup-{name}"
-        self.config = cluster.folder / "config" / f"{name}.yaml"
-        self.settings = self.config.read_text()
-        cluster.freeze(name)
-        shutil.copytree(self.disk, self.copy)
-        cluster.thaw(name)
-
-    def restore(self, *, reboot):
-        """Leaves the node stopped. A reboot loses the disk's mark."""
-        self.cluster.wipe(self.name)
-        shutil.copytree(self.copy, self.disk, dirs_exist_ok=True)
-        self.config.write_text(self.settings)
-        if reboot:
-            for seat in (self.disk / "catalog" / "raft").iterdir():
-                for mark in Path("/dev/shm").glob(f"trixel-*/{seat.name}"):
-                    mark.unlink()
 
 
 def grow(cluster, mirror):

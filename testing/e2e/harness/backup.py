@@ -1,0 +1,27 @@
+"""Takes a node back in time."""
+
+import shutil
+from pathlib import Path
+
+
+class Backup:
+    """Of a node's data and configuration, at one instant."""
+
+    def __init__(self, cluster, name):
+        self.cluster, self.name = cluster, name
+        self.disk, self.copy = Path(cluster.node(name)["dir"]), cluster.folder.parent / f"backup-{name}"
+        self.config = cluster.folder / "config" / f"{name}.yaml"
+        self.settings = self.config.read_text()
+        cluster.freeze(name)
+        shutil.copytree(self.disk, self.copy)
+        cluster.thaw(name)
+
+    def restore(self, *, reboot):
+        """Leaves the node stopped. A reboot loses the disk's mark."""
+        self.cluster.wipe(self.name)
+        shutil.copytree(self.copy, self.disk, dirs_exist_ok=True)
+        self.config.write_text(self.settings)
+        if reboot:
+            for seat in (self.disk / "catalog" / "raft").iterdir():
+                for mark in Path("/dev/shm").glob(f"trixel-*/{seat.name}"):
+                    mark.unlink()
