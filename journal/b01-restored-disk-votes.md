@@ -57,3 +57,4 @@ stamp on each proposal, and, before the state is replaced by a copy, against the
 - A majority that is restored from backups no longer carries on by itself. It needs `recover`. A federation of one node can still be restored.
 - **Speed.** One small write to memory for each sync of the log, and one more reading of the log at each start. We did not measure either.
 - **Format and protocol.** The catalog's format is 6, and the state keeps about 20 bytes more for each version. `Describe` and `Follow` have new fields.
+- The new interceptors made Ratis's stack traces too long for a failed call's trailers, so those are no longer sent (`ShortErrors`).

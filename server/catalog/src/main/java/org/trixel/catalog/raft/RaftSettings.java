@@ -25,6 +25,7 @@ import org.trixel.catalog.raft.workarounds.FastLogBacktracking;
 import org.trixel.catalog.raft.workarounds.HandshakeLimit;
 import org.trixel.catalog.raft.workarounds.PreVoteCache;
 import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
+import org.trixel.catalog.raft.workarounds.ShortErrors;
 import org.trixel.catalog.raft.workarounds.VotesAcrossChanges;
 import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.model.federation.Federation;
@@ -80,6 +81,7 @@ public record RaftSettings(
                         .intercept(new FastLogBacktracking(stateMachine::log))
                         .intercept(new CommitIndexGuard())
                         .intercept(new SerialRpcInterceptor(stateMachine::log, stateMachine.data()))
+                        .intercept(new ShortErrors())
                         .intercept(stateMachine.promises())
                         .intercept(stateMachine.floor())
                         .intercept(new AddresseeGuard(seat))
