@@ -19,3 +19,6 @@ No reader can see a number that was never written within a chunk that was, nor i
 **Tests.** `answers/test_packings.py`; `test_what_was_never_written_is_missing` in `answers/test_chunks.py`; `ValueDecoderTest`.
 
 **Cost.** Some variables that were read now need `--packing usual`, such as floats with an `Offset` that only informs.
+
+**An independent attempt** got through a rule in a `comment`, and names such as `quantum` and `kelvin_per_count`; these are now refused. Those in `known/test_unmarked_packings.py` still pass.
+It found that the fix refused NOAA's reanalyses (`unpacked_valid_range`) and GMT's grids (`node_offset`), and that `dataset create` did not say what it left out. These are mended.

@@ -12,4 +12,8 @@ and its lists are now of what is harmless: the file's making, citations and size
 **Test.** `answers/test_doubts.py`: `test_a_date_of_any_name_or_shape_does_not_pass_as_timeless`, `test_a_period_in_attributes_that_something_else_contests_is_refused` and
 `test_an_ingest_takes_the_remedy_too`.
 
-**Cost.** A true mask with a date in its title or source needs `--timeless`. A date that is only in the file's name, or is a bare year within a sentence, is still not seen.
+**Cost.** A true mask with a date in its title or source needs `--timeless`.
+
+**An independent attempt** with 44 new files got 33 through: `processed_day`, `time_reference`, "Rain of 2019", "15. Januar 2020", a date in the file's name alone and others. Most are now refused.
+Still not seen are a date in `history` or on a coordinate, and a year in other prose. It also found that the fix refused sound NetCDF-4 masks by chance, when the address in HDF5's own
+`DIMENSION_LIST` looked like a year (`test_an_address_within_the_file_is_not_a_year`).

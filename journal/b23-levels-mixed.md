@@ -11,3 +11,6 @@ listed or not, unlisted scalars, and attributes. Levels that change within a fil
 **Test.** `answers/test_doubts.py`: `test_other_levels_are_refused_wherever_the_file_keeps_them`.
 
 **Cost.** No format changes, but a dataset that was created earlier from such files lacks these coordinates, and so refuses further ones unless `ingest` is given `--ignore-levels`.
+
+**An independent attempt** got through a level in an unlisted `lev(time)` or only in `long_name`; both now count. The refusal now names `--ignore-levels`. Pressures for each cell are not compared: they differ in every
+file of model levels, and are stored as a variable.

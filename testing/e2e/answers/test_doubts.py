@@ -3,6 +3,7 @@
 The names here are on purpose none that a convention gives.
 """
 
+import h5py
 import netCDF4
 import numpy as np
 import pytest
@@ -81,6 +82,15 @@ def test_a_date_of_any_name_or_shape_does_not_pass_as_timeless(tmp_path):
         "in_prose": {"of_file": {"title": "Snow cover on January 15, 2020"}},
         "map": {"variables": {"acquisition_date": (PLANE, np.full((2, 3), 20200115), {})}},
         "slice": {"own": {"time": 761.0}},
+        "processed": {"of_file": {"processed_day": "2020-01-15"}},
+        "referred": {"of_file": {"time_reference": "2020-01-15 00:00"}},
+        "year": {"of_file": {"title": "Rain of 2019"}},
+        "foreign": {"of_file": {"Stichtag": "15. Januar 2020"}},
+        "short": {"of_file": {"Stichtag": "15.01.20"}},
+        "unitless": {"variables": {"when": ((), 20200115, {"units": "none"})}},
+        "seit": {"variables": {"zeit": (("zeit",), [0], {"units": "Tage seit 2020-01-15"})}, "along": ("zeit", *PLANE)},
+        "rain_20200115": {},
+        "941110_P": {},
     }
     each_of(cases, lambda name: check_refused(write(tmp_path / f"{name}.nc", **cases[name]), "--timeless"))
 
@@ -93,13 +103,26 @@ def test_a_mask_that_only_says_how_it_was_made_is_timeless(tmp_path):
         "references": "Wessel and Smith, 10 April 1996",
         "branch_time": 0.0,
         "ncols": 2000,
+        "title": "The GEBCO_2023 grid, on the North American Datum of 1983",
     }
     months = {"month": (("month",), np.arange(1, 13), {})}
-    path = write(tmp_path / "a.nc", months, ("month", *PLANE), {"valid_max": 2020.0}, made)
+    path = write(tmp_path / "mask_c20200115.nc", months, ("month", *PLANE), {"valid_max": 2020.0}, made)
     assert trixel("inspect", path, json=True).json()["time"] == ""
     reference = Archive()
     reference.create("mask", path)
     assert reference.dataset("mask").schema.timeless
+
+
+def test_an_address_within_the_file_is_not_a_year(tmp_path):
+    """HDF5 links a variable to its dimensions by their addresses, which follow the global attributes."""
+    for length in range(0, 2000, 50):
+        path = write(tmp_path / "a.nc", of_file={"note": "n" * length})
+        with h5py.File(path) as file:
+            if 1800 <= h5py.h5o.get_info(file["lat"].id).addr < 2100:
+                break
+    else:
+        raise AssertionError("no address looked like a year")
+    assert trixel("inspect", path, json=True).json()["time"] == ""
 
 
 def steps(name, hours, **attributes):
@@ -153,11 +176,37 @@ def test_times_that_agree_or_only_describe_the_step_need_no_option(tmp_path):
     others = {
         "same": (("time",), [0.5, 1.5], {"units": "days since 2020-01-01"}),
         "average_T1": (("time",), [0, 24], {"units": HOURS, "long_name": "Start time for average period"}),
+        "days_in_month": (("time",), [31, 31], {"units": "days"}),
         "average_DT": (("time",), [1, 1], {"units": "days"}),
         "date": (("time",), [20200101, 20200102], {}),
     }
-    path = write(tmp_path / "a.nc", steps("time", [12, 36]) | others, ("time", *PLANE), {"coordinates": "same"})
+    path = write(
+        tmp_path / "a.nc", steps("time", [12, 36]) | others, ("time", *PLANE), {"coordinates": "same days_in_month"}
+    )
     check_hours(path, [12, 36])
+
+
+def test_a_date_a_lead_or_a_zone_beside_the_time_is_refused(tmp_path):
+    bare, declared = steps("time", [0, 6]), steps("time", [0, 6], standard_name="time")
+    cases = {
+        "text": (declared | {"valid_date": (("letters",), "2020-03-05", {})}, {}),
+        "number": (declared | {"obs_date": (("time",), [20200305, 20200305], {})}, {}),
+        "made": (bare | {"processed": (("time",), [9, 15], {"units": HOURS})}, {"coordinates": "processed"}),
+        "coarser": (bare | {"valid": ((), 120, {"units": HOURS})}, {"coordinates": "valid"}),
+        "unitless": (bare | {"lead": ((), 120, {})}, {"coordinates": "lead"}),
+        "lead_attribute": (bare, {"forecast_hour": 120}),
+        "valid_attribute": (bare, {"valid_time": "2020-01-06T00:00Z"}),
+        "zone": (steps("time", [0, 6], time_zone="UTC+10"), {}),
+    }
+
+    def check(name):
+        path = write(tmp_path / f"{name}.nc", cases[name][0], ("time", *PLANE), cases[name][1])
+        check_refused(path, "`--time time`")
+        check_hours(path, [0, 6], time=["time"])
+
+    each_of(cases, check)
+    agreeing = steps("time", [0, 6], standard_name="time", time_zone="UTC") | {"obs_date": ((), 20200101, {})}
+    check_hours(write(tmp_path / "agreeing.nc", agreeing, ("time", *PLANE)), [0, 6])
 
 
 def test_a_lead_time_passes_in_the_file_s_own_calendar(tmp_path):
@@ -208,6 +257,15 @@ def test_other_levels_are_refused_wherever_the_file_keeps_them(mirror, tmp_path)
         "beside_an_index": column(index={"k": (("k",), [1, 2], {})}),
         "of_each_step": column(("time", "k"), "q"),
         "scalar": lambda levels: {"variables": {"q": ((), levels[0], {"units": "mb"})}, "along": ("time", *PLANE)},
+        "unlisted_of_each_step": lambda levels: {
+            "variables": {"lev": (("time",), levels[:1], {})},
+            "along": ("time", *PLANE),
+        },
+        "prose": lambda levels: {
+            "variables": {},
+            "along": ("time", *PLANE),
+            "own": {"long_name": f"wind at {levels[0]:.5g} hPa"},
+        },
         "attribute": lambda levels: {"variables": {}, "along": ("time", *PLANE), "own": {"z_t": levels[0]}},
     }
 
@@ -219,7 +277,7 @@ def test_other_levels_are_refused_wherever_the_file_keeps_them(mirror, tmp_path)
         mirror.load(name, file(name, 0, [1000.0, 100.1]), file(name, 1, np.float32([1000, 100.1])))
         stranger = file(name, 2, [100.1, 1000.0])
         message = mirror.cluster.call("ingest", name, stranger).failed()
-        assert "1000" in message and "100.1" in message, message
+        assert "1000" in message and "100.1" in message and "--ignore-levels" in message, message
         with pytest.raises(Refused):
             mirror.reference.ingest(name, stranger)
 

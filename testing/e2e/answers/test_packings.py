@@ -52,6 +52,11 @@ DOUBTFUL = {
     "hundredths": stored("i2", per=np.int32(100)),
     "equation": stored("i2", scaling_equation="0.01 * DN + 5"),
     "text": stored("i2", Scale="0.01f"),
+    "comment": stored("i2", comment="Divide by 10 to get mm"),
+    "formula": stored("i2", description="value = stored * 0.01 + 273.15"),
+    "per_count": stored("i2", kelvin_per_count=0.01),
+    "quantum": stored("i2", quantum=np.int32(250)),
+    "zero": stored("i2", scale_factor=0.01, zero_level=273.15),
     "logarithm": stored("i2", **CF, scaling="logarithmic"),
     "maybe_unsigned": stored("i2", valid_range=np.int32([0, 65535])),
     "maybe_unpacked": stored("i1", scale_factor=2.0, add_offset=200.0, valid_range=np.int16([100, 400])),
@@ -66,6 +71,9 @@ CLEAR = {
         stored("f4", sensitivity=0.3, multiplication_factor_to_convert_to_DU=2241.15, downscaling="BCSD v2"),
         600,
     ),
+    "reanalysis": (stored("i2", **CF, unpacked_valid_range=np.float32([0, 300])), 360),
+    "relief": (stored("i2", node_offset=np.int32(1), res=[0.1, 0.1], downscaling_factor=np.int32(4)), 600),
+    "resolved": (stored("i2", scale_factor=0.5, resolution=0.25, comment="multiply by 0.5"), 300),
     "bytes": (stored("i1", [50, -56, 0], valid_range=np.int16([0, 255])), 250),
     "most_bytes": (stored("i1", [50, -56, -1, 0], valid_min=np.int16(0), valid_max=np.int16(250)), 250),
     "signed_bytes": (stored("i1", [50, -56, 0], _Unsigned="false", valid_range=np.int16([-100, 255])), -6),
@@ -93,6 +101,9 @@ def test_the_user_names_the_packing(mirror, tmp_path):
     variables = {"x": stored("i2", scale_factor=0.5, Add_Offset=3.0), "y": stored("i2", **CF)}
     file = write(tmp_path / "a.nc", variables)
     assert sums(mirror, "named", file, packing="scale_factor,Add_Offset") == {"x": 318, "y": 360}
+
+    notes = mirror.cluster.call("dataset", "create", "partly", like=file).succeeded().stderr
+    assert "Left out x: the attribute Add_Offset may be a packing" in notes
 
     mirror.create("plain", write(tmp_path / "b.nc", {"x": stored("i2")}))
     assert "Add_Offset may be a packing" in mirror.cluster.call("ingest", "plain", file).failed()

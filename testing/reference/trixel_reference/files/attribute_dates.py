@@ -66,6 +66,15 @@ def require_within(attributes, start, end):
         require(start - DAY < moment < end + DAY, f"{name} is outside the period")
 
 
+def is_outside(text, start, end):
+    """Whether it is a date a day or more outside the period."""
+    try:
+        moment = _moment({"given": text}, "given")[0].timestamp() * 1000
+    except Refused:
+        return False
+    return moment <= start - DAY or moment >= end + DAY
+
+
 def _period(attributes, conventions):
     texts = {}
     for name, value in attributes.items():

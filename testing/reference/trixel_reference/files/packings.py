@@ -10,16 +10,22 @@ _CORE = r"scal(e|ing)|offset|slope|intercept|multipl|divis|\bgains?\b"
 _PACKING = _CORE + r"|factor|coef|calib|conver[st]|divide|bias|bzero"
 _PACKING += r"|\b(scl|sf|fac|mult|div|off|offs|ofs|cal|lsb|(un)?pack(ed|ing)?)\b"
 _RULE = _CORE + r"|equation|formula|conver[st]|\b(un)?pack"
-_OTHER_SUBJECT = r"^(grib|orig )|missing|fill|nodata|undetect"
+_OTHER_SUBJECT = r"^(grib|orig )|missing|fill|nodata|undetect|^node offset$|downscal|\b(valid|actual) (range|min|max)"
 _OTHER_SUBJECT += r"|\b(bad|err|error|uncertainty|nt|time|utc|display|plot|colou?r|colorbar|map|projection)\b"
 _HARMLESS = (
     r"valid|range|dimension|chunk|version|flag|level|height|depth|altitude|elevation|pressure|wave|freq|spatial"
     r"|sampling|digit|threshold|accuracy|percent|angle|radius|\b([av]?(min|max)(imum)?|mean|average|median|std|stddev"
     r"|deviation|count|number|num|id|code|table|index|size|length|lat|latitude|lon|longitude|lev|grid|band|channel"
-    r"|member|date|year|month|day|hours?|period|interval|units?|name|title|comment|description|no data)\b"
+    r"|member|date|year|month|day|hours?|period|interval|units?|name|title|comment|description|no data"
+    r"|res|transform|cutoff|tolerance)\b"
+)
+_STEP = r"\b(quantum|increment|exponent|decimals|step size|per (count|dn|bit)|zero (level|point)|unit value)\b"
+_PROSE = (
+    r"\b((multipl|divid|scal)\w* (\w+ ){0,3}(by|with)|scal\w*[ _]factor( of| is)?|(stored|raw|dn|count|value)s? ?[*/])"
+    r"[ :=]*(a factor of )?(?!1(\.0*)?(?![\d.e]))\.?\d|\d ?\* ?(stored|raw|dn|count|value)"
 )
 _PLAIN = {"scale", "scaling", "factor", "scalefactor", "add", "offset", "addoffset", "slope", "intercept", "gain"}
-_PLAIN |= {"multiplier", "divisor", "data", "value"}
+_PLAIN |= {"multiplier", "divisor", "divide", "multiply", "packing", "data", "value"}
 
 
 def numbers(value):
@@ -66,20 +72,24 @@ def _is_rival(variable, name, value, used, is_whole):
         return False
     if isinstance(value, dict) or np.ravel(value).dtype.kind == "V":
         return says(_CORE)
-    given = numbers(value)
+    given, is_counts = numbers(value), _may_be_counts(variable) and _is_field(variable)
     if not given.size:
         text = (value.decode() if isinstance(value, bytes) else str(value)).strip().lower()
         is_rule = says(_RULE) and _may_be_counts(variable) and re.search(r"\d|\blog", text)
+        is_prose = re.search(_PROSE, text) or (says("factor$") and re.match(r"[-+.\[( ]*\d", text))
+        if is_prose and is_counts and "scale_factor" not in used and not says("history"):
+            return True
         if is_whole:
             return is_rule and text.startswith("log")
         return is_rule or (says(_CORE) and re.match(r"[-+.\[( ]*\d", text))
-    if says(_PACKING):
+    is_open = is_counts and not is_whole and name[0] != "_"
+    if says(_PACKING) or (is_open and says(_STEP)):
         if says("decimal|binary|exponent|power"):
             return given.any()
         if says(r"offset|intercept|bias|zero|\b(off|offs|ofs)\b"):
             return not ((given == 0) | repeats("add_offset")).all()
         return not ((given == 1) | repeats("scale_factor")).all()
-    if is_whole or not (_may_be_counts(variable) and _is_field(variable)) or name[0] == "_" or says(_HARMLESS):
+    if not is_open or says(_HARMLESS) or ("scale_factor" in used and says("resolution|precision")):
         return False
     odd = np.isfinite(given) if given.dtype.kind == "f" else np.isin(given, 10 ** np.arange(1, 19))
     return (odd & (given != 0) & (given != 1) & ~repeats("scale_factor") & ~repeats("add_offset")).any()
@@ -89,7 +99,9 @@ def _speaks_of(variable, name):
     own, words = _words(variable.name), _words(name)
     names_it = own and set(own) <= set(words)
     rest = [word for word in words if not (names_it and word in own)]
-    return (names_it or _may_be_counts(variable)) and set(rest) <= _PLAIN and re.search(_CORE, " ".join(rest))
+    return (
+        (names_it or _may_be_counts(variable)) and set(rest) <= _PLAIN and re.search(_CORE + "|factor", " ".join(rest))
+    )
 
 
 def _may_be_counts(variable):

@@ -2,9 +2,13 @@
 
 import re
 
-from ..calendars import unit_milliseconds
+import numpy as np
+
+from ..calendars import STANDARD, unit_milliseconds
 from ..errors import require
-from .signs import OBSERVING, WITHIN, is_elapsed, is_of_making, says, text_of, variable_may_be_time
+from .attribute_dates import is_outside
+from .signs import OBSERVING, WITHIN, is_elapsed, is_of_making, plain, says, strings_of, text_of, variable_may_be_time
+from .values import decode
 
 _START = "ref(erence|time|date)?|init[a-z]*|base(time|date)?|start(time)?|analysis|run(time)?|issu[a-z]*|cycle|epoch"
 _EDGE = "start|begin(ning)?|end|stop|first|last|bounds?|bnds"
@@ -36,12 +40,32 @@ class Rivals:
             elif is_number and unit_milliseconds(other.text("units")):
                 is_rival = self.is_elapsed and self._may_be_added(other) and self.finder.differs(self.times, other)
             else:
-                is_rival = self.is_elapsed and self._may_be_time_in_other_terms(other)
+                is_rival = self.is_elapsed and (
+                    self._may_be_time_in_other_terms(other) or self._gives_other_dates(other)
+                )
             require(not is_rival, f"{other.name} may give the cells' time")
-        for attributes in [global_attributes, *(v.attributes for v in self.data)] if self.is_start else ():
+        is_in_doubt = self.is_start or (self.is_elapsed and not self.is_valid)
+        for attributes in [global_attributes, *(v.attributes for v in self.data)] if is_in_doubt else ():
             for name, value in attributes.items():
                 is_lead = says(name, _LEAD) and not says(name, _START) and re.match(r"\+?0*[1-9]", text_of(value))
-                require(not is_lead and not (says(name, _VALID) and says(name, WITHIN)), f"{name} may give the time")
+                is_lead = is_lead and (self.is_start or says(name, "lead(time)?|f?hours?|fhr"))
+                is_valid = says(name, _VALID) and says(name, WITHIN) and (self.is_start or self._is_far(text_of(value)))
+                require(not is_lead and not is_valid, f"{name} may give the time")
+        for name, value in self.first.attributes.items():
+            if re.fullmatch("(time)?zone|tz|(utc|gmt)offset", plain(name)):
+                require(re.fullmatch("(?i)(etc/)?(utc?|gmt|z)?[-+0:. ]*", text_of(value)), "the time may be local")
+
+    def _gives_other_dates(self, other):
+        if not says(other.name, OBSERVING) or self._is_per_cell(other) or says(other, _EDGE):
+            return False
+        if other.dtype.kind not in "iuf":
+            return any(map(self._is_far, strings_of(other)))
+        is_named = len(other.dimensions) < 2 and says(other.name, WITHIN)
+        return is_named and any(self._is_far(f"{each:.0f}") for each in decode(other).ravel())
+
+    def _is_far(self, text):
+        span = np.nanmin(self.times.milliseconds), np.nanmax(self.times.milliseconds)
+        return len(self.times.dimensions) < 2 and self.times.calendar == STANDARD and is_outside(text, *span)
 
     def _may_serve(self, other):
         own, group = _own_dimensions(other), other.path.removesuffix(other.name)
@@ -49,13 +73,15 @@ class Rivals:
         return (
             is_related
             and other not in [*self.times.sources, self.times.offsets]
-            and not is_of_making(other.name)
+            and (not is_of_making(other.name) or _is_declared(other) or self._is_listed(other))
             and all(name in self.sizes or other.load().shape[axis] == 1 for axis, name in enumerate(own))
         )
 
     def _may_replace(self, other):
         own, is_listed = self._varying(other.dimensions), self._is_listed(other)
-        if own < self.chosen or other.text("standard_name") == "forecast_reference_time":
+        if own < self.chosen:
+            return is_listed and says(other, _VALID) and not self.is_valid
+        if other.text("standard_name") == "forecast_reference_time":
             return False
         if self._is_per_cell(other) and not is_listed and not _is_declared(other):
             return not self.finder.has_axes and not self.chosen
@@ -86,7 +112,8 @@ class Rivals:
             )
         if not self._varying(other.dimensions) <= self.chosen or self.is_start or (is_listed and says(other, _OFFSET)):
             return True
-        return not self.is_valid and (is_listed or is_offset or other.dimensions == (other.name,))
+        is_length = says(other, "length|duration|width|weights?|month")
+        return not self.is_valid and ((is_listed and not is_length) or is_offset or other.dimensions == (other.name,))
 
     def _may_be_time_in_other_terms(self, other):
         def may_be_time():
@@ -100,7 +127,8 @@ class Rivals:
             return (other.dimensions == (other.name,) and says(other.name, _LEAD)) or (is_meant and may_be_time())
         if self.is_start:
             return not says(other, _START) and not is_per_cell and (says(other, _LEAD) or may_be_time())
-        return not self.is_valid and says(other, OBSERVING) and may_be_time()
+        is_lead = self._is_listed(other) and other.dtype.kind in "iuf" and says(other.name, _LEAD)
+        return not self.is_valid and (is_lead or (says(other, OBSERVING) and may_be_time()))
 
     def _is_listed(self, other):
         return any(other.name == name.rsplit("/")[-1] for v in self.data for name in v.text("coordinates").split())

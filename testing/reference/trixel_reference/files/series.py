@@ -29,7 +29,7 @@ _SPELLINGS = dict.fromkeys(["hpa", "mb", "mbar", "millibar", "millibars"], "hPa"
 _SPELLINGS |= dict.fromkeys(["meter", "meters", "metre", "metres"], "m")
 _LEVEL_WORDS = (
     "[pmz]?lev(el)?s?|lvl|z|layers?|heights?|altitudes?|depths?|pres(sure)?s?|isobaric|sigma|hybrid|theta|vertical"
-    "|bands?|channels?|wavelengths?|members?"
+    "|isentrop[a-z]*|bands?|channels?|wavelengths?|members?"
 )
 _NO_LEVEL = "processing|product|data|quality|confidence|compression|deflate|min|max|minimum|maximum|mean|range|bits?"
 _NO_LEVEL += "|average|std|deviation|total|distance|radius|sun|solar|satellite|spacecraft|platform"
@@ -78,7 +78,8 @@ def other_levels(variable, others, further, steps, global_attributes, *, is_swat
                 found.add((name, other.text("standard_name") or other.name, _level_values(other, steps)))
     for other in () if is_swath else filter(_may_be_level, others):
         is_of_steps = other.dimensions and set(other.dimensions) <= set(steps)
-        if other.dtype.kind in "iuf" and (other.name in listed if is_of_steps else not other.dimensions):
+        is_meant = other.name in listed or re.fullmatch("(?i)p?lev(el)?", other.name)
+        if other.dtype.kind in "iuf" and (is_meant if is_of_steps else not other.dimensions):
             found.add((other.text("standard_name") or other.name, _level_values(other, steps)))
     for name, value in [*({} if is_swath else global_attributes).items(), *variable.attributes.items()]:
         takes_text = name in variable.attributes or re.fullmatch(_LEVEL_WORDS, name.lower())
@@ -88,6 +89,8 @@ def other_levels(variable, others, further, steps, global_attributes, *, is_swat
             and re.match("." if takes_text else r"-?\d", text_of(value))
         ):
             found.add((name, _rounded(numbers_of(value)) or text_of(value)))
+    if pressures := re.findall(r"(?i)(\d+(?:\.\d+)?)[- ]?(?:hpa|mb|mbar)\b", variable.text("long_name")):
+        found.add(("long_name", *pressures))
     return found
 
 

@@ -19,8 +19,9 @@ _MAKING = (
     "|releas|writ|download|access|conver[ts]"
 )
 _CITES = (
-    "references?$|citation|licen[cs]e|copyright|acknowledg|doi$|url$|link$|contact|convention|vocabulary|^table"
+    "citation|licen[cs]e|copyright|acknowledg|doi$|url$|link$|contact|convention|vocabulary|^table"
     "|tracking|uuid|checksum|md5|commit|software|^(nco|cd[oi]|gdal)$|^ncproperties|^branch|^parent|^associatedfiles"
+    "|^(dimension|reference)list$|^netcdf4"
 )
 _MEASURES = (
     "fill|missing|nodata|range$|^valid(min|max)|scale|offset|^flag|chunk|size|count|col(umn)?s$|rows$|lines$|samples$"
@@ -33,9 +34,17 @@ _NAMED = (
     "(?<![a-z])(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?"
     "|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)(?![a-z])"
 )
+_FOREIGN = r"(?:jan|ene|gen|f[eé][bv]|m[aä][agiry]|a[bpv]r|ju[iln]|giu|lug|a[gou][goû]|se[pt]|o[cktu]t|nov|d[eéi][cz])"
+_TWO_DIGIT_DAY = r"(?:0[1-9]|[12]\d|3[01])"
+_YEAR_IN_TITLE = (
+    rf"(?i)\b(?:(?:for|in|(?<!datum )of|during|year|djf|mam|jja|son|winter|spring|summer|autumn) |{_YEAR} ?(?:-|to) ?)"
+    rf"{_YEAR}\b(?! ?(?:k?m|met\w+|dbar)\b)"
+)
 _DAY = r"\d\d?(?:st|nd|rd|th)?"
 _SHAPES = [
     _PACKED,
+    rf"{_YEAR}(?:_{_MONTH}|年\d\d?)",
+    rf"\d\d?\.? (?:de )?{_FOREIGN}[^\W\d_]{{0,7}} (?:de )?{_YEAR}",
     rf"{_YEAR}[-/._ ]\d\d?[-/._ ]\d\d?",
     rf"{_YEAR}[-/](?:{_MONTH}|[0-3]\d\d|W\d\d|Q[1-4])",
     rf"\d\d?[-/._ ]\d\d?[-/._ ]{_YEAR}",
@@ -45,7 +54,7 @@ _SHAPES = [
     rf"{_YEAR}[-/. ]?{_NAMED}",
 ]
 _AFTER_MAKING = (
-    "(?i)(creat|modifi|generat|updat|releas|revis|access|download|publish|produc|process|retriev|writt)(ed|en|ion)"
+    "(?i)(creat|modifi|generat|updat|releas|revis|access|download|publish|produc|process|writt)(ed|en|ion)"
     r"( (by|with|using) .*\b(on|at))?\W*((on|at|in|date)\W*)?((mon|tue|wed|thu|fri|sat|sun)[a-z]*\W*)?$"
 )
 
@@ -62,7 +71,7 @@ def says(names, pattern):
 
 
 def is_of_making(name):
-    return re.search(_MAKING, plain(name)) and not says(name, OBSERVING)
+    return re.search(_MAKING, plain(name)) and not says(name, OBSERVING + "|day|for|run|period")
 
 
 def text_of(value):
@@ -86,8 +95,11 @@ def strings_of(variable):
 
 def attribute_may_be_date(name, value):
     key, text = plain(name), text_of(value)
-    if is_of_making(name) or (re.search(_CITES, key) and not says(name, OBSERVING)):
+    is_literature = re.search("references?$", key) and not says(name, WITHIN) and re.search("[A-Za-z]{4}", text)
+    if is_of_making(name) or ((is_literature or re.search(_CITES, key)) and not says(name, OBSERVING)):
         return False
+    if re.search("title$|^longname$", key) and _has(_YEAR_IN_TITLE, text):
+        return True
     if says(name, _ABOUT_TIME) and re.search(rf"(?i)\d|^{_NAMED}$", text):
         return True
     if re.search(_PERIOD, key) and re.search(rf"(?<![\d.])({_YEAR}|1\d{{9}})", text):
@@ -111,6 +123,7 @@ def variable_may_be_time(variable, cell_dimensions, has_axes):
         return _holds_dates(variable)
     units = variable.text("units")
     is_marked = says(variable, _ABOUT_TIME) or says(units, _ABOUT_TIME) or "calendar" in variable.attributes
+    is_marked = is_marked or has_date(units) or variable.dimensions == (variable.name,) == ("t",)
     return is_marked or unit_milliseconds(units) or is_elapsed(variable) or _holds_dates(variable)
 
 
@@ -127,7 +140,11 @@ def is_map_of_dates(variable, cell_dimensions):
 def _holds_dates(variable):
     if variable.dtype.kind not in "iuf":
         return any(has_date(text) or re.fullmatch(_YEAR, text) for text in strings_of(variable))
-    if variable.text("units") not in ("", "1") or "grid_mapping_name" in variable.attributes or variable.refusal:
+    if (
+        not re.fullmatch("(?i)|1|-|none|n/a", variable.text("units"))
+        or "grid_mapping_name" in variable.attributes
+        or variable.refusal
+    ):
         return False
     values = decode(variable).ravel()
     given = values[np.isfinite(values)].tolist() if values.size <= 1 << 16 else []
@@ -140,5 +157,15 @@ def _is_date(number):
 
 
 def has_date(text):
-    dates = re.finditer(rf"(?i)(?<!\d)(?<!\d\.)(?:{'|'.join(_SHAPES)})(?!\d)", text)
+    is_short = re.fullmatch(rf"{_TWO_DIGIT_DAY}[-.]{_MONTH}[-.]\d\d|\d\d[-./]{_MONTH}[-./]{_TWO_DIGIT_DAY}", text)
+    return is_short or _has(rf"(?i)(?<!\d)(?<!\d\.)(?:{'|'.join(_SHAPES)})(?!\d)", text)
+
+
+def file_name_has_date(name):
+    starts_with_one = re.match(rf"\d\d{_MONTH}{_TWO_DIGIT_DAY}(\d\d)?[-_.]", name)
+    return starts_with_one or has_date(re.sub(r"(?i)(?<![a-z])[cv]\d+", "", name))
+
+
+def _has(pattern, text):
+    dates = re.finditer(pattern, text)
     return any(not re.search(_AFTER_MAKING, text[max(0, date.start() - 80) : date.start()]) for date in dates)

@@ -12,7 +12,7 @@ from .attribute_dates import TIME_WORDS
 from .coordinates import named, without_bounds
 from .leap_seconds import words
 from .rivals import Rivals
-from .signs import OBSERVING, WITHIN, has_date, is_map_of_dates, plain, says, variable_may_be_time
+from .signs import OBSERVING, WITHIN, file_name_has_date, has_date, is_map_of_dates, plain, says, variable_may_be_time
 from .values import decode
 
 _OFFSET_NAMES = {"sstdtime", "dtime", "deltatime", "timeoffset"}
@@ -62,6 +62,7 @@ class TimeFinder:
             require(periods != {None}, "no attribute gives the time")
         else:
             self._require_no_other_time(groups, data, *periods)
+            require(periods != {None} or not file_name_has_date(path.name), "the file's name has a date")
         if periods == {None}:
             return None
         start, end = periods.pop()

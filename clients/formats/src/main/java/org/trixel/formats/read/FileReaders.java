@@ -37,6 +37,13 @@ public final class FileReaders {
         return FileSource.open(file, ReadOptions.of(options), variables, CACHE_BYTES);
     }
 
+    /** The reason for each variable, by its path, that {@link #open} passes over if none are named. */
+    public static Map<String, String> leftOut(Path file, Map<String, String> options) {
+        try (var source = FileSource.open(file, ReadOptions.of(options), List.of(), CACHE_BYTES)) {
+            return source.cells().sources().leftOut();
+        }
+    }
+
     /** Says how {@link #open} would understand a file if no variables were named. */
     public static Inspection inspect(Path file, Map<String, String> options) {
         try (var source = FileSource.open(file, ReadOptions.of(options), List.of(), CACHE_BYTES)) {

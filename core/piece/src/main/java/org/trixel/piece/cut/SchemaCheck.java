@@ -21,6 +21,9 @@ import org.trixel.model.error.TrixelException;
  * names the difference.
  */
 record SchemaCheck(Dataset dataset, CellSource source) {
+    private static final String LEVELS_HINT =
+            ". A dataset that is created with --ignore-levels passes over what only looks like a level";
+
     void run() {
         Schema wanted = dataset.schema();
         Schema found = source.schema();
@@ -81,7 +84,7 @@ record SchemaCheck(Dataset dataset, CellSource source) {
             throw mismatch(verb, describe(found.dimensions()), describe(wanted.dimensions()));
         }
         if (!wanted.scalars().equals(found.scalars())) {
-            throw mismatch(verb, describeScalars(found), describeScalars(wanted));
+            throw mismatch(verb, describeScalars(found), describeScalars(wanted) + LEVELS_HINT);
         }
         if (wanted.sampling().contradicts(found.sampling())) {
             throw mismatch(

@@ -75,6 +75,10 @@ public final class DatasetCommand {
                 client.createDataset(dataset, halo.force);
                 return DatasetView.ofEmpty(dataset);
             });
+            if (variables.isEmpty()) {
+                FileReaders.leftOut(like, reader.toMap())
+                        .forEach((path, reason) -> terminal().note("Left out %s: %s".formatted(path, reason)));
+            }
             terminal().answer(view, view::describe);
         }
     }

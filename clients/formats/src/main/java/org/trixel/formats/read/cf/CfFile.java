@@ -66,7 +66,7 @@ public final class CfFile {
                 ? VariableSelection.ofAllUsable(directory, finder)
                 : VariableSelection.of(variables, directory, finder);
         frame = selection.frame();
-        var fileDate = new FileDate(directory, file.groupAttributes().get(), cache);
+        var fileDate = new FileDate(granule, directory, file.groupAttributes().get(), cache);
         Optional<TimeCoverage> coverage = hints.datedByAttributes()
                 ? Optional.of(fileDate.statedCoverageOf(selection))
                 : frame.time().isPresent() || hints.timeless() ? Optional.empty() : fileDate.coverageOf(selection);

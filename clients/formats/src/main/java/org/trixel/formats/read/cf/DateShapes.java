@@ -14,6 +14,10 @@ final class DateShapes {
     private static final String DAY = "(?:0[1-9]|[12]\\d|3[01])";
     private static final String MONTH_NAME = "(?<![a-z])(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?"
             + "|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)(?![a-z])";
+    /** The first letters of the months in the other languages of western Europe. */
+    private static final String FOREIGN_MONTH =
+            "(?:jan|ene|gen|f[eé][bv]|m[aä][agiry]|a[bpv]r|ju[iln]|giu|lug|a[gou][goû]|se[pt]|o[cktu]t|nov|d[eéi][cz])\\p{L}{0,7}";
+
     private static final String PACKED = YEAR + "(?:" + MONTH + DAY + "(?:\\d\\d){0,3}|[0-2]\\d\\d|3[0-6]\\d)";
 
     private static final Pattern IN_TEXT = Pattern.compile("(?i)(?<!\\d)(?<!\\d\\.)(?:"
@@ -21,6 +25,8 @@ final class DateShapes {
                     "|",
                     PACKED,
                     YEAR + "[-/._ ]\\d\\d?[-/._ ]\\d\\d?",
+                    YEAR + "(?:_" + MONTH + "|年\\d\\d?)",
+                    "\\d\\d?\\.? (?:de )?" + FOREIGN_MONTH + " (?:de )?" + YEAR,
                     YEAR + "[-/](?:" + MONTH + "|[0-3]\\d\\d|W\\d\\d|Q[1-4])",
                     "\\d\\d?[-/._ ]\\d\\d?[-/._ ]" + YEAR,
                     "\\d\\d?/(?:\\d\\d?/\\d\\d|" + YEAR + ")",
@@ -30,12 +36,24 @@ final class DateShapes {
                     YEAR + "[-/. ]?" + MONTH_NAME)
             + ")(?!\\d)");
 
+    /** Within a sentence, these would as often be a version. */
+    private static final Pattern WITHOUT_CENTURY =
+            Pattern.compile(DAY + "[-.]" + MONTH + "[-.]\\d\\d|\\d\\d[-./]" + MONTH + "[-./]" + DAY);
+
+    private static final Pattern YEAR_IN_TITLE = Pattern.compile(
+            "(?i)(?:(?<=\\b(?:for|in|(?<!datum )of|during|year" + "|djf|mam|jja|son|winter|spring|summer|autumn) )|\\b"
+                    + YEAR + " ?(?:-|to) ?)" + YEAR + "\\b(?! ?(?:k?m|met\\w+|dbar)\\b)");
+    private static final Pattern STARTS_FILE_NAME = Pattern.compile("\\d\\d" + MONTH + DAY + "(?:\\d\\d)?[-_.].*");
+
+    /** As in {@code mask_c20200115.nc}, which was created then, or is of that version. */
+    private static final Pattern FILE_STAMP = Pattern.compile("(?i)(?<![a-z])[cv]\\d+");
+
     /** Also a year alone, with its month, or with a fraction; a Julian day; and seconds or milliseconds since 1970. */
     private static final Pattern NUMBER =
             Pattern.compile("(?:" + PACKED + "|" + YEAR + MONTH + "?|24[0-7]\\d{4}|1\\d{9}(?:\\d{3})?)(?:\\.\\d+)?");
 
     private static final Pattern AFTER_MAKING = Pattern.compile(
-            "(?i)(?:creat|modifi|generat|updat|releas|revis|access|download|publish|produc|process|retriev|writt)"
+            "(?i)(?:creat|modifi|generat|updat|releas|revis|access|download|publish|produc|process|writt)"
                     + "(?:ed|en|ion)(?: (?:by|with|using) .*\\b(?:on|at))?\\W*(?:(?:on|at|in|date)\\W*)?(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\\W*)?$");
     private static final int LOOK_BACK = 80;
 
@@ -43,7 +61,21 @@ final class DateShapes {
 
     /** Anywhere in the text, but not as in "created on 1 May 2020". */
     static boolean areIn(String text) {
-        return IN_TEXT.matcher(text).results().anyMatch(date -> !followsMaking(date, text));
+        return areIn(text, IN_TEXT) || WITHOUT_CENTURY.matcher(text).matches();
+    }
+
+    /** As in "Rain of 2020", and not in "GEBCO_2023" or "Smith 1997". */
+    static boolean areInTitle(String title) {
+        return areIn(title, YEAR_IN_TITLE);
+    }
+
+    static boolean areInFileName(String name) {
+        return areIn(FILE_STAMP.matcher(name).replaceAll(""))
+                || STARTS_FILE_NAME.matcher(name).matches();
+    }
+
+    private static boolean areIn(String text, Pattern dates) {
+        return dates.matcher(text).results().anyMatch(date -> !followsMaking(date, text));
     }
 
     static boolean isMonth(String text) {

@@ -20,10 +20,10 @@ import org.trixel.model.cells.LayerValues;
 record DateSigns(ArrayDirectory directory, CoordinateFrame frame, ChunkCache cache) {
     private static final int MAX_VALUES_READ = 1 << 16;
 
-    /** Attributes that cite documents or software, or the run that a model's began from. */
-    private static final Pattern CITES = Pattern.compile("references?$|citation|licen[cs]e|copyright|acknowledg|doi$"
+    /** Attributes that cite documents or software, or the run that a model's began from; and HDF5's own, of addresses. */
+    private static final Pattern CITES = Pattern.compile("citation|licen[cs]e|copyright|acknowledg|doi$"
             + "|url$|link$|contact|convention|vocabulary|^table|tracking|uuid|checksum|md5|commit|software|^(nco|cd[oi]|gdal)$"
-            + "|^ncproperties|^branch|^parent|^associatedfiles");
+            + "|^ncproperties|^branch|^parent|^associatedfiles|^(dimension|reference)list$|^netcdf4");
 
     /** Attributes whose numbers are values, sizes or places, and may resemble a date by chance. */
     private static final Pattern MEASURES = Pattern.compile("fill|missing|nodata|range$|^valid(min|max)|scale|offset"
@@ -44,10 +44,16 @@ record DateSigns(ArrayDirectory directory, CoordinateFrame frame, ChunkCache cac
 
     private static boolean mayBeDate(String name, ArrayAttributes attributes) {
         String key = TimeWords.joined(name);
-        if (TimeWords.areOfMaking(name) || (CITES.matcher(key).find() && !TimeWords.areOfObserving(name))) {
+        String text = attributes.text(name);
+        boolean isLiterature =
+                key.matches(".*references?") && !TimeWords.areWithin(name) && text.matches("(?s).*[A-Za-z]{4}.*");
+        boolean cites = isLiterature || CITES.matcher(key).find();
+        if (TimeWords.areOfMaking(name) || (cites && !TimeWords.areOfObserving(name))) {
             return false;
         }
-        String text = attributes.text(name);
+        if (key.matches(".*title|longname") && DateShapes.areInTitle(text)) {
+            return true;
+        }
         if (TimeWords.mayBeIn(name) && (text.chars().anyMatch(Character::isDigit) || DateShapes.isMonth(text))) {
             return true;
         }
@@ -79,6 +85,8 @@ record DateSigns(ArrayDirectory directory, CoordinateFrame frame, ChunkCache cac
         String units = array.attributes().text("units");
         return TimeWords.mayBeIn(TimeWords.namesOf(array) + " " + units)
                 || TimeUnits.isDuration(units)
+                || DateShapes.areIn(units)
+                || (array.isAxis() && array.name().equals("t"))
                 || isElapsed(array)
                 || array.attributes().has("calendar")
                 || holdsDates(array);
@@ -106,7 +114,8 @@ record DateSigns(ArrayDirectory directory, CoordinateFrame frame, ChunkCache cac
         return switch (array.content()) {
             case FileArray.Text text -> isDate(text.value().get());
             case FileArray.Labels labels -> labels.values().get().stream().anyMatch(DateSigns::isDate);
-            case FileArray.Numbers _ -> array.attributes().text("units").matches("1?") && areAllDates(array);
+            case FileArray.Numbers _ ->
+                array.attributes().text("units").matches("(?i)|1|-|none|n/a") && areAllDates(array);
             case FileArray.Opaque _ -> false;
         };
     }

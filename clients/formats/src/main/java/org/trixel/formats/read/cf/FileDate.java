@@ -22,7 +22,7 @@ import org.trixel.model.time.TimeRange;
  *
  * @param groups the attributes of each group
  */
-record FileDate(ArrayDirectory directory, Map<String, ArrayAttributes> groups, ChunkCache cache) {
+record FileDate(String fileName, ArrayDirectory directory, Map<String, ArrayAttributes> groups, ChunkCache cache) {
     static final String REMEDY = "Set the global attributes time_coverage_start and time_coverage_end to times like"
             + " 2020-01-31T00:00:00Z (`ncatted` can), or give --timeless if it holds at every time";
 
@@ -101,6 +101,9 @@ record FileDate(ArrayDirectory directory, Map<String, ArrayAttributes> groups, C
                 throw new UnreadableFile(
                         "%s has a time dimension, but nothing gives its time. %s", variable.path(), REMEDY);
             }
+        }
+        if (DateShapes.areInFileName(fileName)) {
+            throw new UnreadableFile("it has no time variable, but its name may say when it was observed. %s", REMEDY);
         }
     }
 

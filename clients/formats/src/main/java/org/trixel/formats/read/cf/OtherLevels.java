@@ -28,13 +28,15 @@ record OtherLevels(
     private static final String ANY_TEXT = "(?s).+";
     private static final String NUMBER_FIRST = "(?s)-?\\d.*";
     private static final int MAX_VALUES = 1 << 22;
-    private static final Pattern LEVEL = TimeWords.anyOf("[pmz]?lev(el)?s?|lvl|z|layers?|heights?|altitudes?|depths?"
-            + "|pres(sure)?s?|isobaric|sigma|hybrid|theta|vertical|bands?|channels?|wavelengths?|members?");
+    private static final Pattern LEVEL = TimeWords.anyOf(
+            "[pmz]?lev(el)?s?|lvl|z|layers?|heights?|altitudes?|depths?"
+                    + "|pres(sure)?s?|isobaric|isentrop[a-z]*|sigma|hybrid|theta|vertical|bands?|channels?|wavelengths?|members?");
     private static final Pattern NO_LEVEL = TimeWords.anyOf(
             "processing|product|data|quality|confidence|compression|deflate|min|max|minimum|maximum|mean|range|bits?"
                     + "|average|std|deviation|total|distance|radius|sun|solar|satellite|spacecraft|platform");
     private static final Pattern LEVEL_UNITS = Pattern.compile(
             "(?i)[hk]?pa|mb|[md]?bars?|millibars?|[kcn]?m|um" + "|(kilo|centi)?met(er|re)s?|ft|feet|[gm]hz");
+    private static final Pattern PRESSURE_IN_PROSE = Pattern.compile("(?i)(\\d+(?:\\.\\d+)?)[- ]?(?:hpa|mb|mbar)\\b");
     private static final Pattern INDEX_UNITS = Pattern.compile("(?i)|1|-|none|n/a|(level|layer|index|count|number)s?");
 
     /** @param known the scalar coordinates that the variable has already */
@@ -59,6 +61,14 @@ record OtherLevels(
             addAttributes(global, NUMBER_FIRST, found);
         }
         addAttributes(variable.attributes(), ANY_TEXT, found);
+        String pressures = PRESSURE_IN_PROSE
+                .matcher(variable.attributes().text("long_name"))
+                .results()
+                .map(pressure -> pressure.group(1) + " hPa")
+                .collect(Collectors.joining(", "));
+        if (!pressures.isEmpty()) {
+            found.add(new ScalarCoordinate("long_name", LongText.abbreviated(pressures)));
+        }
         return found;
     }
 
@@ -103,7 +113,7 @@ record OtherLevels(
                 !array.dimensions().isEmpty() && frame.timeDimensions().containsAll(array.dimensions());
         boolean isScalar = array.hasOneElement() && Collections.disjoint(array.dimensions(), variable.dimensions());
         return (isOfSteps
-                        ? directory.lists(variable, array)
+                        ? directory.lists(variable, array) || array.name().matches("(?i)p?lev(el)?")
                         : isScalar && !isMeasured(array) && !isOfOthers(array, variable))
                 && variable.group().startsWith(array.group())
                 && !frame.isPosition(array)

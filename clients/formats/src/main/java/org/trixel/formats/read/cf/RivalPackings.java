@@ -33,13 +33,24 @@ final class RivalPackings {
 
     /** These speak of something else, even where they speak of a scale. */
     private static final Pattern OTHER_SUBJECT = Pattern.compile("^(grib|orig )|missing|fill|nodata|undetect"
+            + "|^node offset$|downscal|\\b(valid|actual) (range|min|max)"
             + "|\\b(bad|err|error|uncertainty|nt|time|utc|display|plot|colou?r|colorbar|map|projection)\\b");
 
     private static final Pattern HARMLESS_NAME = Pattern.compile("valid|range|dimension|chunk|version|flag|level|height"
             + "|depth|altitude|elevation|pressure|wave|freq|spatial|sampling|digit|threshold|accuracy|percent|angle|radius"
             + "|\\b([av]?(min|max)(imum)?|mean|average|median|std|stddev|deviation|count|number|num|id|code|table|index"
             + "|size|length|lat|latitude|lon|longitude|lev|grid|band|channel|member|date|year|month|day|hours?|period"
-            + "|interval|units?|name|title|comment|description|no data)\\b");
+            + "|interval|units?|name|title|comment|description|no data|res|transform|cutoff|tolerance)\\b");
+
+    /** Beside counts these are suspect whatever their type, and whatever else the name says. */
+    private static final Pattern STEP_NAME = Pattern.compile(
+            "\\b(quantum|increment|exponent|decimals|step size|per (count|dn|bit)|zero (level|point)|unit value)\\b");
+
+    /** As a comment may have it: "divide by 10", "scaled by 100" or "stored * 0.01". */
+    private static final Pattern RULE_IN_PROSE =
+            Pattern.compile("(?i)\\b(?:(?:multipl|divid|scal)\\w* (?:\\w+ ){0,3}(?:by|with)"
+                    + "|scal\\w*[ _]factor(?: of| is)?|(?:stored|raw|dn|count|value)s? ?[*/])[ :=]*(?:a factor of )?(?!1(?:\\.0*)?(?![\\d.e]))\\.?\\d"
+                    + "|\\d ?\\* ?(?:stored|raw|dn|count|value)");
 
     /** Outside an array's own attributes, a name must have only these words, beside the array's name. */
     private static final Set<String> PLAIN_WORDS = Set.of(
@@ -55,6 +66,9 @@ final class RivalPackings {
             "gain",
             "multiplier",
             "divisor",
+            "divide",
+            "multiply",
+            "packing",
             "data",
             "value");
 
@@ -149,19 +163,30 @@ final class RivalPackings {
             boolean isRule = RULE_NAME.matcher(words).find()
                     && mayBeCounts
                     && RULE_TEXT.matcher(text).find();
-            return isWhole
-                    ? isRule && text.toLowerCase(Locale.ROOT).startsWith("log")
-                    : isRule
-                            || (CORE_NAME.matcher(words).find()
-                                    && NUMBER_TEXT.matcher(text).matches());
+            boolean isProse = mayBeCounts
+                    && isField
+                    && !used.has("scale_factor")
+                    && !words.contains("history")
+                    && (RULE_IN_PROSE.matcher(text).find()
+                            || (words.endsWith("factor")
+                                    && NUMBER_TEXT.matcher(text).matches()));
+            return isProse
+                    || (isWhole
+                            ? isRule && text.toLowerCase(Locale.ROOT).startsWith("log")
+                            : isRule
+                                    || (CORE_NAME.matcher(words).find()
+                                            && NUMBER_TEXT.matcher(text).matches()));
         }
         if (PACKING_NAME.matcher(words).find()) {
             return numbers.stream().anyMatch(number -> !changesNothing(words, number, used));
         }
-        return mayBeCounts
-                && isField
-                && !isWhole
-                && !name.startsWith("_")
+        if (!mayBeCounts || !isField || isWhole || name.startsWith("_")) {
+            return false;
+        }
+        if (STEP_NAME.matcher(words).find()) {
+            return numbers.stream().anyMatch(number -> !changesNothing(words, number, used));
+        }
+        return !(used.has("scale_factor") && words.matches(".*(resolution|precision).*"))
                 && !HARMLESS_NAME.matcher(words).find()
                 && numbers.stream().anyMatch(number -> looksLikePacking(number, used));
     }
@@ -201,7 +226,7 @@ final class RivalPackings {
         List<String> rest = namesIt ? words : wordsOf(name);
         return (namesIt || mayBeCounts)
                 && PLAIN_WORDS.containsAll(rest)
-                && CORE_NAME.matcher(String.join(" ", rest)).find();
+                && (CORE_NAME.matcher(String.join(" ", rest)).find() || rest.contains("factor"));
     }
 
     private static List<String> wordsOf(String name) {

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayDimension;
@@ -16,6 +19,7 @@ import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.cells.LayerValues;
+import org.trixel.model.time.Calendar;
 
 /**
  * Refuses a file in which something other than the time that {@link CoordinateFinder} chose may be the cells' time, or
@@ -33,7 +37,11 @@ final class RivalTimes {
     private static final Pattern VALID = TimeWords.anyOf("valid[a-z]*|verif[a-z]*|target");
     private static final Pattern LEAD =
             TimeWords.anyOf("lead(time)?|forecast[a-z]*|fcst|fc|fhr|fhour|frtime|horizon|tau|prediction");
+    private static final Pattern TIME_AHEAD = TimeWords.anyOf("lead(time)?|f?hours?|fhr");
     private static final Pattern OFFSET = TimeWords.anyOf("offsets?|delay|delta|elapsed|since|after|dtime|dt");
+    private static final Pattern LENGTH = TimeWords.anyOf("length|duration|width|weights?|month");
+    private static final Pattern ZONE = Pattern.compile("(time)?zone|tz|(utc|gmt)offset");
+    private static final Pattern IS_UTC = Pattern.compile("(?i)(etc/)?(utc?|gmt|z)?[-+0:. ]*");
 
     private final ArrayDirectory directory;
     private final CoordinateFrame frame;
@@ -60,9 +68,19 @@ final class RivalTimes {
                 check(array, served);
             }
         }
-        if (time instanceof TimeCoordinates.Elapsed && isStart()) {
+        if (time instanceof TimeCoordinates.Elapsed && (isStart() || !isValidTime())) {
             checkNoLeadIn(global);
-            variables.forEach(variable -> checkNoLeadIn(variable.attributes()));
+            for (FileArray variable : variables) {
+                checkNoLeadIn(variable.attributes());
+            }
+        }
+        for (String name : first.attributes().readableNames()) {
+            if (ZONE.matcher(TimeWords.joined(name)).matches()
+                    && !IS_UTC.matcher(first.attributes().text(name)).matches()) {
+                throw doubt(
+                        "that in the zone of its attribute " + name,
+                        "If so, end its units with the offset, like +10:00, and remove that");
+            }
         }
     }
 
@@ -78,7 +96,7 @@ final class RivalTimes {
                 && time.arrays().stream().noneMatch(array::isSameAs)
                 && !frame.isPosition(array)
                 && !directory.isBounds(array)
-                && !TimeWords.areOfMaking(array.name());
+                && (!TimeWords.areOfMaking(array.name()) || isDeclared(array) || directory.lists(variable, array));
     }
 
     private void check(FileArray array, List<FileArray> variables) throws IOException {
@@ -97,7 +115,7 @@ final class RivalTimes {
                             "that plus " + array.path(),
                             "If so, give `--time %s,%s`".formatted(first.path(), array.path()));
                 }
-            } else if (mayBeTimeInOtherTerms(array, isListed)) {
+            } else if (mayBeTimeInOtherTerms(array, isListed) || givesOtherDates(array)) {
                 throw doubt(
                         "given by " + array.path(),
                         "If so, make that numbers with units like 'hours since 2020-01-01', and name it with --time");
@@ -110,7 +128,7 @@ final class RivalTimes {
         Set<ArrayDimension> own = varying(array.dimensions());
         Set<ArrayDimension> chosen = varying(time.dimensions());
         if (chosen.containsAll(own) && !own.containsAll(chosen)) {
-            return false;
+            return isListed && says(array, VALID) && !isValidTime();
         }
         boolean isDeclared = CoordinateRole.standardName(array).equals("time");
         if (signs.isPerCell(array) && !isListed && !isDeclared) {
@@ -159,7 +177,8 @@ final class RivalTimes {
         if (!chosen.containsAll(varying(array.dimensions())) || isStart() || (isListed && says(array, OFFSET))) {
             return true;
         }
-        return !isValidTime() && (isListed || array.isAxis() || says(array, LEAD) || says(array, OFFSET));
+        return !isValidTime()
+                && ((isListed && !says(array, LENGTH)) || array.isAxis() || says(array, LEAD) || says(array, OFFSET));
     }
 
     /** As text, say, or as numbers like 20200131. These cannot be compared, so they need some sign of being meant. */
@@ -175,15 +194,62 @@ final class RivalTimes {
         if (isStart()) {
             return !says(array, START) && !signs.isPerCell(array) && (says(array, LEAD) || signs.mayBeTime(array));
         }
-        return !isValidTime() && TimeWords.areOfObserving(TimeWords.namesOf(array)) && signs.mayBeTime(array);
+        boolean isLead = isListed && array.holdsNumbers() && TimeWords.say(array.name(), LEAD);
+        return !isValidTime()
+                && (isLead || (TimeWords.areOfObserving(TimeWords.namesOf(array)) && signs.mayBeTime(array)));
     }
 
-    private void checkNoLeadIn(ArrayAttributes attributes) {
+    /** Even a time that is declared is in doubt beside a date of observation that it is far from. */
+    private boolean givesOtherDates(FileArray array) throws IOException {
+        if (!TimeWords.areOfObserving(array.name()) || signs.isPerCell(array) || says(array, EDGE)) {
+            return false;
+        }
+        return isFarFromAny(
+                switch (array.content()) {
+                    case FileArray.Text text -> List.of(text.value().get());
+                    case FileArray.Labels labels -> labels.values().get();
+                    case FileArray.Numbers _
+                    when array.dimensions().size() < 2 && TimeWords.areWithin(array.name()) -> {
+                        LayerValues values =
+                                PlaneReader.readAll(array, ArrayPlane.oneColumn(array.dimensions()), cache);
+                        yield IntStream.range(0, values.length())
+                                .mapToDouble(values::value)
+                                .filter(DateShapes::fit)
+                                .mapToObj(DateShapes::digitsOf)
+                                .toList();
+                    }
+                    case FileArray.Numbers _, FileArray.Opaque _ -> List.<String>of();
+                });
+    }
+
+    /** Whether one of the dates is a day or more outside the file's times. */
+    private boolean isFarFromAny(List<String> texts) throws IOException {
+        long[] dates = texts.stream()
+                .flatMapToLong(text -> DateText.parse(text.trim()).stream())
+                .toArray();
+        if (dates.length == 0 || time.dimensions().size() > 1 || time.calendar() != Calendar.STANDARD) {
+            return false;
+        }
+        ArrayPlane plane = ArrayPlane.oneColumn(time.dimensions());
+        LongSummaryStatistics span = LongStream.of(read(time, plane, 0, plane.rows()))
+                .filter(each -> each != TimeUnits.NONE)
+                .summaryStatistics();
+        return span.getCount() > 0
+                && LongStream.of(dates)
+                        .anyMatch(date -> date <= span.getMin() - Calendar.DAY_MILLIS
+                                || date >= span.getMax() + Calendar.DAY_MILLIS);
+    }
+
+    private void checkNoLeadIn(ArrayAttributes attributes) throws IOException {
         for (String name : attributes.readableNames()) {
             boolean isLead = TimeWords.say(name, LEAD)
+                    && (isStart() || TimeWords.say(name, TIME_AHEAD))
                     && !TimeWords.say(name, START)
                     && attributes.text(name).matches("(?s)\\+?0*[1-9].*");
-            if (isLead || (TimeWords.say(name, VALID) && TimeWords.areWithin(name))) {
+            boolean isValid = TimeWords.say(name, VALID)
+                    && TimeWords.areWithin(name)
+                    && (isStart() || isFarFromAny(List.of(attributes.text(name))));
+            if (isLead || isValid) {
                 throw doubt(
                         "given by the attribute " + name,
                         "If so, add a variable with units like 'hours since 2020-01-01', and name it with --time");

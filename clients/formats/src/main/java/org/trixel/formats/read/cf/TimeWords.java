@@ -29,6 +29,9 @@ final class TimeWords {
     private static final Pattern OF_MAKING = Pattern.compile("creat|modif|process|produc(ed|tion)|generat|issued"
             + "|histor(?!ic)|version|update|revis|build|compil|publi|releas|writ|download|access|conver[ts]");
 
+    /** As in {@code processed_day}: what was processed, rather than when. */
+    private static final Pattern OF_WHAT_WAS_MADE = anyOf("day|for|run|period");
+
     private TimeWords() {}
 
     /** For {@link #say}. */
@@ -69,7 +72,7 @@ final class TimeWords {
 
     /** Whether it speaks of how the file came to be, as {@code date_created} does, and not of the data. */
     static boolean areOfMaking(String name) {
-        return OF_MAKING.matcher(joined(name)).find() && !areOfObserving(name);
+        return OF_MAKING.matcher(joined(name)).find() && !areOfObserving(name) && !say(name, OF_WHAT_WAS_MADE);
     }
 
     /** In lower case. */

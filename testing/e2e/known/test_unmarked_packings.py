@@ -1,0 +1,28 @@
+"""A packing or a date that looks like something else is not noticed."""
+
+import netCDF4
+import numpy as np
+
+from harness.cluster import trixel
+from harness.files import Stored, write_grid
+from harness.known import known_bug, promise
+
+
+@known_bug("B20")
+def test_counts_that_span_a_stated_range_are_not_taken_for_values(tmp_path):
+    counts = Stored(np.uint8([[[0, 50, 100], [150, 200, 255]]]), {"units": "K", "data_min": 200.0, "data_max": 330.0})
+    answer = trixel("inspect", write_grid(tmp_path / "a.nc", [1, 2], [3, 4, 5], [0], {"t": counts}))
+    promise("packing" in answer.stderr, answer.stdout)
+
+
+@known_bug("B21")
+def test_a_day_that_only_the_history_names_is_not_timeless(tmp_path):
+    with netCDF4.Dataset(tmp_path / "a.nc", "w") as file:
+        file.history = "selected the step of 2020-01-15, and dropped its coordinate"
+        for name, units in {"lat": "degrees_north", "lon": "degrees_east"}.items():
+            file.createDimension(name, 2)
+            file.createVariable(name, "f8", (name,))[:] = [1, 2]
+            file[name].units = units
+        file.createVariable("rain", "f4", ("lat", "lon"))[:] = 1
+    answer = trixel("inspect", tmp_path / "a.nc")
+    promise("--timeless" in answer.stderr, answer.stdout)
