@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import org.trixel.catalog.peer.CatalogLineage;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.placement.InitialVoters;
@@ -155,10 +154,9 @@ final class CatalogBootstrap {
     }
 
     private void checkSameBootstrap(Collection<Description> answers) {
-        String origin = CatalogLineage.origin(node.identity().bootstrap().orElseThrow());
         long strangers = answers.stream()
-                .map(Description::getOrigin)
-                .filter(id -> !id.isEmpty() && !id.equals(origin))
+                .map(Description::getBootstrapId)
+                .filter(id -> !id.isEmpty() && !id.equals(node.identity().bootstrapId()))
                 .count();
         if (2 * strangers > node.voters().size()) {
             throw new TrixelException(

@@ -3,7 +3,6 @@ package org.trixel.catalog.membership;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +13,6 @@ import org.trixel.catalog.peer.CatalogLineage;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.CommandWriter;
-import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.SurvivingLogs;
@@ -28,7 +26,6 @@ import org.trixel.catalog.v1.Standing;
 import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.v1.RecoverReply;
@@ -90,7 +87,10 @@ public final class RecoveryCoordinator {
         return RecoverReply.newBuilder()
                 .setVersion(kept)
                 .setNextVersion(VersionGaps.after(head, kept))
-                .addAllVoters(node.voters().stream().map(Member::name).toList())
+                .addAllVoters(node.replica().view().seats().stream()
+                        .filter(seat -> !RecoveredSeats.isVacant(seat))
+                        .map(VoterSeat::node)
+                        .toList())
                 .build();
     }
 
@@ -138,10 +138,19 @@ public final class RecoveryCoordinator {
         }
 
         LogEnd kept = mostAdvanced(fenced.values());
+        List<VoterSeat> seats = RecoveredSeats.choose(
+                node.federation(),
+                node.replica().view().seatPlan(),
+                Maps.transformValues(
+                        Maps.filterValues(fenced, Standing::hasBootstrap),
+                        answer -> VoterSeat.parse(answer.getNewSeat())));
+        if (seats.isEmpty()) {
+            throw unfinished("no member of the federation answers");
+        }
         return own.toBuilder()
                 .setId(UUID.randomUUID().toString())
                 .clearSeats()
-                .addAllSeats(chooseSeats(Maps.filterValues(fenced, Standing::hasBootstrap)))
+                .addAllSeats(seats.stream().map(VoterSeat::id).toList())
                 .setRecovery(Recovery.newBuilder()
                         .setOrigin(survey.getOrigin())
                         .setNumber(number)
@@ -183,30 +192,6 @@ public final class RecoveryCoordinator {
                 .map(Standing::getEnd)
                 .max(SurvivingLogs::compare)
                 .orElseThrow(() -> unfinished("no node that answers has any of the catalog's log"));
-    }
-
-    /** As many as the seat plan has room for, so that the catalog is as strong as it can be from its first write. */
-    private List<String> chooseSeats(Map<Member, Standing> fenced) {
-        Federation federation = node.federation();
-        SeatPlan plan = node.replica().view().seatPlan();
-        List<Member> voters = node.voters();
-        List<Member> candidates = federation.members().stream()
-                .filter(fenced::containsKey)
-                .sorted(Comparator.comparing((Member member) -> !federation.isActive(member))
-                        .thenComparing(member -> !voters.contains(member)))
-                .toList();
-        List<Member> planned = plan.seatsBySite().keySet().stream()
-                .flatMap(site -> candidates.stream()
-                        .filter(member -> member.site().equals(site))
-                        .limit(plan.seatsAt(site)))
-                .toList();
-        if (candidates.isEmpty()) {
-            throw unfinished("no member of the federation answers");
-        }
-        return (planned.isEmpty() ? candidates.stream().limit(plan.seats()) : planned.stream())
-                .map(member -> fenced.getOrDefault(member, Standing.getDefaultInstance())
-                        .getNewSeat())
-                .toList();
     }
 
     private Set<String> namesOf(List<String> nodesOrSites) {

@@ -167,6 +167,7 @@ public final class CatalogPeerClient {
                 throw node.hasLeftError();
             }
             arrival.ifPresent(answer -> node.recovery().hearOf(answer.getValue().getSuccessor()));
+            arrival = arrival.filter(answer -> !isAcrossRecovery(answer.getValue()));
             arrival.ifPresent(answer -> answers.put(answer.getKey(), answer.getValue()));
             if (arrival.filter(answer -> enough.test(answer.getKey(), answer.getValue()))
                     .isPresent()) {
@@ -174,6 +175,15 @@ public final class CatalogPeerClient {
             }
         }
         return answers;
+    }
+
+    /** One of the two has yet to join a recovered catalog. Until it has, the other counts as silent. */
+    private boolean isAcrossRecovery(Description answer) {
+        return node.identity()
+                .bootstrap()
+                .filter(own -> CatalogLineage.origin(own).equals(answer.getOrigin())
+                        && !own.getId().equals(answer.getBootstrapId()))
+                .isPresent();
     }
 
     /** It cannot read that in the log, which is closed to it from then on. */
