@@ -51,6 +51,7 @@ public final class RecoveryCoordinator {
     /** Long enough for an election, if one is possible. */
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
+    private static final int MAX_SURVEYS = 4;
     private static final Duration WATCH_PAUSE = Duration.ofSeconds(2);
 
     private final CatalogNodeContext node;
@@ -108,10 +109,7 @@ public final class RecoveryCoordinator {
     private Bootstrap found(Bootstrap own, RecoverRequest request) throws InterruptedException {
         SurveyRequest.Builder survey = SurveyRequest.newBuilder().setOrigin(CatalogLineage.origin(own));
         long applied = node.replica().index();
-        Map<Member, Standing> answers = peers.survey(node.known(), survey.build());
-        if (answers.values().stream().anyMatch(answer -> !answer.getLeader().isEmpty())) {
-            throw hasLeaderError();
-        }
+        Map<Member, Standing> answers = surveyWithoutLeader(survey.build());
         checkWellInformed(own, applied, answers.values());
         Set<String> lost = namesOf(request.getLostList());
         List<String> silent = silentVoters(own, answers, lost);
@@ -159,6 +157,19 @@ public final class RecoveryCoordinator {
                         .setKeptTerm(kept.getTerm())
                         .setKeptIndex(kept.getIndex()))
                 .build();
+    }
+
+    /** Voters on busy machines take a while to give up a leader that has just lost its majority. */
+    private Map<Member, Standing> surveyWithoutLeader(SurveyRequest survey) throws InterruptedException {
+        for (int tries = 1; ; tries++) {
+            Map<Member, Standing> answers = peers.survey(node.known(), survey);
+            if (answers.values().stream().allMatch(answer -> answer.getLeader().isEmpty())) {
+                return answers;
+            }
+            if (tries == MAX_SURVEYS || takesWrites(health.stretch(PROBE_TIMEOUT))) {
+                throw hasLeaderError();
+            }
+        }
     }
 
     /** A node that is behind may not know all the members, nor the latest seats. It catches up by itself. */
