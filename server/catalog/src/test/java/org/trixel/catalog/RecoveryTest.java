@@ -7,6 +7,7 @@ import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 import static org.trixel.catalog.TestFederation.each;
 
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.Entry;
+import org.trixel.catalog.v1.FollowRequest;
 import org.trixel.catalog.v1.Standing;
 import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.catalog.view.StoredBatch;
@@ -186,6 +189,37 @@ class RecoveryTest {
             nodes.stop("a1");
             assertThat(nodes.ingest("a2", 2)).isEqualTo(later + 1);
             assertThat(versionsAt(nodes, "a2")).containsExactly(1L, later, later + 1);
+        }
+    }
+
+    /** A learner that got it would take itself for one that has entries that were not kept. */
+    @Test
+    void aLongPollFromTheOldCatalogGetsNothingOfTheNewOne() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3);
+                Dialer.CloseableChannel channel =
+                        TestNode.connect(nodes.federation.member("a1"), TestNode.credentials(root))) {
+            nodes.found();
+            List<String> lost = List.of("a2", "a3");
+            each(lost, nodes::stop);
+            FollowRequest.Builder poll = FollowRequest.newBuilder()
+                    .setBootstrapId(bootstrapOf(nodes, "a1"))
+                    .setAfterIndex(-1);
+            List<Entry> entries = new ArrayList<>();
+            Thread learner = Thread.ofPlatform().start(() -> {
+                try {
+                    while (true) {
+                        entries.addAll(CatalogPeerGrpc.newBlockingStub(channel)
+                                .follow(poll.setAfterIndex(entries.size() - 1).build())
+                                .getEntriesList());
+                    }
+                } catch (StatusRuntimeException _) {
+                    // The source has joined the recovered catalog.
+                }
+            });
+            recover(nodes, "a1", lost);
+            learner.join();
+
+            assertThat(entries).noneMatch(entry -> entry.getRecovery() > 0);
         }
     }
 

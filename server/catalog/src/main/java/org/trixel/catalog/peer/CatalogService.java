@@ -96,6 +96,8 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
             checkBootstrap(request.getBootstrapId());
             boolean ahead = node.replica().await(head -> head.getIndex() > request.getAfterIndex(), FOLLOW_WAIT);
             List<Entry> entries = node.replica().entriesAfter(request.getAfterIndex());
+            // This node may have joined a recovered catalog meanwhile.
+            checkBootstrap(request.getBootstrapId());
             FollowReply.Builder answer = FollowReply.newBuilder()
                     .addAllEntries(entries)
                     .setTooFarBehind(ahead && entries.isEmpty())
@@ -119,6 +121,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 awaitRoom(stream, wakeUps);
                 stream.onNext(page);
             });
+            checkBootstrap(request.getBootstrapId());
             stream.onCompleted();
         });
     }
