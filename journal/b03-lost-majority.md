@@ -14,9 +14,10 @@ And there is [`trixel recover`](../docs/operations.md#recovering-the-catalog), w
 - **The most advanced log is kept to its end,** by term and then index. A voter may hold an acknowledged entry without knowing that it is committed.
 - **All the new seats at once.** Growing from one voter would acknowledge ingests that one disk holds. For the same reason the lost voters' seats stay vacant (`RecoveredSeats`): else a quorum could lie at one site.
 - **Versions leap by a million.** If more was lost than is promised, nobody knows which versions were given. They are refused, and never get a second meaning.
-- **A node with entries that were not kept stops.** Its disk may be all that is left of them.
+- **A node with entries that were not kept stops.** Its disk may be all that is left of them. At first that also hit sound nodes, whose long poll of the old catalog
+  was answered with the new one's entries. So the source now checks the bootstrap again before it answers.
 
-**Tests.** `RecoveryTest`: an entry in one survivor's log alone, a longer log of an older term, refusals, interruptions, and old seats that come back as a majority.
+**Tests.** `RecoveryTest`: an entry in one survivor's log alone, a longer log of an older term, refusals, interruptions, restored disks, and old seats that come back as a majority.
 `faults/test_recover.py` has the case above, and `status`. `CopyRuleTest` and `RecoveredSeatsTest` try every set of live voters, and `GarbageCollectionTest` expires versions across the leap.
 
 **Cost.** The catalog's format is 6. The leader asks about 20 nodes every 2 s whether they know of a recovery. `survives` now changes with faults, so scripts that want the rule must read `promised`.

@@ -54,7 +54,7 @@ class RecoveryTest {
             List<RatisHook> hooks = refuseEntries(nodes, followers.subList(1, 4));
             AtomicLong proposed = new AtomicLong(Long.MAX_VALUE);
             AtomicBoolean logged = new AtomicBoolean();
-            hooks.add(new RatisHook(RatisHook.APPENDING, seatOf(nodes, survivor), arguments -> {
+            hooks.add(new RatisHook(RatisHook.APPENDING, nodes.seat(survivor), arguments -> {
                 var request = (AppendEntriesRequestProto) arguments[1];
                 request.getEntriesList().stream()
                         .filter(LogEntryProto::hasStateMachineLogEntry)
@@ -164,6 +164,28 @@ class RecoveryTest {
             assertThat(recover(nodes, "a1", last)).as("the same request again").isEqualTo(reply);
             assertRefused("has a leader", () -> recover(nodes, "a1", lost));
             assertThat(nodes.ingest("a1", 1)).isEqualTo(reply.getNextVersion());
+        }
+    }
+
+    @Test
+    void aRestoredDiskAndARebootedOneThatWaitForASilentVoterAreRecovered() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            nodes.stop("a1");
+            nodes.backUp("a1");
+            nodes.ingest("a2", 0);
+            nodes.start("a1");
+            nodes.awaitReady(List.of("a1"));
+            each(nodes.names(), nodes::stop);
+            nodes.rollBack("a1");
+            List<String> survivors = List.of("a1", "a2");
+            each(survivors, nodes::reboot);
+            each(survivors, nodes::start);
+
+            RecoverReply reply = recover(nodes, "a1", List.of("a3"));
+
+            assertThat(reply.getVotersList()).containsExactlyInAnyOrderElementsOf(survivors);
+            assertThat(versionsAt(nodes, "a1")).containsExactly(1L);
         }
     }
 
@@ -297,7 +319,7 @@ class RecoveryTest {
         for (String name : followers) {
             hooks.add(new RatisHook(
                     RatisHook.APPENDING,
-                    seatOf(nodes, name),
+                    nodes.seat(name),
                     arguments -> checkState(((AppendEntriesRequestProto) arguments[1])
                             .getEntriesList().stream().noneMatch(LogEntryProto::hasStateMachineLogEntry))));
         }
@@ -309,10 +331,6 @@ class RecoveryTest {
         assertThatThrownBy(
                         () -> catalog.commit(Samples.steps(catalog.view(), hour).build(), timeout))
                 .isInstanceOf(TrixelException.class);
-    }
-
-    private static VoterSeat seatOf(TestFederation nodes, String name) {
-        return new VoterSeat(name, nodes.catalog(name).disk());
     }
 
     private static String bootstrapOf(TestFederation nodes, String name) {
