@@ -2,7 +2,7 @@
 
 from harness.backup import Backup
 from harness.cluster import eventually
-from harness.known import known_bug, promise
+from harness.known import known_bug, promise, within
 
 
 @known_bug("B2")
@@ -17,4 +17,5 @@ def test_a_machine_restored_from_before_the_others_joined_does_not_lead_while_th
 
     cluster.start(first)
 
-    promise(not cluster.status(node=first)["catalog_available"], "the restored node leads alone")
+    leads = within(90, lambda: cluster.status(node=first)["catalog_available"])
+    promise(not leads, "the restored node leads alone")
