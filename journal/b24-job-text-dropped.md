@@ -10,3 +10,6 @@ where the last used to win. The reference refuses tags, anchors, empty values an
 **Tests.** `RefusalTest.aBadJobIsToldWhatIsWrong` in `core/job`, `RegionFileTest.refusesAShapeThatIsGivenTwice`, and the reference's `test_nothing_in_a_job_is_dropped`.
 
 **Cost.** A program that wrote `"region": null` for no region must leave the key out.
+
+**An independent attempt** found that GeoJSON still dropped a shape under a key that its type does not have: a `Feature` with `coordinates` or `Geometry` was an empty region.
+That is now refused (`RegionFileTest.refusesAShapeUnderAKeyThatItsTypeDoesNotHave`).

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,12 @@ record GeoJson(
     private static final int BYTES_PER_PART = 100;
     private static final int POSITIONS_PER_CHARGE = 1024;
     private static final Set<String> SHAPE_KEYS = Set.of("type", "geometry", "features", "geometries", "coordinates");
+    private static final Map<String, String> SHAPE_KEY_OF_TYPE = Map.of(
+            "FeatureCollection", "features",
+            "Feature", "geometry",
+            "GeometryCollection", "geometries",
+            "MultiPolygon", "coordinates",
+            "Polygon", "coordinates");
 
     /** Two ints in the ring, and as many in its builder. */
     private static final int BYTES_PER_POSITION = 16;
@@ -94,6 +101,10 @@ record GeoJson(
                     case "coordinates" -> coordinates = coordinates();
                     default -> parser.skipChildren();
                 }
+            }
+            String shapeKey = SHAPE_KEY_OF_TYPE.get(type);
+            if (shapeKey != null && !seen.equals(Set.of("type", shapeKey))) {
+                throw problem("a %s must have its shape under '%s', and nowhere else,".formatted(type, shapeKey));
             }
             return new GeoJson(type, name.isEmpty() ? id : name, children, coordinates);
         }

@@ -76,6 +76,22 @@ class RegionFileTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'type': 'Feature', 'coordinates': RINGS}",
+                "{'type': 'Feature', 'Geometry': POLYGON}",
+                "{'type': 'GeometryCollection', 'coordinates': RINGS}",
+                "{'type': 'Polygon', 'coordinates': RINGS, 'geometries': [POLYGON]}",
+                "{'type': 'FeatureCollection', 'geometry': POLYGON, 'features': [POLYGON]}"
+            })
+    void refusesAShapeUnderAKeyThatItsTypeDoesNotHave(String text) {
+        String json = text.replace("POLYGON", "{'type': 'Polygon', 'coordinates': RINGS}")
+                .replace("RINGS", "[[[0, 0], [1, 0], [1, 1]]]")
+                .replace('\'', '"');
+        assertThatThrownBy(() -> RegionFile.read("x", json)).hasMessageContaining("its shape under");
+    }
+
     @Test
     void refusesAShapeThatIsGivenTwice() {
         String ring = "\"coordinates\": [[[0, 0], [1, 0], [1, 1]]]";
