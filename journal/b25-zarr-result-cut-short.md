@@ -8,5 +8,6 @@
 One more was not: a command whose standard output could not be written exited 0. It now says so, and exits 1.
 
 **Test.** `ResultFileTest.aDiskThatFillsAtAnyByteLeavesTheEarlierResult`, for all three formats. It limits the length of files, which cuts a write short as a full disk does, and needs no root.
+`MainTest` sends a command's output to `/dev/full`. An independent attempt, by reading, found no other unchecked write.
 
 **Cost.** None.

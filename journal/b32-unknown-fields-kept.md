@@ -10,3 +10,5 @@ A request that is passed on to other nodes took its unknown fields along, too.
 **Test.** `test_open_streams_do_not_keep_their_unknown_fields`, in `testing/e2e/hostile/test_exhausted_heaps.py`.
 
 **Cost.** None is known. Nodes ignored those fields before.
+
+**An independent attempt** padded known fields instead: a source's `experiment` and `reader_options`, and a slab's Zstandard frame. A node of 1 GiB outlived 150 such streams of each kind.
