@@ -10,3 +10,6 @@ segments' files are still there, and puts the pieces of a vanished one in doubt.
 **Tests.** The "open error" case of `LocalPiecesTest.aPieceCountsAsMissingWhileItCannotBeReadAndIsBackAfterwards`, and `ReclaimTest.aSegmentThatIsDeletedWhileOpenIsReportedAsLost`.
 
 **Cost.** One `stat` for each segment in each pass. A node that runs out of descriptors shows missing pieces until repair has read them again.
+
+**An independent attempt** found two more ways. A read that met a file cut short shrank the segment's known length: repair was not told, and the pieces stayed absent after the file was whole again.
+Such a file now counts as vanished (the "short" case of the first test, and `ReclaimTest.aSegmentThatIsCutShortIsReportedAsLostUnasked`). And a rewrite cleared the doubt of a piece that it moved (`aPieceStaysInDoubtWhenItIsMoved`).

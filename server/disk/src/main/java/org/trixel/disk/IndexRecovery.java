@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Crash recovery by log replay. It scans the segments from the last record that the {@link PieceIndex} knows, and
- * indexes every whole record after that. If the index was lost, that means all the segments.
+ * indexes every whole record after that. If the index was lost, that means all the segments. An earlier segment
+ * that was away or short at the last recovery is scanned too, or it would look dead.
  */
 record IndexRecovery(SegmentFiles segments, PieceIndex index) {
 
@@ -16,17 +19,43 @@ record IndexRecovery(SegmentFiles segments, PieceIndex index) {
     int run() throws IOException {
         Optional<RecordLocation> last = index.lastIndexed();
         int first = last.map(RecordLocation::segment).orElse(0);
-        int highest = first;
-        for (Map.Entry<Integer, Long> segment :
-                segments.lengths().tailMap(first, true).entrySet()) {
-            highest = segment.getKey();
-            recover(highest, highest == first ? last.map(RecordLocation::end).orElse(0L) : 0, segment.getValue());
+        NavigableMap<Integer, Long> lengths = segments.lengths();
+        int highest = Math.max(first, lengths.isEmpty() ? 0 : lengths.lastKey());
+        NavigableMap<Integer, Long> seen = index.segmentsSeen();
+        for (Map.Entry<Integer, Long> segment : lengths.headMap(first, true).entrySet()) {
+            if (seen.ceilingKey(segment.getKey()) != null
+                    && segment.getValue() > seen.getOrDefault(segment.getKey(), 0L)) {
+                scan(segment.getKey(), 0, segment.getValue()).forEach(this::addUnlessSuperseded);
+            }
+        }
+        // Before the index passes any absent segment, since a crash may save any first part of these changes.
+        Map<Integer, Long> found = new TreeMap<>(lengths);
+        found.putIfAbsent(highest, 0L);
+        index.noteSeen(found);
+        for (Map.Entry<Integer, Long> segment : lengths.tailMap(first, true).entrySet()) {
+            long from =
+                    segment.getKey() == first ? last.map(RecordLocation::end).orElse(0L) : 0;
+            List<RecordHeader> records = scan(segment.getKey(), from, segment.getValue());
+            if (!records.isEmpty()) {
+                index.add(records);
+            }
         }
         index.beginSaving();
         return highest;
     }
 
-    private void recover(int segment, long from, long length) throws IOException {
+    private void addUnlessSuperseded(RecordHeader record) {
+        RecordLocation location = record.location();
+        boolean isSuperseded = index.find(record.key())
+                .map(PieceIndex.Entry::location)
+                .filter(known -> known.segment() > location.segment() && segments.holds(known))
+                .isPresent();
+        if (!isSuperseded) {
+            index.replace(record.key(), new PieceIndex.Entry(location, false));
+        }
+    }
+
+    private List<RecordHeader> scan(int segment, long from, long length) throws IOException {
         List<RecordHeader> records = new ArrayList<>();
         SegmentScanner scanner = new SegmentScanner(segments, segment, length);
         if (!scanner.scan(from, _ -> true, (record, _) -> records.add(record))) {
@@ -37,7 +66,7 @@ record IndexRecovery(SegmentFiles segments, PieceIndex index) {
             // A killed process leaves records that are whole but only in the page cache, and these now count as kept.
             FolderSync.sync(segments.path(segment));
             FolderSync.sync(segments.folder());
-            index.add(records);
         }
+        return records;
     }
 }

@@ -5,9 +5,11 @@ import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import org.rocksdb.BlockBasedTableConfig;
@@ -29,6 +31,7 @@ import org.rocksdb.WriteOptions;
  */
 final class PieceIndex implements AutoCloseable {
     private static final byte[] LAST_INDEXED = {0};
+    private static final byte[] SEGMENTS_SEEN = {0, 0};
     private static final int MEMTABLE_BYTES = 4 << 20;
     private static final int CACHE_BYTES = 16 << 20;
     private static final int MAX_OPEN_FILES = 64;
@@ -90,6 +93,28 @@ final class PieceIndex implements AutoCloseable {
         return find(LAST_INDEXED).map(Entry::location);
     }
 
+    /**
+     * The lengths that the last recovery found, by segment. The last entry is of the highest number that it passed. The
+     * index may know nothing of other bytes in the segments up to there.
+     */
+    NavigableMap<Integer, Long> segmentsSeen() {
+        NavigableMap<Integer, Long> lengths = new TreeMap<>();
+        call(() -> Optional.ofNullable(database.get(SEGMENTS_SEEN)))
+                .map(ByteBuffer::wrap)
+                .ifPresent(in -> {
+                    while (in.hasRemaining()) {
+                        lengths.put(in.getInt(), in.getLong());
+                    }
+                });
+        return lengths;
+    }
+
+    void noteSeen(Map<Integer, Long> lengths) {
+        ByteBuffer out = ByteBuffer.allocate(lengths.size() * (Integer.BYTES + Long.BYTES));
+        lengths.forEach((segment, length) -> out.putInt(segment).putLong(length));
+        run(() -> database.put(unlogged, SEGMENTS_SEEN, out.array()));
+    }
+
     /** The records must be synced, and later than all that came before. */
     void add(List<RecordHeader> records) {
         run(() -> {
@@ -119,7 +144,7 @@ final class PieceIndex implements AutoCloseable {
             try (RocksIterator rows = database.newIterator()) {
                 rows.seek(bound);
                 while (rows.isValid()
-                        && (Arrays.equals(rows.key(), LAST_INDEXED)
+                        && (rows.key().length != PieceKeyCodec.BYTES
                                 || visitor.test(rows.key(), decode(rows.value()).location()))) {
                     rows.next();
                 }

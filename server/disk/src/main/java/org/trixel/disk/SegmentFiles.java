@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -93,21 +94,20 @@ final class SegmentFiles implements AutoCloseable {
         lengths.put(segment, length);
     }
 
-    /** Asks the disk for a segment's length, which is 0 if its file cannot be found. That may pass, so it is not noted. */
+    /** Asks the disk for a segment's length, which is 0 if its file cannot be found. A fault may pass, so it is not noted. */
     long measure(int segment) {
         try {
-            long length = Files.size(path(segment));
-            lengths.computeIfPresent(segment, (_, known) -> Math.min(known, length));
-            return length;
+            return Files.size(path(segment));
         } catch (IOException _) {
             return 0;
         }
     }
 
-    /** Returns the segments whose files are gone behind our back, and stops reading them. */
+    /** Returns the segments whose files are gone or cut short behind our back, and stops reading them. */
     Set<Integer> closeVanished() {
-        Set<Integer> vanished = lengths.keySet().stream()
-                .filter(segment -> Files.notExists(path(segment)))
+        Set<Integer> vanished = lengths.entrySet().stream()
+                .filter(known -> measure(known.getKey()) < known.getValue())
+                .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
         vanished.forEach(this::closeFile);
         return vanished;
@@ -127,7 +127,7 @@ final class SegmentFiles implements AutoCloseable {
         return Path.of(path(segment) + ".damaged");
     }
 
-    /** As far as is known: a file that shrinks behind our back is noticed when a read of it fails. */
+    /** As far as is known: the pieces of a file that shrinks behind our back are put in doubt instead. */
     boolean holds(RecordLocation location) {
         return location.end() <= lengths.getOrDefault(location.segment(), 0L);
     }

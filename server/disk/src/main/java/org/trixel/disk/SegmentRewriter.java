@@ -1,11 +1,14 @@
 package org.trixel.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,7 +39,7 @@ final class SegmentRewriter {
     /** The segments with live records that failed their checks. They wait until those are put again or removed. */
     private final Set<Integer> damaged = new HashSet<>();
 
-    /** The segments whose files were not there at the last look. */
+    /** The segments whose files were not there, or not whole, at the last look. */
     private Set<Integer> vanished = Set.of();
 
     SegmentRewriter(
@@ -153,12 +156,26 @@ final class SegmentRewriter {
     }
 
     private void move(Map<RecordHeader, byte[]> records) throws IOException {
-        queue.run(() -> appender.append(records.entrySet().stream()
+        if (queue.call(() -> appendLive(records))) {
+            // Repair may have looked in the moment before a piece was put in doubt again.
+            onLoss.run();
+        }
+    }
+
+    /** Returns whether any was in doubt. It stays so, since a piece that is not understood may have a sound record. */
+    private boolean appendLive(Map<RecordHeader, byte[]> records) throws IOException {
+        List<RecordHeader> live = records.keySet().stream()
                 // One that was removed or put again since it was read must not come back.
-                .filter(record -> inventory.pointsTo(record.getKey()))
-                .sorted(Comparator.comparingLong(
-                        record -> record.getKey().location().offset()))
-                .map(record -> Map.entry(PieceKeyCodec.decode(record.getKey().key()), record.getValue()))
-                .toList()));
+                .filter(inventory::pointsTo)
+                .sorted(Comparator.comparingLong(record -> record.location().offset()))
+                .toList();
+        List<RecordHeader> inDoubt = live.stream()
+                .filter(record -> !inventory.hasUndoubted(record.key()))
+                .toList();
+        appender.append(live.stream()
+                .map(record -> Map.entry(PieceKeyCodec.decode(record.key()), requireNonNull(records.get(record))))
+                .toList());
+        inDoubt.forEach(record -> inventory.mark(record.key(), /* isInDoubt= */ true));
+        return !inDoubt.isEmpty();
     }
 }

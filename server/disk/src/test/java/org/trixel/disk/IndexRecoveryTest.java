@@ -166,9 +166,12 @@ class IndexRecoveryTest {
             truncate(segment, Files.size(segment) - 1);
             flip(segment, 10);
             assertFails(ErrorCode.CORRUPT_DATA, last::readAll);
-            assertLacks(store, 2);
+            assertFails(ErrorCode.CORRUPT_DATA, store.open(key(2)).orElseThrow()::readAll);
             assertFails(ErrorCode.CORRUPT_DATA, () -> store.open(key(0)));
             assertHolds(store, 1, 2);
+            store.reclaimSpace();
+            assertThat(store.has(key(2))).isFalse();
+            store.trust(key(1));
 
             put(store, 2, 5);
             assertHolds(store, 1, 5);
@@ -183,6 +186,7 @@ class IndexRecoveryTest {
             put(store, 3, 6);
             store.reclaimSpace();
             assertThat(store.has(key(0))).isFalse();
+            assertFails(ErrorCode.CORRUPT_DATA, () -> store.open(key(0)));
         }
         try (PieceStore store = DiskPieceStore.open(folder)) {
             assertHolds(store, 3, 6);

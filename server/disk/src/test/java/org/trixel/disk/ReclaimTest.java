@@ -16,8 +16,10 @@ import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -30,6 +32,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
@@ -260,6 +264,62 @@ class ReclaimTest {
             assertThat(store.has(key(0))).isFalse();
             assertFails(ErrorCode.CORRUPT_DATA, () -> store.open(key(0)));
             assertThat(rebuilds).hasValue(1);
+        }
+    }
+
+    @Test
+    void aSegmentThatIsCutShortIsReportedAsLostUnasked() throws IOException {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 3);
+            Files.write(segmentsIn(folder).getFirst(), new byte[0]);
+            store.reclaimSpace();
+            store.reclaimSpace();
+
+            assertThat(store.has(key(0))).isFalse();
+            assertThat(rebuilds).hasValue(1);
+        }
+    }
+
+    @Test
+    void aPieceStaysInDoubtWhenItIsMoved() throws IOException {
+        try (PieceStore store = open(folder)) {
+            put(store, 0, 10);
+            Path old = segmentsIn(folder).getFirst();
+            store.doubt(key(0));
+            store.remove(keys(3, 10));
+            store.reclaimSpace();
+
+            assertThat(old).doesNotExist();
+            assertThat(store.has(key(0))).isFalse();
+            store.trust(key(0));
+            assertHolds(store, 0, 3);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSegmentThatWasAwayWhileTheIndexWasRebuiltIsNotTakenForDead(boolean isPartLeft) throws IOException {
+        for (int from : new int[] {0, 3}) {
+            try (PieceStore store = open(folder)) {
+                put(store, from, from + 3);
+            }
+        }
+        Path segment = segmentsIn(folder).getFirst();
+        Path aside = Files.move(segment, folder.resolve("aside"));
+        if (isPartLeft) {
+            Files.write(segment, Arrays.copyOf(Files.readAllBytes(aside), RecordHeader.BYTES + bytes(0).length + 1));
+        }
+        MoreFiles.deleteRecursively(folder.resolve("index"), RecursiveDeleteOption.ALLOW_INSECURE);
+        for (int start = 0; start < 2; start++) {
+            try (PieceStore store = open(folder)) {
+                put(store, 2, 3);
+            }
+        }
+
+        Files.move(aside, segment, StandardCopyOption.REPLACE_EXISTING);
+        try (PieceStore store = open(folder)) {
+            store.reclaimSpace();
+            assertHolds(store, 0, 6);
         }
     }
 

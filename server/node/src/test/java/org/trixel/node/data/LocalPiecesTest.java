@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,7 +78,7 @@ class LocalPiecesTest {
 
     /** A folder in a file's place gives an error at each read, and a link to itself gives one when it is opened. */
     @ParameterizedTest
-    @ValueSource(strings = {"read error", "open error", "gone", "zeros"})
+    @ValueSource(strings = {"read error", "open error", "gone", "zeros", "short"})
     void aPieceCountsAsMissingWhileItCannotBeReadAndIsBackAfterwards(String fault, @TempDir Path folder)
             throws IOException {
         Path segment = folder.resolve("segments/000000001.segment");
@@ -89,9 +91,13 @@ class LocalPiecesTest {
                 case "read error" -> Files.createDirectory(segment);
                 case "open error" -> Files.createSymbolicLink(segment, segment);
                 case "zeros" -> Files.write(segment, new byte[intact.length]);
+                case "short" -> Files.write(segment, Arrays.copyOf(intact, intact.length - 1));
                 default -> {}
             }
+            AtomicInteger losses = new AtomicInteger();
+            pieces.onLoss(losses::incrementAndGet);
             assertThat(pieces.verify(KEY)).isEmpty();
+            assertThat(losses).as("repair is told").hasValue(1);
             store.reclaimSpace();
             assertThat(pieces.has(KEY)).isFalse();
             assertThat(Files.exists(segment, LinkOption.NOFOLLOW_LINKS)).isEqualTo(!fault.equals("gone"));
