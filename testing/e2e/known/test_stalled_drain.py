@@ -6,8 +6,9 @@ from harness.disks import SmallDisks
 from harness.known import call_for, known_bug, load, promise, write_globe
 
 
-@known_bug("B18")
+@known_bug("B18", strict=False)
 def test_a_drain_goes_round_a_disk_that_rebalancing_fills(federation, tmp_path):
+    """Not strict: if the disk happens to fill right down to its reserve, the moves are cancelled as they should be."""
     cluster = federation(1, 6, splitting="off", tile_level=5, heap="1g").cluster
     drained, *_, small = cluster.names()
     cluster.call("member", "drain", small).succeeded()
