@@ -176,14 +176,16 @@ def test_times_that_agree_or_only_describe_the_step_need_no_option(tmp_path):
     others = {
         "same": (("time",), [0.5, 1.5], {"units": "days since 2020-01-01"}),
         "average_T1": (("time",), [0, 24], {"units": HOURS, "long_name": "Start time for average period"}),
-        "days_in_month": (("time",), [31, 31], {"units": "days"}),
         "average_DT": (("time",), [1, 1], {"units": "days"}),
         "date": (("time",), [20200101, 20200102], {}),
     }
-    path = write(
-        tmp_path / "a.nc", steps("time", [12, 36]) | others, ("time", *PLANE), {"coordinates": "same days_in_month"}
-    )
+    path = write(tmp_path / "a.nc", steps("time", [12, 36]) | others, ("time", *PLANE), {"coordinates": "same"})
     check_hours(path, [12, 36])
+
+
+def test_the_length_of_a_month_is_not_a_lead(tmp_path):
+    variables = steps("time", [0, 744]) | {"days_in_month": (("time",), [31, 29], {"units": "days"})}
+    check_hours(write(tmp_path / "a.nc", variables, ("time", *PLANE), {"coordinates": "days_in_month"}), [0, 744])
 
 
 def test_a_date_a_lead_or_a_zone_beside_the_time_is_refused(tmp_path):
