@@ -61,7 +61,7 @@ public final class Logging {
     }
 
     /** A log has clients' words, and is read on a terminal. */
-    private static PrintStream escaping(PrintStream log) {
+    static PrintStream escaping(PrintStream log) {
         return new PrintStream(log, true, log.charset()) {
             // Both kinds of println come here too.
             @Override
