@@ -15,9 +15,17 @@ A voter cannot just refuse every name that is not in its registry. If it missed 
 elected, and the catalog would never return. So an unknown name is refused only while the voter leads, or has heard in the last 2 s from a known leader
 of its term. The check is of names and not of seats, for the same reason. A drained node is a member until it is removed, which needs its seat to be gone.
 
-**What remains.** A node that has missed a removal, or lost its disk, takes the removed node for a member until it has caught up. Nothing on
-its disk says otherwise. Present members are trusted, as Raft requires.
+**An independent attempt** answered at the removed node's address, with its key. One false answer stopped a node with an empty disk. Another told it of a recovery that kept
+nothing, which it passed on, and which stopped a healthy voter. And a call that was opened before the removal was still served after it.
 
-**Tests.** `CallerGuardTest`; `AuthInterceptorTest.aNodeThatHasLeftIsToldSoAndNothingElse`. The catalog's tests now give each node a certificate of its own.
+So peers now say who has left (`RemovalReports`). A node that has not caught up since its start waits for all of a round's answers, and drops those of any node that one of them
+names. It refuses that node's calls, and does not start Ratis until its replica has the removal. `RecheckedCall` checks each request as it arrives, and that a node gives only its own name with its address.
 
-**Cost.** A voter that missed a node's joining may turn it away for 2 s after the previous leader's last message. No format or protocol changed.
+**What remains.** A node that reaches no peer that knows of the removal still trusts the removed node. Nothing on its disk says otherwise, and to wait for a majority would rule out
+`recover`. A removed node can also name all others as having left, which keeps such a node out for as long as it goes on. Clients cannot know of removals. All that needs certificates that can be revoked.
+Present members are trusted, as Raft requires, and so is a certificate that has yet to join, since it may join at any time.
+
+**Tests.** `CallerGuardTest`, `RemovalReportsTest`, `AuthInterceptorTest`, `known/test_removed_node.py`. The catalog's tests now give each node a certificate of its own.
+
+**Cost.** A voter that missed a node's joining may turn it away for 2 s after the previous leader's last message. `Description` has a new field. A starting node turns its peers' calls away
+until it has asked them once. Beside a frozen peer each of its rounds takes a second, and if only one other answers, it discards five rounds.

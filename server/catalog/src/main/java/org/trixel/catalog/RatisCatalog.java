@@ -176,6 +176,11 @@ public final class RatisCatalog extends LoggedCatalog {
     }
 
     @Override
+    public boolean doubts(String name) {
+        return node.removals().doubt(name);
+    }
+
+    @Override
     public boolean leads() {
         return node.voter().filter(RaftVoter::leads).isPresent();
     }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -53,6 +54,7 @@ public final class GrpcServer implements AutoCloseable {
             String address,
             Member self,
             Supplier<Federation> members,
+            Predicate<String> isDoubted,
             NodeCredentials credentials,
             TokenHashes tokens,
             RpcRoutes routes,
@@ -99,7 +101,7 @@ public final class GrpcServer implements AutoCloseable {
                 .addService(catalogService)
                 .intercept(new AdmissionControl(limits))
                 // The last is the first to see a call.
-                .intercept(new AuthInterceptor(members, self, tokens, routes))
+                .intercept(new AuthInterceptor(members, isDoubted, self, tokens, routes))
                 .build()
                 .start();
     }

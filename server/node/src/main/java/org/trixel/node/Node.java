@@ -108,6 +108,7 @@ public final class Node implements AutoCloseable {
                 config.listen(),
                 self,
                 catalog.view()::federation,
+                catalog::doubts,
                 config.credentials(),
                 config.tokens(),
                 routes,

@@ -198,7 +198,8 @@ public final class MembershipManager implements AutoCloseable {
         }
         Map<Member, Description> answers = peers.describe(catalogBootstrap.whomToAsk(peers));
         if (!catalogBootstrap.joinOrBootstrap(answers)
-                || node.recovery().successor().isPresent()) {
+                || node.recovery().successor().isPresent()
+                || node.removals().areAheadOfReplica()) {
             return;
         }
         supervisor.examineDisk();

@@ -41,6 +41,7 @@ public final class CatalogNodeContext {
     private final SeatOffer offer;
     private final ProposalAdmission proposals;
     private final RecoveryInbox recovery;
+    private final RemovalReports removals;
     private volatile @Nullable RaftVoter voter;
     private volatile @Nullable Testimony testimonyAtRest;
     private volatile @Nullable Member callerAhead;
@@ -60,6 +61,7 @@ public final class CatalogNodeContext {
         this.offer = offer;
         this.proposals = new ProposalAdmission(this::append, replica::lastApplyTime, threads);
         this.recovery = new RecoveryInbox(identity);
+        this.removals = new RemovalReports(identity, replica);
     }
 
     public SeedMembers seedMembers() {
@@ -178,6 +180,10 @@ public final class CatalogNodeContext {
 
     public RecoveryInbox recovery() {
         return recovery;
+    }
+
+    public RemovalReports removals() {
+        return removals;
     }
 
     /** Present while this node runs Ratis. */

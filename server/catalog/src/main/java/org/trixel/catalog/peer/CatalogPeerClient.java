@@ -155,14 +155,21 @@ public final class CatalogPeerClient {
             List<Member> members, DescribePeerRequest request, BiPredicate<Member, Description> enough)
             throws InterruptedException {
         BlockingQueue<Optional<Map.Entry<Member, Description>>> arrivals = new LinkedBlockingQueue<>();
-        for (Member member : members) {
-            var _ = this.<Description>call(member, DESCRIBE_TIMEOUT, (stub, reply) -> stub.describe(request, reply))
-                    .whenComplete((answer, _) ->
-                            arrivals.add(Optional.ofNullable(answer).map(_ -> Map.entry(member, answer))));
+        Map<Member, CompletableFuture<Description>> calls = Maps.toMap(
+                members, member -> call(member, DESCRIBE_TIMEOUT, (stub, reply) -> stub.describe(request, reply)));
+        calls.forEach((member, call) -> {
+            var _ = call.whenComplete(
+                    (answer, _) -> arrivals.add(Optional.ofNullable(answer).map(_ -> Map.entry(member, answer))));
+        });
+        if (!node.removals().hasCaughtUp() && !node.removals().hearAll(calls)) {
+            return Map.of();
         }
         Map<Member, Description> answers = new LinkedHashMap<>();
-        for (int left = members.size(); left > 0; left--) {
+        for (int left = calls.size(); left > 0; left--) {
             Optional<Map.Entry<Member, Description>> arrival = arrivals.take();
+            arrival.ifPresent(answer -> node.removals().note(answer.getKey(), answer.getValue()));
+            arrival = arrival.filter(
+                    answer -> !node.removals().doubt(answer.getKey().name()));
             if (arrival.filter(answer -> saysThisNodeHasLeft(answer.getValue())).isPresent()) {
                 throw node.hasLeftError();
             }

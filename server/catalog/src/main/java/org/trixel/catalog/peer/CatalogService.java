@@ -163,6 +163,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                         .isPresent())
                 .setAskerIsRolledBack(node.replica().isRolledBack(request.getAsker()))
                 .setAskerAcknowledged(Math.max(heard, node.replica().head().getAcknowledgedOrDefault(seat, -1)));
+        federation.formerMembers().forEach(former -> description.addFormerMembers(former.name()));
         bootstrap.map(CatalogLineage::origin).ifPresent(description::setOrigin);
         bootstrap
                 .filter(own -> CatalogLineage.ORDER.compare(own.getRecovery(), request.getRecovery()) > 0)

@@ -11,6 +11,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
@@ -32,12 +33,20 @@ public final class AuthInterceptor implements ServerInterceptor {
     private static final Context.Key<Principal> CALLER = Context.key("caller");
 
     private final Supplier<Federation> members;
+    private final Predicate<String> isDoubted;
     private final Member self;
     private final TokenHashes tokens;
     private final RpcRoutes routes;
 
-    public AuthInterceptor(Supplier<Federation> members, Member self, TokenHashes tokens, RpcRoutes routes) {
+    /** @param isDoubted whether a node may have been removed, though {@code members} does not say so yet */
+    public AuthInterceptor(
+            Supplier<Federation> members,
+            Predicate<String> isDoubted,
+            Member self,
+            TokenHashes tokens,
+            RpcRoutes routes) {
         this.members = members;
+        this.isDoubted = isDoubted;
         this.self = self;
         this.tokens = tokens;
         this.routes = routes;
@@ -51,32 +60,39 @@ public final class AuthInterceptor implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        MethodDescriptor<Q, R> method = call.getMethodDescriptor();
         Optional<String> name = nameOf(call.getAttributes());
-        Optional<Principal> caller;
-        if (name.isEmpty()) {
-            caller = clientOf(headers);
-        } else {
-            Federation federation = members.get();
-            Optional<Member> peer = federation.find(name.get());
-            if (!isOpenTo(peer, federation, method)) {
-                // Not a refusal of the request: to a caller that has just joined, this node is behind, and another
-                // will do.
-                return refuse(
-                        call,
-                        ErrorCode.NODE_UNREACHABLE,
-                        "Node %s does not count %s as a member.".formatted(self, name.get()));
-            }
-            if (peer.isEmpty()) {
-                // A newcomer is no principal yet, and reaches only the catalog, which asks for none.
-                return next.startCall(call, headers);
-            }
-            if (federation.hasLeft(peer.get())) {
-                return FormerMemberCall.answer(peer.get(), call, headers, next);
-            }
-            caller = peer.map(Principal.Peer::new);
+        return name.isEmpty()
+                ? authorise(clientOf(headers), call, headers, next)
+                : admitNode(name.get(), call, headers, next);
+    }
+
+    private <Q, R> ServerCall.Listener<Q> admitNode(
+            String name, ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        MethodDescriptor<Q, R> method = call.getMethodDescriptor();
+        Federation federation = members.get();
+        Optional<Member> peer = federation.find(name);
+        if (federation.hasLeft(name) && isDescribe(method)) {
+            return FormerMemberCall.answer(peer.orElseThrow(), call, headers, next);
         }
-        AccessRole role = routes.roleOf(method);
+        if (!isOpenTo(name, federation, method)) {
+            return turnAway(name, call);
+        }
+        // A newcomer is no principal yet, and reaches only the catalog, which asks for none.
+        ServerCall.Listener<Q> handler = peer.isEmpty()
+                ? next.startCall(call, headers)
+                : authorise(peer.map(Principal.Peer::new), call, headers, next);
+        return new RecheckedCall<>(
+                handler, name, () -> isOpenTo(name, members.get(), method), () -> turnAway(name, call));
+    }
+
+    /** Not a refusal of the request: to a caller that has just joined, this node is behind, and another will do. */
+    private <Q> ServerCall.Listener<Q> turnAway(String name, ServerCall<Q, ?> call) {
+        return refuse(call, ErrorCode.NODE_UNREACHABLE, "Node %s does not count %s as a member.".formatted(self, name));
+    }
+
+    private <Q, R> ServerCall.Listener<Q> authorise(
+            Optional<Principal> caller, ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        AccessRole role = routes.roleOf(call.getMethodDescriptor());
         if (caller.isEmpty() || !role.admits(caller.get())) {
             AccessRole lacking = caller.isEmpty() && role != AccessRole.PEER ? AccessRole.CLIENT : role;
             return refuse(call, ErrorCode.BAD_TOKEN, lacking.refusal());
@@ -93,12 +109,16 @@ public final class AuthInterceptor implements ServerInterceptor {
                 matches(headers.get(TlsContexts.OPERATOR_TOKEN), tokens.operatorToken())));
     }
 
-    /** A newcomer needs the catalog in order to join. A node that has left may only ask, and is told so. */
-    private static boolean isOpenTo(Optional<Member> peer, Federation federation, MethodDescriptor<?, ?> method) {
-        return peer.map(known -> !federation.hasLeft(known)
-                        || method.getFullMethodName()
-                                .equals(CatalogPeerGrpc.getDescribeMethod().getFullMethodName()))
-                .orElseGet(() -> CatalogPeerGrpc.SERVICE_NAME.equals(method.getServiceName()));
+    /** A newcomer needs the catalog in order to join. A node that is doubted may only ask, as all do at their start. */
+    private boolean isOpenTo(String name, Federation federation, MethodDescriptor<?, ?> method) {
+        return !federation.hasLeft(name)
+                && (isDescribe(method) || !isDoubted.test(name))
+                && (federation.find(name).isPresent() || CatalogPeerGrpc.SERVICE_NAME.equals(method.getServiceName()));
+    }
+
+    private static boolean isDescribe(MethodDescriptor<?, ?> method) {
+        return method.getFullMethodName()
+                .equals(CatalogPeerGrpc.getDescribeMethod().getFullMethodName());
     }
 
     /** The name in the certificate that a connection's caller showed, if any. */

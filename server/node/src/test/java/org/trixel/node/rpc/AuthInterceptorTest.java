@@ -7,10 +7,14 @@ import static org.trixel.node.rpc.AccessRole.CLIENT;
 import static org.trixel.node.rpc.AccessRole.OPERATOR;
 import static org.trixel.node.rpc.AccessRole.PEER;
 
+import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
+import io.grpc.ClientCall;
 import io.grpc.InsecureChannelCredentials;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
+import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -24,7 +28,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +41,8 @@ import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Standing;
+import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.disk.DiskPieceStore;
 import org.trixel.disk.PieceStore;
 import org.trixel.model.error.ErrorCode;
@@ -86,6 +95,8 @@ class AuthInterceptorTest {
     private final AccessToken operatorToken = authority.newToken();
     private final RpcRoutes routes = new RpcRoutes();
     private final List<DescribePeerRequest> questions = new CopyOnWriteArrayList<>();
+    private final Semaphore checks = new Semaphore(0);
+    private volatile Federation federation;
     private Member self;
     private NodeCredentials credentials;
     private WanScheduler wanScheduler;
@@ -106,13 +117,22 @@ class AuthInterceptorTest {
                 RpcRoutes.forPeers((caller, _, replies) -> replies.accept(
                         NodeStatus.newBuilder().setName(caller.name()).build())));
         credentials = authority.issue("self", List.of(HOST), folder);
-        Federation federation = new Federation(List.of(self, new Member("peer", "site", HOST, 1, 1)), Tiling.DEFAULT)
+        federation = new Federation(
+                        List.of(
+                                self,
+                                new Member("peer", "site", HOST, 1, 1),
+                                new Member("doubted", "site", HOST, 3, 3)),
+                        Tiling.DEFAULT)
                 .without(new Member("gone", "site", HOST, 2, 2));
         wanScheduler = new WanScheduler(() -> federation, self, Dialer.with(TlsContexts.forPeer(credentials)));
         server = new GrpcServer(
                 HOST,
                 self,
                 () -> federation,
+                name -> {
+                    checks.release();
+                    return name.equals("doubted");
+                },
                 credentials,
                 TokenHashes.of(token, loaderToken, operatorToken),
                 routes,
@@ -127,6 +147,12 @@ class AuthInterceptorTest {
                                 .setSuccessor(Bootstrap.newBuilder().setId("ours"))
                                 .setLeader("self")
                                 .build());
+                        reply.onCompleted();
+                    }
+
+                    @Override
+                    public void survey(SurveyRequest request, StreamObserver<Standing> reply) {
+                        reply.onNext(Standing.getDefaultInstance());
                         reply.onCompleted();
                     }
                 });
@@ -334,6 +360,53 @@ class AuthInterceptorTest {
                 .filter(method -> method != CatalogPeerGrpc.getDescribeMethod())
                 .forEach(method -> assertFails(() -> callEmpty(gone, method), ErrorCode.NODE_UNREACHABLE));
         assertThat(questions).noneMatch(DescribePeerRequest::getWithdrawsSeat);
+    }
+
+    @Test
+    void aCallThatWasOpenedBeforeARemovalDoesNotOutliveIt() throws Exception {
+        Dialer peer = Dialer.with(TlsContexts.forPeer(authority.issue("peer", List.of(HOST), folder)));
+        try (Dialer.CloseableChannel channel = peer.dial(HOST, self.port())) {
+            // A streaming call sends its headers at once.
+            ClientCall<SurveyRequest, Standing> survey = channel.newCall(
+                    CatalogPeerGrpc.getSurveyMethod().toBuilder()
+                            .setType(MethodDescriptor.MethodType.CLIENT_STREAMING)
+                            .build(),
+                    CallOptions.DEFAULT);
+            CompletableFuture<Status> outcome = new CompletableFuture<>();
+            survey.start(
+                    new ClientCall.Listener<>() {
+                        @Override
+                        public void onClose(Status status, Metadata trailers) {
+                            outcome.complete(status);
+                        }
+                    },
+                    new Metadata());
+            survey.request(1);
+            assertThat(checks.tryAcquire(90, TimeUnit.SECONDS)).isTrue();
+            federation = federation.without(federation.member("peer"));
+            survey.sendMessage(SurveyRequest.getDefaultInstance());
+            survey.halfClose();
+
+            assertThat(outcome.get(90, TimeUnit.SECONDS).getDescription()).contains("does not count peer as a member");
+        }
+    }
+
+    @Test
+    void aNodeThatMayHaveLeftOnlyAsksAndOnlyUnderItsOwnName() throws IOException {
+        ChannelCredentials doubted = TlsContexts.forPeer(authority.issue("doubted", List.of(HOST), folder));
+        DescribePeerRequest.Builder question = DescribePeerRequest.newBuilder();
+
+        question.getAskerAddressBuilder().setName("alias");
+        assertFails(
+                () -> call(doubted, CatalogPeerGrpc.getDescribeMethod(), question.build()), ErrorCode.NODE_UNREACHABLE);
+        assertThat(questions).isEmpty();
+        question.getAskerAddressBuilder().setName("doubted");
+        assertThat(call(doubted, CatalogPeerGrpc.getDescribeMethod(), question.build())
+                        .getLeader())
+                .isEqualTo("self");
+        allMethods()
+                .filter(method -> method != CatalogPeerGrpc.getDescribeMethod())
+                .forEach(method -> assertFails(() -> callEmpty(doubted, method), ErrorCode.NODE_UNREACHABLE));
     }
 
     private <Q, R> void callEmpty(ChannelCredentials who, MethodDescriptor<Q, R> method) {

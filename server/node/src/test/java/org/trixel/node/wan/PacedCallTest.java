@@ -78,6 +78,7 @@ class PacedCallTest {
                 HOST,
                 far,
                 () -> federation,
+                _ -> false,
                 farCredentials,
                 TokenHashes.of(authority.newToken(), authority.newToken(), authority.newToken()),
                 routes,
