@@ -17,3 +17,6 @@ and a node that has just lost its disk takes a removed one for a member until it
 **Tests.** `hostile/test_operators_token.py`; `AuthInterceptorTest`, which tries every method with every token; `faults/test_deployment.py` for `configure`.
 
 **Cost.** Scripts that make those changes need `TRIXEL_OPERATOR_TOKEN`. `node.yaml` has a new key, `operator_token_sha256`; a node without it starts, but knows no operator.
+
+**An independent attempt** with the ordinary and the loader's token was refused `recover`, changes of retention, members and compaction, and all the catalog's calls between nodes.
+A certificate that was signed but had never joined dropped a dataset through `Propose`. That stays: it could as well join first, and [members are trusted](b30-removed-node-keeps-raft.md).

@@ -12,3 +12,5 @@ default mode, and relied on their folder, which a copy leaves behind. Nothing es
 **Tests.** `hostile/test_secrets.py`, `TerminalTest`, and the modes in `faults/test_deployment.py`.
 
 **Cost.** `TRIXEL_LOG` no longer shows gRPC's frames. A `SITE.env` must be copied, or opened by `chmod`, for other accounts to read it.
+
+**An independent attempt** found no token in a process's arguments, a node's environment or an error about a mistyped token, and no token or private key in a cluster's file that others can read. It added `LoggingTest`.
