@@ -236,11 +236,12 @@ def crash_while_seating(faults, recorder, clients):
     """A site and two nodes get new disks, and every node is killed while their seats are being changed."""
     site, two = faults.site_and_two()
     faults.wipe(*site, *two)
-    changing = faults.watch_logs("Changing the seats")
+    changing = faults.watch_logs("Giving the seat")
     with faults.beyond_the_promise():
-        starting = meanwhile(faults.lab.start, *site, *two)
-        if not changing(90):
-            raise SetupFailed("no seat was changed")
+        with faults.mending("dead", site + two):
+            starting = meanwhile(faults.lab.start, *site, *two)
+            if not changing(90):
+                raise SetupFailed("no seat was changed")
         time.sleep(faults.draw.uniform(0, 1))
         faults.kill(*faults.lab.nodes())
         starting.result()
