@@ -32,6 +32,11 @@ def _fail(command, status):
     command.update(exit=status, reply={"error": {"code": "CODE", "message": "A message."}}, untouched=True)
 
 
+def _needless_failure(history):
+    judge = Judge(history)
+    _fail(_last(history, "run", lambda r: not r["expect"] and judge.must_go_on(r)), 3)
+
+
 def _version_twice(history):
     _last(history, "ingest")["reply"]["version"] -= 1
 
@@ -103,7 +108,7 @@ def _also(op, expect, **reply):
 
 LIES = [
     ("P3", "an acknowledged write reads differently at the end", lambda h: _add_one(_read(h, "census", audit=True))),
-    ("P7", "a job fails with no fault", lambda h: _fail(_read(h, "census"), 3)),
+    ("P7", "a job fails with no fault", _needless_failure),
     ("P13", "a version is given twice", _version_twice),
     ("P14", "a snapshot is stale", _stale_snapshot),
     ("P17", "a version holds a write that nobody made", lambda h: h.remove(_newest_write(h))),

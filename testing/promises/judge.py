@@ -19,18 +19,28 @@ import jobs
 
 Violation = namedtuple("Violation", "promise scenario what")
 SLACK = 10  # seconds beyond its timeout that a command may take to start and end
+LEAP = 100_000  # more versions than any run makes
 DISK_NOTICED = 60  # seconds after which `status` must know of a disk that fails
 
 
+def claimed_loss(status):
+    """How many nodes, besides a site, `status` says could be lost now. None if not even a site could."""
+    words = status.get("survives", "")
+    if status.get("fully_replicated"):
+        words += status.get("promised", "")
+    losses = ["one whole site", "site and any one more node", "site and any two more nodes"]
+    return max((nodes for nodes, loss in enumerate(losses) if loss in words), default=None)
+
+
 def claims_covered_loss(status):
-    """Whether `status` says that a site and two more nodes could be lost now, with no help from an operator."""
-    survives = status.get("survives", "")
-    return (
-        "site and any two more nodes" in survives
-        and "recover" not in survives
-        and status["catalog_available"]
-        and status["at_risk"]["below_copy_rule"] == 0
-    )
+    return claimed_loss(status) == 2
+
+
+def versions_around(told):
+    """The versions that must exist if these do, and the leaps between them, which a recovery makes."""
+    pairs = list(itertools.pairwise(sorted({0, *told})))
+    leaps = [(low, high) for low, high in pairs if high - low > LEAP]
+    return {v for low, high in pairs for v in range(high if (low, high) in leaps else low + 1, high + 1)}, leaps
 
 
 def describe(command):
@@ -139,15 +149,20 @@ class Judge:
             if read["expect"] == "saved" and "values" in (read["output"] or {}):
                 name = read["job"]["kind"].removeprefix("census-")
                 seen.setdefault(read["asked"], {})[name] = jobs.tags_seen(name, read["output"]["values"])
-        states, last_write = [{name: {} for name in data.DATASETS}], {}
+        states, last_write = {0: {name: {} for name in data.DATASETS}}, {}
         aside = {c["reply"]["version"] for c in self.done if c["op"] == "aside"}
-        for version in range(1, max(self.highest, default=0) + 1):
-            before, write = states[-1], named.get(version)
+        told = {version for _, version in self.told}
+        previous, recovered = 0, any(c["op"] == "recover" and c["exit"] != 2 for c in self.commands)
+        for version in sorted(versions_around(told)[0] | seen.keys()):
+            before, write, leap = states[previous], named.get(version), version > previous + 1
+            if leap and not recovered:
+                self.violations.append(Violation("P13", "audit", f"versions leap from {previous} to {version}"))
             if write:
                 self.check_receipt(write, before)
-            elif version not in aside:
+            elif version not in aside and not (leap and seen.get(version) == before):
                 write = self.explain(version, before, seen.get(version, {}), unanswered, last_write)
-            states.append(applied(before, write) if write else before | seen.get(version, {}))
+            states[version] = applied(before, write) if write else before | seen.get(version, {})
+            previous = version
             if write:
                 last_write |= {(write["dataset"], unit): write for unit in write["units"]}
         return states
@@ -315,10 +330,10 @@ class Judge:
                 self.broken("P72", command, f"it says fully replicated, while the disks of {failing} had long failed")
 
     def check_seats(self, command):
-        """Whoever claims to survive a site and two more nodes must have a majority of seats left after that."""
-        status = command["reply"]
+        """Whoever claims to survive a site and so many more nodes must have a majority of seats left after that."""
+        status, more = command["reply"], claimed_loss(command["reply"])
         voters = [node for node in status["nodes"] if node["voter"]]
-        if not claims_covered_loss(status) or len(voters) > 15:  # more are listed while a seat passes on
+        if more is None or len(voters) % 2 == 0 and len(voters) > 3 * (2 * more + 1):  # a seat may be passing on
             return
         wiped = {
             o["node"]
@@ -326,8 +341,8 @@ class Judge:
             if o.get("wiped_at", np.inf) < command["began"] and command["ended"] < o["sure_until"]
         }
         seats = Counter(node["site"] for node in voters if node["name"] not in wiped)
-        if 2 * (seats.total() - max(seats.values(), default=0) - 2) <= len(voters):
-            self.broken("P73", command, f"it claims to survive a covered loss, with the seats {dict(seats)}")
+        if 2 * (seats.total() - max(seats.values(), default=0) - more) <= len(voters):
+            self.broken("P73", command, f"it claims to survive a site and {more} more, with the seats {dict(seats)}")
 
     def check_recoveries(self):
         for command in (c for c in self.done if c["op"] == "recover"):

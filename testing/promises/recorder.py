@@ -21,6 +21,7 @@ import zarr
 import data
 import jobs
 from data import DATASETS
+from judge import versions_around
 
 TIMEOUT = 60  # the commands' default
 GRACE = 120  # a command that runs this much longer than its timeout is killed, and counts as hung
@@ -167,6 +168,9 @@ class Recorder:
             "result", [submitted["reply"]["job"]], how, job=submitted["job"], asked=submitted["reply"]["snapshot"]
         )
 
+    def _exists(self, version):
+        return self.run(jobs.job("census-m"), version, expect="may fail")["exit"] == 0
+
     def audit(self):
         """Reads what every write left: all datasets at each version that no reply named, and each acknowledged unit."""
         self.scenario = "audit"
@@ -177,17 +181,18 @@ class Recorder:
             (r for r in self.history if r.get("op") in ("ingest", "delete") and r["exit"] == 0),
             key=lambda write: write["reply"]["version"],
         )
-        reads = {
-            (name, version)
-            for name in DATASETS
-            for version in range(1, newest + 1)
-            if version == newest or version not in self.versions
-        }
+        replies = [record["reply"] for record in self.history if record.get("exit") == 0]
+        versions, leaps = versions_around(reply.get("version") or reply.get("snapshot") or 0 for reply in replies)
+        for low, high in leaps:
+            for outward in (range(low + 1, high), range(high - 1, low, -1)):
+                versions.update(itertools.takewhile(self._exists, outward[:50]))
+        reads = {(name, version) for name in DATASETS for version in versions - set(self.versions) | {newest}}
+        earlier = {version: before for before, version in itertools.pairwise(sorted(versions))}
         unread = {name: set() for name in DATASETS}
         for write in writes:
             name, version = write["dataset"], write["reply"]["version"]
-            if unread[name] & set(write["units"]) and version - 1 <= newest:
-                reads.add((name, version - 1))
+            if unread[name] & set(write["units"]) and earlier[version] <= newest:
+                reads.add((name, earlier[version]))
                 unread[name].clear()
             unread[name] |= set(write["units"])
         failures = []
