@@ -121,6 +121,12 @@ class Faults:
         for name in names:
             self.out[name, "dead"].setdefault("wiped_at", self.recorder.now())
 
+    def power_off(self, *names):
+        """All that is not on their disks is lost. Unsynced writes are not."""
+        self.kill(*names, what="power off")
+        for name in names:
+            self.lab.forget(self.lab.disk(name))
+
     def back_up(self, *names):
         """Copies the disks as they are at one instant. Of a volume, it takes a snapshot."""
         self.freeze(*names)

@@ -478,7 +478,7 @@ def havoc(faults, recorder, clients):
         faults.whole_within(30)
 
 
-def roll_back_a_majority(faults, recorder, volumes=False, in_place=False):
+def roll_back_a_majority(faults, recorder, volumes=False, in_place=False, rebooted=False):
     site, other, behind = faults.sites()
     old, knowing = faults.of(site) + faults.of(other)[:2], faults.of(other)[2:]
     if volumes:
@@ -490,6 +490,8 @@ def roll_back_a_majority(faults, recorder, volumes=False, in_place=False):
     with faults.beyond_the_promise():
         faults.freeze(*knowing)
         faults.roll_back(*old, in_place=in_place)
+        if rebooted:
+            faults.power_off(*old)
         faults.heal()
         faults.start(*old)
         for _ in range(2):

@@ -130,6 +130,42 @@ def restored_volumes(faults, recorder, clients):
 
 
 @scenario
+def restored_machines(faults, recorder, clients):
+    """As `rolled-back-majority`, and the seven machines are rebooted."""
+    roll_back_a_majority(faults, recorder, rebooted=True)
+
+
+@scenario
+def lost_voter_then_restored(faults, recorder, clients):
+    """A voter's machine is lost. Later a site and two more machines are restored from backups, and `recover` is run."""
+    site, two = faults.site_and_two(faults.leader())
+    first = faults.draw.choice([name for name in faults.lab.nodes() if name not in site + two])
+    settle(faults, clients)
+    faults.back_up(*site, *two)
+    faults.wipe(first)
+    clients.working.set()
+    faults.let_work(5)
+    with faults.beyond_the_promise():
+        faults.after_acknowledgement()
+        faults.roll_back(*site, *two)
+        faults.power_off(*site, *two)
+        faults.mend_all()
+        ask_each(recorder, [first, site[0], two[0]], 12)
+        recover_if_needed(faults, recorder, {})
+    faults.let_work(3, 6)
+
+
+@scenario
+def blackout(faults, recorder, clients):
+    """Every machine loses power just after an acknowledgement, and a site and two more lose their disks."""
+    site, two = faults.site_and_two(faults.leader())
+    faults.after_acknowledgement()
+    with faults.beyond_the_promise():
+        faults.power_off(*faults.lab.nodes())
+        lose_and_return(faults, recorder, site + two)
+
+
+@scenario
 def restored_without_witnesses(faults, recorder, clients):
     """Eight voters acknowledge writes. Seven stop; the eighth goes back to an old disk and meets the other seven."""
     site, other, third = (faults.of(site) for site in faults.sites())
