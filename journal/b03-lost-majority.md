@@ -20,6 +20,9 @@ And there is [`trixel recover`](../docs/operations.md#recovering-the-catalog), w
 **Tests.** `RecoveryTest`: an entry in one survivor's log alone, a longer log of an older term, refusals, interruptions, restored disks, and old seats that come back as a majority.
 `faults/test_recover.py` has the case above, and `status`. `CopyRuleTest` and `RecoveredSeatsTest` try every set of live voters, and `GarbageCollectionTest` expires versions across the leap.
 
+**An independent attempt** found that a recovery which gave a seat to a node that had joined later stopped every voter, at each start: their addresses were looked up among the initial members.
+They now come from the replica (`RecoveryTest.aNodeThatJoinedLaterGetsASeat`). It also tried two recoveries at once, two in a row, one through a node without a seat, and one half way through a drain. Those held.
+
 **Cost.** The catalog's format is 6. The leader asks about 20 nodes every 2 s whether they know of a recovery. `survives` now changes with faults, so scripts that want the rule must read `promised`.
 
 **Limits.** If voters that were named as lost are a majority of the old seats, and run while cut off from all the others, they go on as the old catalog until they meet one. No protocol can

@@ -19,4 +19,6 @@ Not counting a new seat until every voter knows of it would have needed no chang
 **Tests.** `SeatChangesTest`, on real Ratis: a missed change, and a change that is held half way with its joint entry at different voters when the leader is lost.
 `SnapshotNoticeTest.aCopyNeedNotIncludeTheLeadersFirstEntry`. `growth/test_seats.py` has a missed drain on real processes.
 
+**An independent attempt** rebooted every node half way through a drain, and through the growth from one seat to three, so that no disk was proven. A leader was elected each time.
+
 **Cost.** More of Ratis's private members are reached by reflection; `raft/workarounds/package-info.java` says what to recheck at an upgrade. `Describe` has one more field. No stored format changes.

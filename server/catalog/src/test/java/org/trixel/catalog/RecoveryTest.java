@@ -189,6 +189,30 @@ class RecoveryTest {
         }
     }
 
+    @Test
+    void aNodeThatJoinedLaterGetsASeat() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            nodes.found();
+            nodes.join("c2");
+            nodes.drain("c2", "c1");
+            await("c2 has the seat", () -> nodes.voters("c2").contains("c2"));
+            nodes.ingest("c2", 0);
+            List<String> lost = List.of("a1", "b1");
+            each(nodes.names(), nodes::stop);
+            each(lost, nodes::wipe);
+
+            RecoverReply reply = recover(nodes, "c2", lost);
+
+            assertThat(reply.getVotersList()).containsExactly("c2");
+            assertThat(nodes.ingest("c2", 1)).isEqualTo(reply.getNextVersion());
+            each(lost, nodes::start);
+            await("all have seats", () -> nodes.voters("c2").size() == 3);
+            each(lost, nodes::awaitSeated);
+            nodes.stop("c2");
+            assertThat(versionsAt(nodes, "a1")).containsExactly(1L, reply.getNextVersion());
+        }
+    }
+
     /** They are a majority of the old seats. */
     @Test
     void votersThatWereNamedAsLostComeBackAndGetNewSeats() throws Exception {

@@ -118,15 +118,16 @@ public final class RaftVoter implements AutoCloseable {
                 () -> replica.view().federation().members().size() > 1);
         RatisStateMachine stateMachine =
                 new RatisStateMachine(replica, checkpoint, settings.retention(), start, promises);
-        List<RaftPeer> initialMembers = bootstrap.getSeatsList().stream()
-                .map(VoterSeat::parse)
-                .map(first -> RaftSettings.peer(first, settings.seedMembers().initialMembers()))
-                .toList();
         // Ratis wants a newcomer to start knowing nobody. A leader will find it.
-        boolean isInitialMember = bootstrap.getSeatsList().contains(seat.id());
+        List<String> firstSeats = bootstrap.getSeatsList().contains(seat.id()) ? bootstrap.getSeatsList() : List.of();
+        // After a recovery they may be with nodes that joined later, which only the replica knows.
+        List<RaftPeer> initialMembers = firstSeats.stream()
+                .map(VoterSeat::parse)
+                .map(first -> RaftSettings.peer(first, replica.view().federation()))
+                .toList();
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(seat.id()))
-                .setGroup(RaftGroup.valueOf(group, isInitialMember ? initialMembers : List.of()))
+                .setGroup(RaftGroup.valueOf(group, initialMembers))
                 .setProperties(settings.properties(folder))
                 .setParameters(settings.parameters(seat, stateMachine))
                 .setStateMachine(stateMachine)
