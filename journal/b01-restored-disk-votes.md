@@ -49,10 +49,21 @@ stamp on each proposal, and, before the state is replaced by a copy, against the
 
 `RestoredDisksTest`, `VoterSurveyTest`, `HistoryChainTest` and `faults/test_restored_disks.py`.
 
+## An independent attempt
+
+It found three holes here, and [a fork](b02-restored-first-node.md#an-independent-attempt). All are mended, each with a test that failed before.
+
+- **A reboot of every machine while three seats became nine stopped the catalog for good,** with all nodes up. A survey needs every answer at once, but asked only the replica's voters and five others.
+  It now also asks whoever it has waited for (`SeatChangesTest.allMachinesRebootWhileThreeSeatsBecomeNine`).
+- **A `kill -9` during a truncation could make a sound disk count as rolled back.** Ratis applies replacing entries before it has written them, and they went into the mark then
+  (`RacingAppendsTest.aKillBeforeReplacedEntriesAreWrittenDoesNotLookLikeARollback`).
+- **A proven disk whose log had taken its own seat away counted as a witness, while that log was ignored.** So the floor could be too low. The seats of such a log must now answer too
+  (`VoterSurveyTest.aLongerLogWithoutASeatStillShowsWhoHasThem`; shown on the survey alone).
+
 ## What it cost
 
 - **Availability.** The restart of a process costs nothing new. A machine that has rebooted votes only once 8 proven voters of 15 answer (2 of 3), or all the seats do. So a reboot while a site and two nodes are
-  lost stops the catalog, and so does a loss of power everywhere after which one voter stays down, until that voter is back or an operator runs `recover`. If no proven voter answers, the start takes 6 s longer.
+  lost stops the catalog, and so does a loss of power everywhere after which one voter stays down, until that voter is back or an operator runs `recover`. If too few proven voters answer, the start takes 6 s longer.
   Where `/dev/shm` is new at each start, as in most containers, every restart counts as a reboot.
 - A majority that is restored from backups no longer carries on by itself. It needs `recover`. A federation of one node can still be restored.
 - **Speed.** One small write to memory for each sync of the log, and one more reading of the log at each start. We did not measure either.

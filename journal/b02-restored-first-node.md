@@ -9,7 +9,7 @@ ingest, gave its version to another, and said `fully_replicated`.
 
 - The mark says whether the federation had other members. If so, a disk that is short of it never votes, even if it believes that it is alone.
 - The leader calls the silent voters, and the initial voters without a seat, every second (`RollCall`). Every call says how to reach the caller. The restored node learns the log from it, and takes a new seat with no operator.
-- Without a mark, and with no proven peer, a node listens for such a call for 6 s before it votes. It also waits for any node that its configuration has and its replica lacks.
+- Without a mark, and without a proven voter in every quorum, a node listens for such a call for 6 s before it votes. It also waits for any node that its configuration has and its replica lacks.
 - A leader that is called by another, which its up-to-date replica does not have as a member, has forked. It stops, says so, and refuses that disk from then on.
 
 **What no fix can cover.** If the whole machine, its configuration included, is restored from before any other node joined, and no other node can reach it, then all that it can see is what a lone node
@@ -18,3 +18,10 @@ sees after a reboot, which must work. It leads alone until the first call, and w
 **Tests.** `faults/test_restored_disks.py`: restored files, a restored machine, and the fork that is found later. `known/test_restored_machine.py` shows what is left.
 
 **What it cost.** A lone node starts 6 s later after a reboot. The leader makes a call a second to each silent voter.
+
+## An independent attempt
+
+It forked the catalog with the current configuration on every node. One of three voters was down while the federation grew, and the other two machines were restored from before that.
+Any proven peer was taken to show that the federation had not grown, so the three elected a leader at once. Now only a proven voter in every quorum shows that, and otherwise the node listens
+and waits as above (`RestoredDisksTest.aProvenVoterThatMissedTheGrowthDoesNotVouchForARestoredSite`). So two of three voters that reboot together start 6 s later.
+With old configurations, and no later node in reach, such a group is in the case that no fix can cover.

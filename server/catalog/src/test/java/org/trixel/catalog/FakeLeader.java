@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -34,11 +35,13 @@ import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.TlsChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.DiskMark;
 import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.catalog.raft.VoterStart;
+import org.trixel.catalog.raft.VoterStates;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Entry;
@@ -47,7 +50,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.NodeCredentials;
 
-/** Starts one real voter of three, and speaks Raft to it in the name of the other two. Nothing is ever committed. */
+/** Starts one real voter of three, and speaks Raft to it in the name of the other two. */
 final class FakeLeader implements AutoCloseable {
     static final long TERM = 5;
 
@@ -144,6 +147,24 @@ final class FakeLeader implements AutoCloseable {
                 .setServerRequest(from(LEADER))
                 .setLeaderTerm(TERM)
                 .setLeaderCommit(committed));
+    }
+
+    /** Commits the entries up to {@code last} by a heartbeat, as if the third voter had them. Waits until they apply. */
+    void commit(long last) throws InterruptedException {
+        var _ = send(AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(from(LEADER))
+                .setLeaderTerm(TERM)
+                .setPreviousLog(TermIndexProto.newBuilder().setTerm(TERM).setIndex(last))
+                .setLeaderCommit(last));
+        TestFederation.await("they are applied", () -> replica.index() == last);
+    }
+
+    /** Whether the voter would trust its disk if it were killed now. */
+    boolean diskCoversMark() throws IOException {
+        Bootstrap bootstrap = Bootstrap.newBuilder().setId(group.toString()).build();
+        return VoterStates.covers(
+                VoterStates.read(bootstrap, nodes.folder("raft"), List.of()),
+                new DiskMark(seat.disk()).read().orElseThrow().getState());
     }
 
     private CompletableFuture<AppendEntriesReplyProto> send(AppendEntriesRequestProto.Builder request) {

@@ -90,6 +90,25 @@ class RacingAppendsTest {
         }
     }
 
+    /** Ratis applies them already, since it takes them for synced if those that they replace were. */
+    @Test
+    void aKillBeforeReplacedEntriesAreWrittenDoesNotLookLikeARollback() throws Exception {
+        CompletableFuture<Object> writes = new CompletableFuture<>();
+        try (RatisHook _ = new RatisHook(RatisHook.WRITER_STARTING, seat, arguments -> writes.complete(arguments[0]));
+                FakeLeader leader = new FakeLeader(root, seat)) {
+            leader.assertAcknowledged(leader.append(0, 13, TERM - 1));
+            CompletableFuture<AppendEntriesReplyProto> replacing;
+            try (DiskStall stall = new DiskStall(writes.join())) {
+                replacing = leader.append(0, 9, TERM);
+                TestFederation.await("the new entries wait for the disk", () -> stall.tasksWaiting() > 9);
+                leader.commit(9);
+                assertThat(leader.diskCoversMark()).isTrue();
+            }
+            leader.assertAcknowledged(replacing);
+            assertThat(leader.diskCoversMark()).isTrue();
+        }
+    }
+
     /** The long append keeps Ratis from syncing after the short one, since it syncs only when its queue is empty. */
     @ParameterizedTest
     @ValueSource(ints = {9, 13})

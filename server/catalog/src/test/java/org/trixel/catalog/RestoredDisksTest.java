@@ -94,6 +94,38 @@ class RestoredDisksTest {
         }
     }
 
+    /** All three seats of the old federation answer, and one is proven. But it was down while the federation grew. */
+    @Test
+    void aProvenVoterThatMissedTheGrowthDoesNotVouchForARestoredSite() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            List<String> restored = List.of("a1", "a2");
+            List<String> later = List.of("b1", "b2", "c1", "c2");
+            each(nodes.names(), nodes::stop);
+            each(restored, nodes::backUp);
+            each(restored, nodes::start);
+            each(later, nodes::join);
+            await("the later nodes vote", () -> nodes.voters("b1").containsAll(later));
+            assertThat(nodes.ingest("b1", 0)).isEqualTo(1);
+            each(restored, nodes::stop);
+            each(later, nodes::stop);
+            each(restored, nodes::rollBack);
+            each(restored, nodes::reboot);
+
+            each(nodes.names(), nodes::startKnowingAll);
+            await(
+                    "a1 waits, or is ready",
+                    () -> nodes.catalog("a1").waitsFor().contains("b1")
+                            || nodes.catalog("a1").isReady());
+            assertRefused(
+                    ErrorCode.CATALOG_UNAVAILABLE, () -> nodes.catalog("a3").sync(ELECTIONS));
+
+            each(later, nodes::start);
+            nodes.awaitReady(nodes.names());
+            assertThat(nodes.ingest("a1", 1)).isEqualTo(2);
+        }
+    }
+
     @Test
     void aFederationWhoseMachinesAllRebootKeepsItsSeats() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3)) {

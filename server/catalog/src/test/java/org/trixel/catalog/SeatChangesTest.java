@@ -183,16 +183,7 @@ class SeatChangesTest {
             List<String> all = List.of("a1", "b1", "c1", "a2", "b2", "c2", "a3", "b3", "c3");
             List<String> holders =
                     all.stream().filter(_ -> random.nextBoolean()).toList();
-            // Without the last two, no plan is stronger.
-            each(all.subList(3, 7), nodes::join);
-            try (HalfChange change = new HalfChange(nodes, all.subList(0, 7), holders::contains)) {
-                for (String name : all.subList(7, 9)) {
-                    nodes.startNew(name);
-                    change.include(name);
-                }
-                change.awaitLeader();
-                each(all, nodes::stop);
-            }
+            stopHalfWayToNine(nodes, all, holders);
 
             char site = "abc".charAt(random.nextInt(3));
             each(all.stream().filter(name -> name.charAt(0) == site).toList(), nodes::wipe);
@@ -200,6 +191,35 @@ class SeatChangesTest {
 
             assertThat(currentVersion(nodes, "b2")).isEqualTo(1);
             await("there are nine seats", () -> nodes.voters("b2").size() == 9);
+        }
+    }
+
+    /** Each must then hear from all nine at once, though its replica knows of three. */
+    @Test
+    void allMachinesRebootWhileThreeSeatsBecomeNine() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            found(nodes);
+            List<String> all = List.of("a1", "b1", "c1", "a2", "b2", "c2", "a3", "b3", "c3");
+            stopHalfWayToNine(nodes, all, all);
+
+            each(all, nodes::reboot);
+            each(all, nodes::start);
+
+            assertThat(currentVersion(nodes, "b2")).isEqualTo(1);
+        }
+    }
+
+    private static void stopHalfWayToNine(TestFederation nodes, List<String> all, List<String> holders)
+            throws Exception {
+        // Without the last two, no plan is stronger.
+        each(all.subList(3, 7), nodes::join);
+        try (HalfChange change = new HalfChange(nodes, all.subList(0, 7), holders::contains)) {
+            for (String name : all.subList(7, 9)) {
+                nodes.startNew(name);
+                change.include(name);
+            }
+            change.awaitLeader();
+            each(all, nodes::stop);
         }
     }
 

@@ -39,6 +39,7 @@ import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.DiskMark;
 import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
+import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.catalog.store.DurableFile;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
@@ -170,9 +171,19 @@ final class TestFederation implements AutoCloseable {
     }
 
     TestNode start(String name, Federation believed) throws IOException {
+        List<Member> later = believed.find(name).isPresent() ? List.of() : List.of(requireNonNull(joined.get(name)));
+        return start(name, new SeedMembers(believed, later, 1));
+    }
+
+    /** With a configuration that lists the nodes that have joined. */
+    TestNode startKnowingAll(String name) throws IOException {
+        return start(name, new SeedMembers(federation, List.copyOf(joined.values()), 1));
+    }
+
+    private TestNode start(String name, SeedMembers seedMembers) throws IOException {
         certify(name);
-        Member self = believed.find(name).orElseGet(() -> joined.get(name));
-        TestNode node = new TestNode(believed, self, root, retention, maxSilence);
+        Member self = seedMembers.initialMembers().find(name).orElseGet(() -> joined.get(name));
+        TestNode node = new TestNode(seedMembers, self, root, retention, maxSilence);
         nodes.put(name, node);
         return node;
     }

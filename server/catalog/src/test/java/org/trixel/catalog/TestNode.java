@@ -53,13 +53,12 @@ final class TestNode implements AutoCloseable {
     private final Server server;
     private volatile Optional<Consumer<ServerCall<?, ?>>> diversion = Optional.empty();
 
-    TestNode(Federation federation, Member self, Path root, LogRetention retention, Duration maxSilence)
+    TestNode(SeedMembers seedMembers, Member self, Path root, LogRetention retention, Duration maxSilence)
             throws IOException {
         NodeCredentials credentials = credentials(root, self.name());
         Dialer dialer = Dialer.with(TlsContexts.forPeer(credentials));
-        List<Member> joined = federation.members().contains(self) ? List.of() : List.of(self);
-        RaftSettings settings = new RaftSettings(
-                new SeedMembers(federation, joined, 1), self, credentials, LOOPBACK, retention, maxSilence, health);
+        RaftSettings settings =
+                new RaftSettings(seedMembers, self, credentials, LOOPBACK, retention, maxSilence, health);
         try {
             catalog = new RatisCatalog(
                     settings,
@@ -105,7 +104,7 @@ final class TestNode implements AutoCloseable {
                 Arrays.stream(arguments).skip(3).mapToInt(Integer::parseInt).toArray();
         Federation federation = federation(Integer.parseInt(arguments[2]), sizes);
         new TestNode(
-                federation,
+                SeedMembers.of(federation),
                 federation.member(arguments[1]),
                 Path.of(arguments[0]),
                 LogRetention.DEFAULT,

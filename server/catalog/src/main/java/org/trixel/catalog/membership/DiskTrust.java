@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,8 @@ final class DiskTrust {
     private final Path folder;
     /** The nodes that have answered, and had come no further than this one. */
     private final Set<Member> noFurther = new HashSet<>();
+
+    private final Set<String> everAwaited = new HashSet<>();
 
     private @Nullable IdleTimeout timeToBeCalled;
     private volatile String waitsFor = "";
@@ -103,8 +106,10 @@ final class DiskTrust {
                                 .setTestimony(own)
                                 .build()));
         return switch (new VoterSurvey(byName).outcome()) {
-            case VoterSurvey.Floor(VoterState floor) -> mayBeOutgrown(answers) ? Optional.empty() : Optional.of(floor);
+            case VoterSurvey.Floor(VoterState floor, boolean isWitnessed) ->
+                isWitnessed || !mayBeOutgrown(answers) ? Optional.of(floor) : Optional.empty();
             case VoterSurvey.Awaited(var nodes) -> {
+                everAwaited.addAll(nodes);
                 await(UNPROVEN, nodes);
                 yield Optional.empty();
             }
@@ -113,18 +118,13 @@ final class DiskTrust {
 
     /**
      * Whether all the disks that answer may be from before nodes joined that have the catalog now. Such nodes call, or
-     * are in the configuration.
+     * are in the configuration. A proven disk or two do not rule that out, since their nodes may have been down.
      */
     private boolean mayBeOutgrown(Map<Member, Description> answers) {
         if (timeToBeCalled == null) {
             timeToBeCalled = new IdleTimeout(TIME_TO_BE_CALLED);
         }
         boolean mayYetBeCalled = !timeToBeCalled.isOver();
-        if (answers.values().stream()
-                .anyMatch(answer ->
-                        answer.getIndex() >= 0 && answer.getTestimony().getStanding() == Testimony.Standing.PROVEN)) {
-            return false;
-        }
         noFurther.addAll(Maps.filterValues(
                         answers, answer -> answer.getIndex() <= node.replica().index())
                 .keySet());
@@ -137,6 +137,16 @@ final class DiskTrust {
             await(UNPROVEN, unheard);
         }
         return mayYetBeCalled || !unheard.isEmpty();
+    }
+
+    /** A survey needs all its answers at once, and the usual contacts lack seats that the replica has yet to hear of. */
+    List<Member> whomToAsk(List<Member> contacts) {
+        return Stream.concat(
+                        contacts.stream(),
+                        node.known().stream()
+                                .filter(member -> everAwaited.contains(member.name()) && !member.equals(node.self())))
+                .distinct()
+                .toList();
     }
 
     /** Why this node does not vote yet, and for whom it waits. Empty if it does not wait. */

@@ -196,7 +196,7 @@ public final class MembershipManager implements AutoCloseable {
         if (catalogBootstrap.awaitsBootstrapNode() && !peers.sampleHasNews(catalogBootstrap::hasNews)) {
             return;
         }
-        Map<Member, Description> answers = peers.describe(catalogBootstrap.whomToAsk(peers));
+        Map<Member, Description> answers = peers.describe(supervisor.whomToAsk(catalogBootstrap.whomToAsk(peers)));
         if (!catalogBootstrap.joinOrBootstrap(answers)
                 || node.recovery().successor().isPresent()
                 || node.removals().areAheadOfReplica()) {

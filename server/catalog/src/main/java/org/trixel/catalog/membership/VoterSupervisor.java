@@ -78,6 +78,11 @@ final class VoterSupervisor implements AutoCloseable {
         return trust.waitsFor();
     }
 
+    /** See {@link DiskTrust#whomToAsk}. */
+    List<Member> whomToAsk(List<Member> contacts) {
+        return trust.whomToAsk(contacts);
+    }
+
     /** While Ratis does not run, since peers may wait to hear of this disk whether or not it knows of its seat. */
     void examineDisk() {
         Optional<Bootstrap> bootstrap = node.identity().bootstrap();
@@ -93,7 +98,7 @@ final class VoterSupervisor implements AutoCloseable {
     /** Lets a voter that started on an unproven disk stand for election once it has caught up. */
     void reviewFloor(RaftVoter voter, CatalogPeerClient peers) throws InterruptedException {
         if (voter.leader().isEmpty()) {
-            trust.floor(ours(peers.describe(peers.contacts()))).ifPresent(voter::replaceFloor);
+            trust.floor(ours(peers.describe(whomToAsk(peers.contacts())))).ifPresent(voter::replaceFloor);
             trust.stopWaiting();
         }
         if (voter.leaveFloorIfReached()) {

@@ -26,8 +26,12 @@ import org.trixel.catalog.v1.VoterState;
 record VoterSurvey(Map<String, Description> answers) {
     sealed interface Outcome {}
 
-    /** The newest term and the longest log. */
-    record Floor(VoterState state) implements Outcome {}
+    /**
+     * The newest term and the longest log.
+     *
+     * @param isWitnessed whether proven disks vouch for it. If not, it holds only if its seats are still the catalog's
+     */
+    record Floor(VoterState state, boolean isWitnessed) implements Outcome {}
 
     /** @param nodes empty if the answers are at odds, as they are for a moment while a replica catches up */
     record Awaited(NavigableSet<String> nodes) implements Outcome {}
@@ -41,8 +45,15 @@ record VoterSurvey(Map<String, Description> answers) {
         }
         // Any later seats were agreed on by a quorum of these, so a longer log than this would show.
         VoterState log = stateOf(longest.get().getValue());
-        NavigableSet<String> awaited = new TreeSet<>(awaitedAmong(log.getSeatsList()));
-        awaited.addAll(awaitedAmong(log.getFormerSeatsList()));
+        NavigableSet<String> awaited = new TreeSet<>();
+        // That log may be on a disk which it has left without a seat.
+        Stream.concat(
+                        Stream.of(log),
+                        answers.values().stream()
+                                .map(VoterSurvey::stateOf)
+                                .filter(other -> VoterStates.BY_LOG.compare(other, log) > 0))
+                .flatMap(state -> Stream.of(state.getSeatsList(), state.getFormerSeatsList()))
+                .forEach(seats -> awaited.addAll(awaitedAmong(seats)));
         // A leader may still count an acknowledgement of an entry that only it has now.
         answers.values().stream()
                 .map(Description::getLeader)
@@ -56,7 +67,9 @@ record VoterSurvey(Map<String, Description> answers) {
         long term = answers.values().stream()
                 .mapToLong(answer -> stateOf(answer).getTerm())
                 .reduce(0, Math::max);
-        return new Floor(log.toBuilder().setTerm(term).build());
+        return new Floor(
+                log.toBuilder().setTerm(term).build(),
+                isWitnessed(log.getSeatsList()) && isWitnessed(log.getFormerSeatsList()));
     }
 
     private List<String> awaitedAmong(List<String> seats) {

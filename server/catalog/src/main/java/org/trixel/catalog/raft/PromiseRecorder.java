@@ -69,7 +69,7 @@ final class PromiseRecorder implements ServerInterceptor {
         while (true) {
             long seen = truncations.get();
             // Not under this lock, which a truncation takes while it holds the log's.
-            TermIndex last = entryAt(Math.min(log().getFlushIndex(), truncationWatch.firstRemoved() - 1));
+            TermIndex last = entryAt(lastSynced());
             synchronized (this) {
                 if (seen == truncations.get()) {
                     record(last);
@@ -79,8 +79,20 @@ final class PromiseRecorder implements ServerInterceptor {
         }
     }
 
+    /** Ratis may apply an entry before it has written it, if that replaces one that was synced. */
+    void recordApplied(TermIndex entry) {
+        if (entry.getIndex() <= lastSynced()) {
+            record(entry);
+        }
+    }
+
+    /** In this order, since Ratis has put its own index right by the time that the watch forgets a truncation. */
+    long lastSynced() {
+        return Math.min(truncationWatch.firstRemoved() - 1, log().getFlushIndex());
+    }
+
     /** @param entry is on the disk */
-    synchronized void record(TermIndex entry) {
+    private synchronized void record(TermIndex entry) {
         if (recorded != null) {
             VoterState.Builder state = recorded.getState().toBuilder();
             VoterStates.extend(state, entry);

@@ -208,8 +208,7 @@ public final class RaftVoter implements AutoCloseable {
      * @return whether Ratis must be started again, since it will not resume an election that it has skipped
      */
     public boolean leaveFloorIfReached() {
-        long synced = Math.min(progress().synced(), stateMachine.data().firstRemoved() - 1);
-        VoterState log = logUpTo(synced);
+        VoterState log = logUpTo(stateMachine.promises().lastSynced());
         if (!stateMachine.floor().isReachedBy(log)) {
             return false;
         }

@@ -158,7 +158,7 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        promises.record(TermIndex.valueOf(entry));
+        promises.recordApplied(TermIndex.valueOf(entry));
         replica.apply(decode(entry));
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         purgeIfDue(entry.getSerializedSize());
@@ -175,7 +175,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
-        promises.record(TermIndex.valueOf(term, index));
+        promises.recordApplied(TermIndex.valueOf(term, index));
         Entry last = settled;
         replica.apply(
                 last.getTerm() == term && last.getIndex() == index

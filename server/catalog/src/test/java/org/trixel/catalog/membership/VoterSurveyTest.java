@@ -40,7 +40,7 @@ class VoterSurveyTest {
                 answers.put(node, answer(rebooted.contains(node) ? UNPROVEN : byMark, last, nodes));
             }
 
-            if (new VoterSurvey(answers).outcome() instanceof VoterSurvey.Floor(VoterState floor)) {
+            if (new VoterSurvey(answers).outcome() instanceof VoterSurvey.Floor(VoterState floor, boolean _)) {
                 assertThat(floor.getLastIndex()).as("%s", answers).isEqualTo(COMMITTED);
                 floors++;
             } else {
@@ -70,6 +70,16 @@ class VoterSurveyTest {
                 "n2", answer(UNPROVEN, 2, nodes(5)));
         assertThat(new VoterSurvey(answers).outcome())
                 .isEqualTo(new VoterSurvey.Awaited(new TreeSet<>(Set.of("n3", "n4"))));
+    }
+
+    /** n2 is proven, and has seen its own seat go to n3. So its answer says nothing of what n0 has promised since. */
+    @Test
+    void aLongerLogWithoutASeatStillShowsWhoHasThem() {
+        Map<String, Description> answers = Map.of(
+                "n0", answer(UNPROVEN, 1, nodes(3)),
+                "n1", answer(PROVEN, 1, nodes(3)),
+                "n2", answer(PROVEN, 3, List.of("n0", "n1", "n3")));
+        assertThat(new VoterSurvey(answers).outcome()).isEqualTo(new VoterSurvey.Awaited(new TreeSet<>(Set.of("n3"))));
     }
 
     private static Description answer(Testimony.Standing standing, long lastIndex, List<String> nodes) {
