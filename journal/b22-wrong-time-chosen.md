@@ -12,5 +12,5 @@ If they differ, the file is refused with the `--time` for each reading. Offsets 
 
 **Cost.** Lead times along a dimension of their own now need `--time`. A possible rival is read once when the file is opened.
 
-**An independent attempt** got through a date of observation far from the time, a listed time named `processed`, a lead without units or in an attribute, and a `time_zone`. These are now refused
+**An independent attempt** got through a date of observation far from the time, a listed time named `processed`, a lead without units or in an attribute, and a `time_zone` of the time or the file. These are now refused
 (`test_a_date_a_lead_or_a_zone_beside_the_time_is_refused`), and a listed `days_in_month` no longer is. A lead beside a time with the `standard_name` `time` stays accepted, since that is how CF writes a forecast.

@@ -199,6 +199,7 @@ def test_a_date_a_lead_or_a_zone_beside_the_time_is_refused(tmp_path):
         "lead_attribute": (bare, {"forecast_hour": 120}),
         "valid_attribute": (bare, {"valid_time": "2020-01-06T00:00Z"}),
         "zone": (steps("time", [0, 6], time_zone="UTC+10"), {}),
+        "zone_of_variable": (bare, {"utc_offset": -7}),
     }
 
     def check(name):
@@ -207,6 +208,7 @@ def test_a_date_a_lead_or_a_zone_beside_the_time_is_refused(tmp_path):
         check_hours(path, [0, 6], time=["time"])
 
     each_of(cases, check)
+    check_refused(write(tmp_path / "local.nc", bare, ("time", *PLANE), of_file={"tz": "AEST"}), "`--time time`")
     agreeing = steps("time", [0, 6], standard_name="time", time_zone="UTC") | {"obs_date": ((), 20200101, {})}
     check_hours(write(tmp_path / "agreeing.nc", agreeing, ("time", *PLANE)), [0, 6])
 

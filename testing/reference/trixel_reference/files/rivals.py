@@ -51,7 +51,8 @@ class Rivals:
                 is_lead = is_lead and (self.is_start or says(name, "lead(time)?|f?hours?|fhr"))
                 is_valid = says(name, _VALID) and says(name, WITHIN) and (self.is_start or self._is_far(text_of(value)))
                 require(not is_lead and not is_valid, f"{name} may give the time")
-        for name, value in self.first.attributes.items():
+        zoned = [self.first.attributes, global_attributes, *(v.attributes for v in self.data)]
+        for name, value in (pair for attributes in zoned for pair in attributes.items()):
             if re.fullmatch("(time)?zone|tz|(utc|gmt)offset", plain(name)):
                 require(re.fullmatch("(?i)(etc/)?(utc?|gmt|z)?[-+0:. ]*", text_of(value)), "the time may be local")
 

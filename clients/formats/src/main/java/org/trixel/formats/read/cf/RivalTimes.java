@@ -74,9 +74,15 @@ final class RivalTimes {
                 checkNoLeadIn(variable.attributes());
             }
         }
-        for (String name : first.attributes().readableNames()) {
+        checkNoZoneIn(first.attributes());
+        checkNoZoneIn(global);
+        variables.forEach(variable -> checkNoZoneIn(variable.attributes()));
+    }
+
+    private void checkNoZoneIn(ArrayAttributes attributes) {
+        for (String name : attributes.readableNames()) {
             if (ZONE.matcher(TimeWords.joined(name)).matches()
-                    && !IS_UTC.matcher(first.attributes().text(name)).matches()) {
+                    && !IS_UTC.matcher(attributes.text(name)).matches()) {
                 throw doubt(
                         "that in the zone of its attribute " + name,
                         "If so, end its units with the offset, like +10:00, and remove that");
