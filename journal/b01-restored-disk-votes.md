@@ -66,6 +66,8 @@ It found three holes here, and [a fork](b02-restored-first-node.md#an-independen
   lost stops the catalog, and so does a loss of power everywhere after which one voter stays down, until that voter is back or an operator runs `recover`. If too few proven voters answer, the start takes 6 s longer.
   Where `/dev/shm` is new at each start, as in most containers, every restart counts as a reboot.
 - A majority that is restored from backups no longer carries on by itself. It needs `recover`. A federation of one node can still be restored.
-- **Speed.** One small write to memory for each sync of the log, and one more reading of the log at each start. We did not measure either.
+- **Speed.** One small write to memory for each sync of the log, and one more reading of the log at each start. We measured them only together with the other fixes from 1cf62f64 to 3a8f7891, by
+  three runs each, in turn, of `./trixel bench mix --days 2 --swath-days 1 --warm-up 15s --duration 30s` on 32 cores. Large jobs an hour: 97 to 128 thousand before, and 90 to 115 after.
+  Small jobs, p50: 0.22 to 0.26 s, and 0.21 to 0.27 s; p99: 0.64 to 0.72 s, and 0.53 to 0.96 s. The ranges overlap, so a cost of a tenth would not have shown.
 - **Format and protocol.** The catalog's format is 6, and the state keeps about 20 bytes more for each version. `Describe` and `Follow` have new fields.
 - The new interceptors made Ratis's stack traces too long for a failed call's trailers, so those are no longer sent (`ShortErrors`).

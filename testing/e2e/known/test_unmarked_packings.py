@@ -1,11 +1,11 @@
-"""A packing or a date that looks like something else is not noticed."""
+"""A packing, a date or a level that looks like something else is not noticed."""
 
 import netCDF4
 import numpy as np
 
 from harness.cluster import trixel
 from harness.files import Stored, write_grid
-from harness.known import known_bug, promise
+from harness.known import known_bug, load, promise
 
 
 @known_bug("B20")
@@ -26,3 +26,15 @@ def test_a_day_that_only_the_history_names_is_not_timeless(tmp_path):
         file.createVariable("rain", "f4", ("lat", "lon"))[:] = 1
     answer = trixel("inspect", tmp_path / "a.nc")
     promise("--timeless" in answer.stderr, answer.stdout)
+
+
+@known_bug("B23")
+def test_a_level_under_an_unknown_name_is_compared(federation, tmp_path):
+    cluster = federation(1, 1).cluster
+    for hour, level in enumerate([1000, 100]):
+        file = write_grid(tmp_path / f"{level}.nc", [1, 2], [3, 4], [hour], {"t": np.ones((1, 2, 2))})
+        with netCDF4.Dataset(file, "a") as opened:
+            opened.createVariable("niveau", "i4", ())[...] = level
+    load(cluster, "air", tmp_path / "1000.nc")
+    answer = cluster.call("ingest", "air", tmp_path / "100.nc")
+    promise(answer.status == 2, answer)
