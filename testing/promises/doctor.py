@@ -98,6 +98,14 @@ def _whole_on_a_dead_disk(history):
     )
 
 
+def _outwaits_a_hung_disk(history):
+    judge = Judge(history)
+    job = _last(history, "run", lambda r: r["expect"] == "saved" and judge.must_go_on(r))
+    job["ended"] += 99
+    times = dict(began=job["began"], sure_from=job["began"], sure_until=job["ended"], ended=job["ended"])
+    history.append(dict(type="outage", node=job["via"][0], state="disk", **times))
+
+
 def _also(op, expect, **reply):
     """A command that succeeds at the end."""
     return lambda history: history.append(
@@ -126,6 +134,7 @@ LIES = [
     ("P34", "a result is cut short", lambda h: _read(h, "census").update(output={"unreadable": "cut short"})),
     ("P71", "a user shortens the retention", _also("retention", "refused P71", keep_versions="1s")),
     ("P72", "a dead disk counts as a copy", _whole_on_a_dead_disk),
+    ("P72", "a job waits for a hung disk", _outwaits_a_hung_disk),
     ("P73", "one site has six seats", _piled_seats),
     ("P74", "a recovery drops versions", _also("recover", "may fail", version=1)),
     ("P74", "a recovery passes over a silent voter", _also("recover", "fails P74", version=0)),

@@ -97,6 +97,7 @@ class Judge:
             self.check_ending(command)
         self.check_status()
         self.check_recoveries()
+        self.check_failing_disks()
         for measure in self.records["measure"]:
             if measure["value"] > measure["limit"]:
                 self.violations.append(
@@ -343,6 +344,14 @@ class Judge:
         seats = Counter(node["site"] for node in voters if node["name"] not in wiped)
         if 2 * (seats.total() - max(seats.values(), default=0) - more) <= len(voters):
             self.broken("P73", command, f"it claims to survive a site and {more} more, with the seats {dict(seats)}")
+
+    def check_failing_disks(self):
+        """A command that only outwaits a hung disk has not gone on, though it succeeds."""
+        for outage in (o for o in self.records["outage"] if o["state"] == "disk"):
+            for command in (c for c in self.done if c["op"] in ("ingest", "run") and self.must_go_on(c)):
+                waited = min(command["ended"], outage["sure_until"]) - max(command["began"], outage["sure_from"])
+                if waited > command["timeout"]:
+                    self.broken("P72", command, f"it waited for the disk of {outage['node']}")
 
     def check_recoveries(self):
         for command in (c for c in self.done if c["op"] == "recover"):
