@@ -26,3 +26,26 @@ Counts are of faults inflicted, writes acknowledged, and answers compared bit fo
 |---|---|---|---|---|
 | 1cf62f64 | 4, 6 and others | The first 22, in parts | not kept | `replaced-batch` broke P4 (B42). `rolled-back-majority` and `crash-and-roll-back` lost acknowledged ingests and forked the catalog (B1). |
 | 1cf62f64 | 77 | The first 22 | 94, not kept, 2,885 | The same, and P44 in `link-bytes`: 0.7 MB crossed that no job counted. |
+| be5a8225 | 903 | `lost-voter-then-site`, `recover-from-one-survivor`, `recover-then-old-seats`; a trial with two clients, stopped before its audit | 9, 122, 168 | **P62, a new bug**: after `recover --lost`, one returning voter stopped at every start, saying that it had entries that were not kept. It had none, and nothing was lost. See below. |
+| 803da952 | 1101 | `rolled-back-majority`, `crash-and-roll-back`, `restored-in-place`, `restored-without-witnesses`, `swapped-disks`, `lost-voter-then-site`, `recover-from-one-survivor` | 26, 102, 196 | None broken. |
+| 803da952 | 1102 | `rolled-back-majority`, `crash-and-roll-back`, `calm`, `covered-loss`, the five `during-` ones, `drain-wiped-voter`, `tangle`, `havoc` | 62, 444, 820 | None broken. |
+| 803da952 | 1201 | `job-texts`, `ordinary-token`, `results-onto-a-full-disk`, `crash-while-seating`, `drains-with-a-spare-down`, `seats-change-unseen`, `read-errors-on-last-copies`, `vanished-and-rotten-pieces`, `strike-when-whole`, `new-voter-crashes`, `restored-first-node`, `join-during-drain` | 20, 320, 613 | None broken. |
+| 803da952 | 1202 | `rolled-back-majority`, `crash-and-roll-back`, `restored-volumes`, `rolled-back-voters`, `rolling-restart`, `frozen-leader`, `flapping`, `stutter`, `quantile-at-wiped-site` | 43, 250, 449 | None broken. |
+| 803da952 | 1203 | `submitted-job-fails-over` | 1, 8, 11 | **P75 and P36** (B38): 200 MB crossed under a limit of 5, and the result was then refused. |
+| d266d746 | 1301 | `recover-then-old-seats`, `lost-voter-then-site`, `lost-voter-then-restored`, `blackout`, `restored-machines`, `recover-from-one-survivor`, `rolled-back-majority`, `crash-and-roll-back` | 27, 143, 254 | None broken. |
+| d266d746 | 1302 | `recover-then-old-seats`, `swapped-disks`, `covered-loss`, `tangle`, `during-drain`, `during-compaction`, `restored-without-witnesses` | 38, 208, 375 | None broken. |
+| d266d746 | 1401 | The first nine of seed 1201, and `link-bytes` | 17, 244, 401 | **P44** (S11): 1.05 MB crossed that no job counted, about 30 s after seven wiped nodes had started. No log says why. |
+| d266d746 | 1402 | `replaced-batch`, `timeouts`, `dead-disk`, `repair-frozen-sources`, `hung-disk`, `hung-leader-disk` | 17, 142, 209 | **P4** (B42). **P72** (B13, B14): ingests, and with the leader's disk jobs too, waited until the disk was released. |
+| d266d746 | 1403 | `restored-in-place`, `during-repair`, `during-split`, `during-widening`, `new-voter-crashes` | 13, 102, 200 | None broken. |
+| 59cb0ffc | 1501 | `rolled-back-majority`, `crash-and-roll-back`, `lost-voter-then-restored`, with two clients | 12, 40, 73 | None broken. |
+
+Seeds 1101 to 1403 had four clients, and ran two at a time on 32 shared cores, at loads of up to 173. With seed 1501 they cover all 48 scenarios, with 276 faults, 2,003 acknowledged writes and
+3,601 answers. No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 1301.
+The promises that were not reached are [those that the check names](../testing/promises/README.md#how-it-judges).
+
+- **The bug of seed 903.** By reading, a node answered a long poll from the old catalog with the first entry of the recovered one. That was fixed in e6e9aa57, with a test in `RecoveryTest`.
+  It is a race, so its absence in seeds 1301 and 1302 proves little.
+- **The judge missed the hung disks at first**, since the commands that waited for them succeeded in the end. It now counts that as P72, and the histories above were judged again.
+- **Passing is not always proof.** `dead-disk` passed though B11 is open, since that shows only while nothing is written. `timeouts` passed though B37 is open, since it allows 10 s.
+- **The new scenarios can fail.** Trials before those fixes (seeds 900 to 902, with shortened waits in the last two) showed B1 in `restored-volumes`, B3, B4, B7, B24, B25 and B28.
+  Seed 901 was void, since the code was rebuilt under it. `read-errors-on-last-copies` did not show B10 there, for a reason that is not known, and the other new scenarios were not run to their ends on the old code.
