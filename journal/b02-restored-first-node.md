@@ -25,3 +25,6 @@ It forked the catalog with the current configuration on every node. One of three
 Any proven peer was taken to show that the federation had not grown, so the three elected a leader at once. Now only a proven voter in every quorum shows that, and otherwise the node listens
 and waits as above (`RestoredDisksTest.aProvenVoterThatMissedTheGrowthDoesNotVouchForARestoredSite`). So two of three voters that reboot together start 6 s later.
 With old configurations, and no later node in reach, such a group is in the case that no fix can cover.
+
+A second attempt found a further cost. If the configuration lists a node that was added but has never joined, those two voters wait for it, and the catalog is down until it starts.
+They say for whom they wait. Their disks cannot tell this from the fork above.
