@@ -113,31 +113,32 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 
 | page | bug |
 |---|---|
-| [b28-any-user-erases-history](b28-any-user-erases-history.md) | Any user could erase old versions, drop datasets and remove nodes. |
-| [b29-any-user-uses-up-splits](b29-any-user-uses-up-splits.md) | Any user could use up all splits, for good. |
-| [b10-read-errors-erased-pieces](b10-read-errors-erased-pieces.md) | A passing read error erased intact pieces. |
-| [b12-unreadable-copy-counted](b12-unreadable-copy-counted.md) | A copy that could not be opened still counted. |
-| [b24-job-text-dropped](b24-job-text-dropped.md) | A negation, and other parts of a job, were dropped. |
-| [b25-zarr-result-cut-short](b25-zarr-result-cut-short.md) | A Zarr result was published cut short. |
+| [b01-restored-disk-votes](b01-restored-disk-votes.md) | A restored disk voted, and an acknowledged ingest was lost. |
+| [b02-restored-first-node](b02-restored-first-node.md) | A restored first node led a catalog of its own. |
 | [b03-lost-majority](b03-lost-majority.md) | With one machine lost earlier, the promised loss ended the catalog, and `status` did not warn of it. |
-| [b30-removed-node-keeps-raft](b30-removed-node-keeps-raft.md) | A removed node's certificate could write to the catalog, or delete its logs. |
-| [b34-debug-log-has-tokens](b34-debug-log-has-tokens.md) | Tokens reached debug logs and readable files; other users' escapes reached the terminal. |
-| [b19-hdf5-chunks-garbled](b19-hdf5-chunks-garbled.md) | Chunks with bitshuffle or LZF, or unfiltered edge chunks, were stored as garbage. |
-| [b20-values-misread](b20-values-misread.md) | Unwritten records became zeros, packings were half applied, and a valid range hid every byte. |
-| [b27-sound-files-refused](b27-sound-files-refused.md) | Sound HDF5 and GRIB2 files were called damaged. |
+| [b03a-long-poll-across-a-recovery](b03a-long-poll-across-a-recovery.md) | A returning voter stopped for good after a recovery. |
 | [b04-drain-piles-seats](b04-drain-piles-seats.md) | Two drains left one site with too many seats. |
 | [b05-new-seat-cannot-be-elected](b05-new-seat-cannot-be-elected.md) | A voter that had missed a change of seats refused the only candidate. |
 | [b06-new-voter-crash](b06-new-voter-crash.md) | One crash of a new voter ended the catalog. |
+| [b07-swapped-disks](b07-swapped-disks.md) | Two nodes with each other's disks voided a seat. |
 | [b08-join-during-drain](b08-join-during-drain.md) | A join during a drain made the seat plan weaker. |
-| [b31-keys-of-jobs-kept](b31-keys-of-jobs-kept.md) | The keys of every job's regions were kept. |
-| [b32-unknown-fields-kept](b32-unknown-fields-kept.md) | An ingest stream kept its unknown fields. |
-| [b33-totals-held-at-once](b33-totals-held-at-once.md) | A join within bounds held thousands of totals at once. |
-| [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |
+| [b09-deaf-leader](b09-deaf-leader.md) | A busy leader that could send but not hear went on leading. |
+| [b10-read-errors-erased-pieces](b10-read-errors-erased-pieces.md) | A passing read error erased intact pieces. |
+| [b12-unreadable-copy-counted](b12-unreadable-copy-counted.md) | A copy that could not be opened still counted. |
+| [b19-hdf5-chunks-garbled](b19-hdf5-chunks-garbled.md) | Chunks with bitshuffle or LZF, or unfiltered edge chunks, were stored as garbage. |
+| [b20-values-misread](b20-values-misread.md) | Unwritten records became zeros, packings were half applied, and a valid range hid every byte. |
 | [b21-dated-file-timeless](b21-dated-file-timeless.md) | B21: a dated file passed as timeless |
 | [b22-wrong-time-chosen](b22-wrong-time-chosen.md) | B22: of two times, the wrong one was taken |
 | [b23-levels-mixed](b23-levels-mixed.md) | B23: files with other levels were mixed into one series |
+| [b24-job-text-dropped](b24-job-text-dropped.md) | A negation, and other parts of a job, were dropped. |
+| [b25-zarr-result-cut-short](b25-zarr-result-cut-short.md) | A Zarr result was published cut short. |
+| [b27-sound-files-refused](b27-sound-files-refused.md) | Sound HDF5 and GRIB2 files were called damaged. |
+| [b28-any-user-erases-history](b28-any-user-erases-history.md) | Any user could erase old versions, drop datasets and remove nodes. |
+| [b29-any-user-uses-up-splits](b29-any-user-uses-up-splits.md) | Any user could use up all splits, for good. |
+| [b30-removed-node-keeps-raft](b30-removed-node-keeps-raft.md) | A removed node's certificate could write to the catalog, or delete its logs. |
+| [b31-keys-of-jobs-kept](b31-keys-of-jobs-kept.md) | The keys of every job's regions were kept. |
+| [b32-unknown-fields-kept](b32-unknown-fields-kept.md) | An ingest stream kept its unknown fields. |
+| [b33-totals-held-at-once](b33-totals-held-at-once.md) | A join within bounds held thousands of totals at once. |
+| [b34-debug-log-has-tokens](b34-debug-log-has-tokens.md) | Tokens reached debug logs and readable files; other users' escapes reached the terminal. |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
-| [b09-deaf-leader](b09-deaf-leader.md) | A busy leader that could send but not hear went on leading. |
-| [b01-restored-disk-votes](b01-restored-disk-votes.md) | A restored disk voted, and an acknowledged ingest was lost. |
-| [b02-restored-first-node](b02-restored-first-node.md) | A restored first node led a catalog of its own. |
-| [b07-swapped-disks](b07-swapped-disks.md) | Two nodes with each other's disks voided a seat. |
+| [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |
