@@ -14,4 +14,4 @@ If they differ, the file is refused with the `--time` for each reading. Offsets 
 
 **An independent attempt** got through a date of observation far from the time, a listed time named `processed`, a lead without units or in an attribute, and a `time_zone` of the time or the file. These are now refused
 (`test_a_date_a_lead_or_a_zone_beside_the_time_is_refused`), and a listed `days_in_month` no longer is. A lead beside a time with the `standard_name` `time` stays accepted, since that is how CF writes a forecast.
-A second attempt found that sound files now need `--time` too: those with a `zone` that is a UTM zone or a region, and those with a `time_zone` beside units that state their own offset.
+A second attempt found that sound files were refused for a `zone` that is a UTM zone or a region. A bare `zone` now counts only on the time itself. A `time_zone` beside units that state their own offset still needs `--time`.

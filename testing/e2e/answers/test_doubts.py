@@ -209,6 +209,8 @@ def test_a_date_a_lead_or_a_zone_beside_the_time_is_refused(tmp_path):
 
     each_of(cases, check)
     check_refused(write(tmp_path / "local.nc", bare, ("time", *PLANE), of_file={"tz": "AEST"}), "`--time time`")
+    harmless = {"zone": 33, "time_zone": "Coordinated Universal Time (UTC)"}
+    check_hours(write(tmp_path / "utm.nc", bare, ("time", *PLANE), {"zone": "tropics"}, harmless), [0, 6])
     agreeing = steps("time", [0, 6], standard_name="time", time_zone="UTC") | {"obs_date": ((), 20200101, {})}
     check_hours(write(tmp_path / "agreeing.nc", agreeing, ("time", *PLANE)), [0, 6])
 

@@ -51,10 +51,12 @@ class Rivals:
                 is_lead = is_lead and (self.is_start or says(name, "lead(time)?|f?hours?|fhr"))
                 is_valid = says(name, _VALID) and says(name, WITHIN) and (self.is_start or self._is_far(text_of(value)))
                 require(not is_lead and not is_valid, f"{name} may give the time")
-        zoned = [self.first.attributes, global_attributes, *(v.attributes for v in self.data)]
-        for name, value in (pair for attributes in zoned for pair in attributes.items()):
+        others = [global_attributes, *(v.attributes for v in self.data)]
+        elsewhere = [pair for attributes in others for pair in attributes.items() if plain(pair[0]) != "zone"]
+        for name, value in [*self.first.attributes.items(), *elsewhere]:
             if re.fullmatch("(time)?zone|tz|(utc|gmt)offset", plain(name)):
-                require(re.fullmatch("(?i)(etc/)?(utc?|gmt|z)?[-+0:. ]*", text_of(value)), "the time may be local")
+                is_utc = re.fullmatch("(?i)(etc/|utc?|gmt|z|coordinated universal time|[-+0:.() ])*", text_of(value))
+                require(is_utc, "the time may be local")
 
     def _gives_other_dates(self, other):
         if not says(other.name, OBSERVING) or self._is_per_cell(other) or says(other, _EDGE):

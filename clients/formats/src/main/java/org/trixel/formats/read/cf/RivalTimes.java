@@ -40,8 +40,12 @@ final class RivalTimes {
     private static final Pattern TIME_AHEAD = TimeWords.anyOf("lead(time)?|f?hours?|fhr");
     private static final Pattern OFFSET = TimeWords.anyOf("offsets?|delay|delta|elapsed|since|after|dtime|dt");
     private static final Pattern LENGTH = TimeWords.anyOf("length|duration|width|weights?|month");
-    private static final Pattern ZONE = Pattern.compile("(time)?zone|tz|(utc|gmt)offset");
-    private static final Pattern IS_UTC = Pattern.compile("(?i)(etc/)?(utc?|gmt|z)?[-+0:. ]*");
+    private static final Pattern ZONE = Pattern.compile("timezone|tz|(utc|gmt)offset");
+    /** Anywhere but on the time, a bare {@code zone} is one of a map projection or a climate. */
+    private static final Pattern ZONE_OF_TIME = Pattern.compile("zone|" + ZONE.pattern());
+
+    private static final Pattern IS_UTC =
+            Pattern.compile("(?i)(etc/|utc?|gmt|z|coordinated universal time|[-+0:.() ])*+");
 
     private final ArrayDirectory directory;
     private final CoordinateFrame frame;
@@ -74,14 +78,14 @@ final class RivalTimes {
                 checkNoLeadIn(variable.attributes());
             }
         }
-        checkNoZoneIn(first.attributes());
-        checkNoZoneIn(global);
-        variables.forEach(variable -> checkNoZoneIn(variable.attributes()));
+        checkNoZoneIn(first.attributes(), ZONE_OF_TIME);
+        checkNoZoneIn(global, ZONE);
+        variables.forEach(variable -> checkNoZoneIn(variable.attributes(), ZONE));
     }
 
-    private void checkNoZoneIn(ArrayAttributes attributes) {
+    private void checkNoZoneIn(ArrayAttributes attributes, Pattern zone) {
         for (String name : attributes.readableNames()) {
-            if (ZONE.matcher(TimeWords.joined(name)).matches()
+            if (zone.matcher(TimeWords.joined(name)).matches()
                     && !IS_UTC.matcher(attributes.text(name)).matches()) {
                 throw doubt(
                         "that in the zone of its attribute " + name,
