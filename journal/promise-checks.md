@@ -38,6 +38,8 @@ Counts are of faults inflicted, writes acknowledged, and answers compared bit fo
 | d266d746 | 1402 | `replaced-batch`, `timeouts`, `dead-disk`, `repair-frozen-sources`, `hung-disk`, `hung-leader-disk` | 17, 142, 209 | **P4** (B42). **P72** (B13, B14): ingests, and with the leader's disk jobs too, waited until the disk was released. |
 | d266d746 | 1403 | `restored-in-place`, `during-repair`, `during-split`, `during-widening`, `new-voter-crashes` | 13, 102, 200 | None broken. |
 | 59cb0ffc | 1501 | `rolled-back-majority`, `crash-and-roll-back`, `lost-voter-then-restored`, with two clients | 12, 40, 73 | None broken. |
+| 59cb0ffc | 1601 | `covered-loss`, `during-drain`, `tangle`, `restored-in-place`, `restored-without-witnesses`, `restored-machines`, `blackout`, `rolled-back-majority`, `crash-and-roll-back` | 43, 311, 512 | None broken. |
+| 59cb0ffc | 1602 | `crash-while-seating`, `seats-change-unseen`, `lost-voter-then-site`, `recover-from-one-survivor`, `recover-then-old-seats`, `rolled-back-majority`, `crash-and-roll-back` | 22, 147, 312 | None broken. |
 
 Seeds 1101 to 1403 had four clients, and ran two at a time on 32 shared cores, at loads of up to 173. With seed 1501 they cover all 48 scenarios, with 276 faults, 2,003 acknowledged writes and
 3,601 answers. No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 1301.
