@@ -39,6 +39,7 @@ final class ResultDownload {
     private Usage usage = Usage.getDefaultInstance();
     private OptionalLong snapshot = OptionalLong.empty();
     private double farthest;
+    private int tries;
     private Optional<SubmitRequest> unconfirmed = Optional.empty();
 
     ResultDownload(JobId job, ResultSink sink, ProgressListener progress, Duration timeout) {
@@ -68,6 +69,7 @@ final class ResultDownload {
         FetchRequest.Builder request = FetchRequest.newBuilder()
                 .setJob(job.toString())
                 .addAllDoneChunks(doneChunks)
+                .setIsResumed(tries++ > 0)
                 .setTimeoutMillis(timeout.toMillis())
                 .setCatalogTimeoutMillis(millis);
         unconfirmed.ifPresent(
@@ -76,7 +78,7 @@ final class ResultDownload {
     }
 
     private void accept(ResultFrame frame) {
-        usage = UsageCounters.sum(usage, frame.getUsage());
+        usage = UsageCounters.max(UsageCounters.sum(usage, frame.getUsage()), frame.getTotal());
         switch (frame.getContentCase()) {
             case LAYOUT -> begin(frame.getLayout());
             case BLOCK -> sink.accept(ResultWire.decode(frame.getBlock()));

@@ -1,5 +1,6 @@
 package org.trixel.protocol;
 
+import java.util.function.LongBinaryOperator;
 import org.trixel.protocol.v1.Traffic;
 import org.trixel.protocol.v1.Usage;
 
@@ -15,20 +16,38 @@ public final class UsageCounters {
                 .setCrossSite(sum(a.getCrossSite(), b.getCrossSite()))
                 .setWithinSite(sum(a.getWithinSite(), b.getWithinSite()))
                 .setRetriedTasks(a.getRetriedTasks() + b.getRetriedTasks())
+                .setHasGaps(a.getHasGaps() || b.getHasGaps())
                 .build();
+    }
+
+    /** Joins two counts of the same bytes, each of which may have missed some. The retries are the first's. */
+    public static Usage max(Usage a, Usage b) {
+        return a.toBuilder()
+                .setCrossSite(max(a.getCrossSite(), b.getCrossSite()))
+                .setWithinSite(max(a.getWithinSite(), b.getWithinSite()))
+                .build();
+    }
+
+    public static Traffic max(Traffic a, Traffic b) {
+        return combine(a, b, Math::max);
     }
 
     public static long total(Traffic traffic) {
         return traffic.getRaw() + traffic.getHalo() + traffic.getPartial() + traffic.getResult() + traffic.getControl();
     }
 
-    private static Traffic sum(Traffic a, Traffic b) {
+    public static Traffic sum(Traffic a, Traffic b) {
+        return combine(a, b, Long::sum);
+    }
+
+    /** Combines the counts of each kind. */
+    public static Traffic combine(Traffic a, Traffic b, LongBinaryOperator counts) {
         return Traffic.newBuilder()
-                .setRaw(a.getRaw() + b.getRaw())
-                .setHalo(a.getHalo() + b.getHalo())
-                .setPartial(a.getPartial() + b.getPartial())
-                .setResult(a.getResult() + b.getResult())
-                .setControl(a.getControl() + b.getControl())
+                .setRaw(counts.applyAsLong(a.getRaw(), b.getRaw()))
+                .setHalo(counts.applyAsLong(a.getHalo(), b.getHalo()))
+                .setPartial(counts.applyAsLong(a.getPartial(), b.getPartial()))
+                .setResult(counts.applyAsLong(a.getResult(), b.getResult()))
+                .setControl(counts.applyAsLong(a.getControl(), b.getControl()))
                 .build();
     }
 }

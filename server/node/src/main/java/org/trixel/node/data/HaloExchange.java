@@ -164,8 +164,8 @@ public final class HaloExchange {
                         .iterator()));
         Function<Source, GatheredSupplements> gatheredFor = source -> requireNonNull(supplements.get(source.target()));
         MemoryAccount account = MemoryAccount.current();
-        ScatterGather.Task<Source> task = (node, items, answers) ->
-                jobTrafficCounter.ask(node, PeersGrpc.getExtractMethod(), request(dataset, halo, items), frame -> {
+        ScatterGather.Task<Source> task = (node, items, answers) -> jobTrafficCounter.ask(
+                node, PeersGrpc.getExtractMethod(), request(dataset, halo, items, jobTrafficCounter.job()), frame -> {
                     for (Answer answer : frame.getHalo().getAnswersList()) {
                         answers.accept(answer.getItemsList(), () -> {
                             Source source = items.get(answer.getItems(0));
@@ -202,9 +202,11 @@ public final class HaloExchange {
                 .run(sources);
     }
 
-    private static ExtractRequest request(Dataset dataset, Halo halo, List<Source> sources) {
-        ExtractRequest.Builder request =
-                ExtractRequest.newBuilder().setDataset(dataset.id().toString()).setHalo(ModelWire.encode(halo));
+    private static ExtractRequest request(Dataset dataset, Halo halo, List<Source> sources, String job) {
+        ExtractRequest.Builder request = ExtractRequest.newBuilder()
+                .setDataset(dataset.id().toString())
+                .setHalo(ModelWire.encode(halo))
+                .setJob(job);
         Tile previous = null;
         for (Source source : sources) {
             if (!source.target().equals(previous)) {
@@ -222,7 +224,7 @@ public final class HaloExchange {
      * of the piece's cells are in reach.
      */
     public void extract(Member caller, ExtractRequest request, Consumer<JobFrame> replies) {
-        Consumer<JobFrame.Builder> out = new JobTrafficCounter(network).replyingTo(caller, replies);
+        Consumer<JobFrame.Builder> out = new JobTrafficCounter(network, request.getJob()).replyingTo(caller, replies);
         Dataset dataset = datasets.requireById(DatasetId.parse(request.getDataset()), CATALOG_TIMEOUT);
         Halo halo = ModelWire.decode(request.getHalo());
         Tiling tiling = catalog.tileMap().tiling();

@@ -21,6 +21,7 @@ import org.trixel.node.query.plan.PlanMemory;
 import org.trixel.node.query.scan.ScanListMemory;
 import org.trixel.node.query.scan.ScanService;
 import org.trixel.node.query.scan.TrixelSummaryService;
+import org.trixel.node.rpc.JobTrafficLedger;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
@@ -40,6 +41,7 @@ import org.trixel.protocol.v1.SubmitRequest;
 public final class QueryServices implements AutoCloseable {
     private static final Duration MAX_AHEAD_STANDSTILL = Duration.ofMinutes(10);
 
+    private final JobTrafficLedger ledger;
     private final JobLeaseRenewer leases;
     private final JobAdmission admission;
     private final JobCoordinator coordinator;
@@ -56,6 +58,8 @@ public final class QueryServices implements AutoCloseable {
             JobLimits limits,
             ChunkResultCache results,
             ScanLoadTracker scanLoad) {
+        ledger = network.jobTraffic();
+        ledger.enforce(limits.among(() -> catalog.view().federation().members()));
         leases = new JobLeaseRenewer(catalog.retention());
         JobMemory memory = JobMemory.within(heap);
         PlanMemory planMemory = new PlanMemory(cpu, memory);
@@ -125,6 +129,7 @@ public final class QueryServices implements AutoCloseable {
                 PeersGrpc.getSummariseMethod(),
                 PEER,
                 guard.guard(request -> request.getJob().getId(), forPeers(summaries::summarise)));
+        routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);
     }
 
     @Override

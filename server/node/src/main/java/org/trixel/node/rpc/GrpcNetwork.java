@@ -41,6 +41,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final Dialer dialer;
     private final RpcRoutes routes;
     private final RepairRateLimiter repairRateLimiter;
+    private final JobTrafficLedger jobTraffic = new JobTrafficLedger(this);
     private final Map<Member, NodeConnection> connections = new ConcurrentHashMap<>();
     private final Set<Member> beingChecked = ConcurrentHashMap.newKeySet();
     private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
@@ -134,6 +135,11 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         }
         check(member);
         return true;
+    }
+
+    @Override
+    public JobTrafficLedger jobTraffic() {
+        return jobTraffic;
     }
 
     @Override

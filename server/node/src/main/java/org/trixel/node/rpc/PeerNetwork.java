@@ -30,6 +30,8 @@ public interface PeerNetwork {
 
     RepairRateLimiter repairRateLimiter();
 
+    JobTrafficLedger jobTraffic();
+
     /** The delay that a shortage of processors at this node has lately added to a round trip. */
     default Duration lag() {
         return Duration.ZERO;

@@ -206,6 +206,8 @@ public final class ScatterGather<T> {
                     left.forEach(item -> item.bug = e);
                 }
             }
+            // A hedged request may not fit in the job's limit on bytes between sites, and the first try goes on.
+            case TrixelException e when e.code() == ErrorCode.LIMIT_EXCEEDED && ended.isHedge && left.isEmpty() -> {}
             case RuntimeException e -> throw e;
             default -> throw new IllegalStateException(ended.failure);
         }

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.Slice;
 
@@ -78,13 +79,19 @@ record PacedSender(WanLink link, TrafficClass trafficClass) {
             if (wait.isPositive()) {
                 InterruptibleWaits.sleep(wait);
             }
-            boolean isFirst = sentBytes == 0;
-            sentBytes += slice.capacity();
             slices.accept(Slice.newBuilder()
                     .setContent(UnsafeByteOperations.unsafeWrap(slice.array()))
                     .setMessageBytes(messageBytes)
-                    .setFirst(isFirst)
-                    .setLast(sentBytes == messageBytes));
+                    .setFirst(sentBytes == 0)
+                    .setLast(sentBytes + slice.capacity() == messageBytes));
+            sentBytes += slice.capacity();
+        }
+
+        @Override
+        public void close() {
+            if (sentBytes < messageBytes) {
+                JobTrafficCounter.noteUnsent(messageBytes - sentBytes);
+            }
         }
     }
 }

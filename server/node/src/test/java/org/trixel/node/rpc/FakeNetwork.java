@@ -19,6 +19,7 @@ public final class FakeNetwork implements PeerNetwork {
     final LocalHealth health = new LocalHealth();
 
     private final RepairRateLimiter repairRateLimiter;
+    private final JobTrafficLedger jobTraffic = new JobTrafficLedger(this);
 
     public FakeNetwork() {
         this(new RepairRateLimiter(() -> 1e9));
@@ -45,6 +46,11 @@ public final class FakeNetwork implements PeerNetwork {
     @Override
     public LocalHealth health() {
         return health;
+    }
+
+    @Override
+    public JobTrafficLedger jobTraffic() {
+        return jobTraffic;
     }
 
     @Override

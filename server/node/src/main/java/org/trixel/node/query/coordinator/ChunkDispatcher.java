@@ -151,7 +151,11 @@ final class ChunkDispatcher {
             traffic.ask(merger, PeersGrpc.getMergeMethod(), request, frames);
             return true;
         } catch (TrixelException e) {
-            if (e.code().isRefusal() || e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CANCELLED) {
+            // A chunk that may not cross within the job's limit can still be merged at this site.
+            boolean mayNotCross = e.code() == ErrorCode.LIMIT_EXCEEDED && !network.isAtThisSite(merger);
+            if ((e.code().isRefusal() && !mayNotCross)
+                    || e.code() == ErrorCode.DATA_UNAVAILABLE
+                    || e.code() == ErrorCode.CANCELLED) {
                 throw e;
             }
             LOG.info(

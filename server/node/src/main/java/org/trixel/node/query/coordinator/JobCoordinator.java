@@ -24,6 +24,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.MemoryPool;
+import org.trixel.protocol.UsageCounters;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.FetchRequest;
@@ -108,7 +109,12 @@ public final class JobCoordinator {
             MergeRequest template = MergeRequest.newBuilder().setKeepOnly(true).build();
             queue.runAhead(
                     plan.record().getUser(),
-                    () -> mergeAll(plan, template, Set.of(), new JobTrafficCounter(network), _ -> _ -> {}));
+                    () -> mergeAll(
+                            plan,
+                            template,
+                            Set.of(),
+                            new JobTrafficCounter(network, plan.record().getId()),
+                            _ -> _ -> {}));
         } catch (TrixelException e) {
             LOG.info(
                     "Job {} will be computed when it is fetched: {}",
@@ -123,7 +129,8 @@ public final class JobCoordinator {
      */
     public void fetch(FetchRequest request, Consumer<ResultFrame> replies) {
         Duration wait = Duration.ofMillis(request.getCatalogTimeoutMillis());
-        JobTrafficCounter traffic = new JobTrafficCounter(network);
+        JobTrafficCounter traffic = new JobTrafficCounter(
+                network, request.hasSubmission() ? request.getSubmission().getId() : request.getJob());
         try (SpeculativeStart early = new SpeculativeStart(replies)) {
             Consumer<JobPlanner.Checked> begin = guess -> {
                 refuseIfFull(guess);
@@ -145,8 +152,35 @@ public final class JobCoordinator {
                     early.close();
                     deliver(plan, request, traffic, replies);
                 }
+                sendTotal(plan, request, traffic, replies);
             }
         }
+    }
+
+    /** Makes up for the counts that were lost with calls that were broken off. */
+    private void sendTotal(
+            JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
+        if (request.getIsResumed()) {
+            traffic.noteGap();
+        }
+        boolean hasCrossed = traffic.crossSiteBytes() > 0;
+        traffic.tallyIfIncomplete().ifPresent(total -> {
+            if (hasCrossed) {
+                limitsOnDelivery(plan).checkCrossSite(UsageCounters.total(total.getCrossSite()));
+            }
+            replies.accept(ResultFrame.newBuilder()
+                    .setUsage(traffic.drain())
+                    .setTotal(total)
+                    .build());
+        });
+    }
+
+    /**
+     * Only its senders hold a submitted job to the limit on bytes between sites. To refuse its result for bytes that
+     * have crossed already would refuse it for good.
+     */
+    private JobLimits limitsOnDelivery(JobPlan plan) {
+        return plan.record().getDetached() ? new JobLimits(limits.resultBytes(), Long.MAX_VALUE) : limits;
     }
 
     /** Before the job is written, so that overload costs the catalog nothing and pins no version. */
@@ -163,8 +197,8 @@ public final class JobCoordinator {
 
     private void deliver(JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
         Set<Integer> delivered = Set.copyOf(request.getDoneChunksList());
-        ResultDelivery delivery =
-                new ResultDelivery(replies, traffic, limits, plan.chunks().size(), delivered);
+        ResultDelivery delivery = new ResultDelivery(
+                replies, traffic, limitsOnDelivery(plan), plan.chunks().size(), delivered);
         mergeAll(
                 plan,
                 MergeRequest.newBuilder()

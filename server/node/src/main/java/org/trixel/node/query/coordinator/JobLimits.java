@@ -1,17 +1,26 @@
 package org.trixel.node.query.coordinator;
 
+import java.util.List;
+import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.JobTrafficLedger;
 
 /**
  * The federation's limits on one job, so that no job can be used to copy an archive across a link. {@link JobAdmission}
- * checks a job's estimate against them, and {@link ResultDelivery} its actual bytes.
+ * checks a job's estimate against them, and {@link ResultDelivery} its actual bytes. Each sender checks the bytes between sites too, in its {@link JobTrafficLedger}.
  *
  * @param resultBytes the largest result
  * @param crossSiteBytes the most that a job may send between sites
  */
 public record JobLimits(long resultBytes, long crossSiteBytes) {
     public static final JobLimits DEFAULT = new JobLimits(16L << 30, 16L << 30);
+
+    /** The limit that senders enforce. */
+    public JobTrafficLedger.Limit among(Supplier<List<Member>> members) {
+        return new JobTrafficLedger.Limit(crossSiteBytes, this::checkCrossSite, members);
+    }
 
     void checkResult(long bytes) {
         if (bytes > resultBytes) {
@@ -29,7 +38,7 @@ public record JobLimits(long resultBytes, long crossSiteBytes) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The job sends %,d bytes or more between sites, and the federation's limit is %,d. Use coarser groups,"
-                            + " narrow the job's 'time' or 'region', or submit it at a site whose nodes are all up.",
+                            + " narrow the job's 'time' or 'region', or run or fetch it at a site whose nodes are all up.",
                     bytes,
                     crossSiteBytes);
         }

@@ -125,22 +125,34 @@ public final class MergeService {
 
     private void merge(JobPlan plan, Member caller, MergeRequest request, Consumer<JobFrame> replies) {
         int index = request.getChunk();
-        JobTrafficCounter traffic = new JobTrafficCounter(network);
+        JobTrafficCounter traffic = new JobTrafficCounter(network, plan.record().getId());
         Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
         if (plan.record().getDetached()) {
-            Optional<ChunkResultCache.Chunk> chunk =
-                    results.computeOnce(plan.id(), plan.snapshot(), index, file -> computeAhead(plan, index, file));
-            boolean sent = request.getKeepOnly()
-                    || (chunk.isPresent()
-                            && chunk.get().replay(frame -> {
-                                traffic.add(frame.getUsage());
-                                out.accept(frame.toBuilder());
-                            }));
-            if (sent) {
+            Optional<ChunkResultCache.Chunk> chunk = results.computeOnce(plan.id(), plan.snapshot(), index, file -> {
+                if (!request.getKeepOnly()) {
+                    // It may have been computed before, and its counts lost with it.
+                    traffic.noteGap();
+                }
+                computeAhead(plan, index, file);
+            });
+            if (request.getKeepOnly() || (chunk.isPresent() && replay(chunk.get(), traffic, out))) {
                 return;
             }
+            traffic.noteGap();
         }
         new ChunkTask(plan, Duration.ofMillis(request.getTimeoutMillis()), traffic, out).run(index);
+    }
+
+    /** What the chunk cost goes with its last frame, so that a replay that is broken off does not count it twice. */
+    private boolean replay(ChunkResultCache.Chunk chunk, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
+        JobTrafficCounter cost = new JobTrafficCounter(network);
+        return chunk.replay(frame -> {
+            cost.add(frame.getUsage());
+            if (frame.hasDone()) {
+                traffic.add(cost.drain());
+            }
+            out.accept(frame.toBuilder());
+        });
     }
 
     /**
@@ -148,7 +160,7 @@ public final class MergeService {
      * never waits for a missing replica either: how long to wait is for whoever fetches to say.
      */
     private void computeAhead(JobPlan plan, int index, Consumer<JobFrame> file) {
-        JobTrafficCounter traffic = new JobTrafficCounter(network);
+        JobTrafficCounter traffic = new JobTrafficCounter(network, plan.record().getId());
         IdleTimeout idleTimeout = new IdleTimeout(maxAheadStandstill);
         Consumer<JobFrame.Builder> out =
                 traffic.replyingTo(network.self(), file.andThen(_ -> idleTimeout.progressed()));
@@ -262,6 +274,7 @@ public final class MergeService {
             }));
         }
 
+        /** Never a submitted job, which must be able to finish at a whole site when its limit is used up. */
         private boolean isWorthSpreading() {
             int siteCores = cpu.cores()
                     * Math.max(
@@ -270,6 +283,7 @@ public final class MergeService {
                                     .membersAt(network.self().site())
                                     .size());
             return share.isSmall()
+                    && !plan.record().getDetached()
                     && MultiSiteScanPolicy.pays(
                             plan.estimate(),
                             plan.job().driver().schema().geometry() instanceof RectilinearGrid,

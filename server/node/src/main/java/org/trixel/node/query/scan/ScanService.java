@@ -138,7 +138,7 @@ public final class ScanService {
         private final byte[] quantileQuery;
         private final boolean mayShareValues;
         private final JobShare share;
-        private final JobTrafficCounter traffic = new JobTrafficCounter(network);
+        private final JobTrafficCounter traffic;
         private final Consumer<JobFrame.Builder> out;
         private final List<Tile> tiles;
         private final boolean isByTrixel;
@@ -150,6 +150,8 @@ public final class ScanService {
             quantileQuery = request.getQuantileQuery().toByteArray();
             mayShareValues = network.isAtThisSite(caller);
             share = plan.share(request.getJobCells());
+            traffic = new JobTrafficCounter(network, request.getJob().getId());
+            traffic.received(caller, request);
             out = traffic.replyingTo(caller, replies);
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
             isByTrixel = ChunkScan.reusesLayouts(plan.job());

@@ -206,7 +206,8 @@ public final class TrixelSummaryService {
     }
 
     public void summarise(Member caller, SummariseRequest request, Consumer<JobFrame> replies) {
-        Consumer<JobFrame.Builder> out = new JobTrafficCounter(network).replyingTo(caller, replies);
+        Consumer<JobFrame.Builder> out =
+                new JobTrafficCounter(network, request.getJob().getId()).replyingTo(caller, replies);
         JobPlan plan = plans.ofReference(request.getJob());
         try (var _ = plans.hold(plan)) {
             summarise(plan, request, out);

@@ -30,6 +30,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.PieceRemovalGuard;
+import org.trixel.node.rpc.JobTrafficLedger;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RepairRateLimiter;
 import org.trixel.node.scheduler.CpuScheduler;
@@ -196,6 +197,11 @@ class HintedHandoffTest implements PeerNetwork {
     @Override
     public boolean isSuspect(Member member) {
         return false;
+    }
+
+    @Override
+    public JobTrafficLedger jobTraffic() {
+        throw new UnsupportedOperationException();
     }
 
     @Override

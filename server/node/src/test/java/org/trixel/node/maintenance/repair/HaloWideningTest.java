@@ -28,6 +28,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.node.data.DatasetLookup;
+import org.trixel.node.rpc.JobTrafficLedger;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RepairRateLimiter;
 import org.trixel.protocol.ModelWire;
@@ -246,6 +247,11 @@ class HaloWideningTest implements PeerNetwork {
     @Override
     public boolean isSuspect(Member member) {
         return false;
+    }
+
+    @Override
+    public JobTrafficLedger jobTraffic() {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -23,6 +23,7 @@ import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.SamplePiece;
+import org.trixel.node.rpc.JobTrafficLedger;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RepairRateLimiter;
 
@@ -73,6 +74,11 @@ class SupplementDonorsTest {
     private record Viewpoint(Member self, Set<Member> down) implements PeerNetwork {
         @Override
         public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public JobTrafficLedger jobTraffic() {
             throw new UnsupportedOperationException();
         }
 

@@ -1,0 +1,155 @@
+package org.trixel.node.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.rpc.FakeNetwork.A1;
+import static org.trixel.node.rpc.FakeNetwork.A2;
+import static org.trixel.node.rpc.FakeNetwork.B1;
+import static org.trixel.node.rpc.FakeNetwork.B2;
+
+import com.google.protobuf.ByteString;
+import io.grpc.MethodDescriptor;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.query.coordinator.JobLimits;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.ScanRequest;
+
+class JobTrafficLedgerTest {
+    private static final String JOB = "job";
+    private static final int REPLY_BYTES = 10_000;
+    private static final long LIMIT = 100 * REPLY_BYTES;
+
+    private final Map<Member, Node> alive = new ConcurrentHashMap<>();
+    private final Node a1 = new Node(A1);
+    private final Node a2 = new Node(A2);
+    private final Node b1 = new Node(B1);
+    private final Node b2 = new Node(B2);
+
+    private final class Node implements PeerNetwork {
+        private final Member self;
+        private final RpcRoutes routes = new RpcRoutes();
+        private final JobTrafficLedger ledger = new JobTrafficLedger(this);
+
+        Node(Member self) {
+            this.self = self;
+            ledger.enforce(new JobLimits(Long.MAX_VALUE, LIMIT).among(() -> List.of(A1, A2, B1, B2)));
+            routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);
+            routes.stream(
+                    PeersGrpc.getScanMethod(),
+                    PEER,
+                    RpcRoutes.forPeers((caller, _, replies) -> reply(JOB, caller, replies)));
+            alive.put(self, this);
+        }
+
+        void reply(String job, Member caller, Consumer<JobFrame> replies) {
+            new JobTrafficCounter(this, job)
+                    .replyingTo(caller, replies)
+                    .accept(JobFrame.newBuilder()
+                            .setPartial(Answer.newBuilder().setContent(ByteString.copyFrom(new byte[REPLY_BYTES]))));
+        }
+
+        void scanAt(Member node, Consumer<JobFrame> replies) {
+            new JobTrafficCounter(this, JOB)
+                    .ask(node, PeersGrpc.getScanMethod(), ScanRequest.getDefaultInstance(), replies);
+        }
+
+        long talliedPartialBytes() {
+            return ledger.account(JOB).tally(_ -> {}).getCrossSite().getPartial();
+        }
+
+        @Override
+        public Member self() {
+            return self;
+        }
+
+        @Override
+        public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+            Node callee = alive.get(to);
+            if (callee == null) {
+                throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "gone");
+            }
+            callee.routes.answerPeer(self, method, request, replies);
+        }
+
+        @Override
+        public boolean isSuspect(Member member) {
+            return false;
+        }
+
+        @Override
+        public RepairRateLimiter repairRateLimiter() {
+            return new RepairRateLimiter(() -> 1e9);
+        }
+
+        @Override
+        public JobTrafficLedger jobTraffic() {
+            return ledger;
+        }
+    }
+
+    @Test
+    void theLimitHoldsOverAllSendersAndCallersOfAJob() {
+        AtomicLong crossed = new AtomicLong();
+        assertThatThrownBy(() -> {
+                    for (int call = 0; call < 1000; call++) {
+                        List.of(a1, a2)
+                                .get(call % 2)
+                                .scanAt(call % 3 == 0 ? B1 : B2, _ -> crossed.addAndGet(REPLY_BYTES));
+                    }
+                })
+                .hasMessageContaining("between sites");
+        assertThat(crossed.get()).isBetween(LIMIT * 9 / 10, LIMIT * 11 / 10);
+
+        a1.scanAt(A2, _ -> {});
+        b1.reply("another job", A1, _ -> {});
+    }
+
+    @Test
+    void aReplyThatNobodyReadsIsCounted() {
+        b1.reply(JOB, A1, _ -> {});
+        assertThat(a2.talliedPartialBytes()).isBetween(10_000L, 10_020L);
+    }
+
+    @Test
+    void onlyThePartOfAReplyThatWasSentIsCounted() {
+        assertThatThrownBy(() -> b1.reply(JOB, A1, _ -> {
+            JobTrafficCounter.noteUnsent(4000);
+            throw new TrixelException(ErrorCode.CANCELLED, "broken off");
+        }));
+        assertThat(a2.talliedPartialBytes()).isBetween(6000L, 6020L);
+    }
+
+    @Test
+    void theBytesOfASenderThatDiedOrRestartedAreCountedOnce() {
+        a1.scanAt(B1, _ -> {});
+        a2.scanAt(B1, _ -> {});
+        long counted = b2.talliedPartialBytes();
+        assertThat(counted).isBetween(20_000L, 20_040L);
+        alive.remove(B1);
+        assertThat(b2.talliedPartialBytes()).isEqualTo(counted);
+        var _ = new Node(B1);
+        assertThat(b2.talliedPartialBytes()).isEqualTo(counted);
+    }
+
+    @Test
+    void onlyACallThatIsBrokenOffCostsATally() {
+        a1.scanAt(B1, _ -> {});
+        assertThat(new JobTrafficCounter(a1, JOB).tallyIfIncomplete()).isEmpty();
+        assertThatThrownBy(() -> a2.scanAt(B1, _ -> {
+            throw new TrixelException(ErrorCode.CANCELLED, "broken off");
+        }));
+        a1.scanAt(A2, _ -> {});
+        assertThat(new JobTrafficCounter(a1, JOB).tallyIfIncomplete()).isPresent();
+    }
+}

@@ -1,0 +1,147 @@
+"""A job that fails over sends no cells to another site, counts what it does send, and keeps to its limit."""
+
+import contextlib
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from harness.bare import BareClient, client, error_code, grpc, new_id
+from harness.cluster import Cluster, eventually
+from harness.files import write_swath
+from harness.known import load, total_of, write_globe
+from harness.mirror import Mirror
+
+# What the links may carry besides a job: the catalog's heartbeats and pings, and new connections.
+IDLE_BYTES_A_SECOND, BYTES_OF_HANDSHAKES = 10_000, 150_000
+
+
+@pytest.fixture
+def federation(tmp_path):
+    """A function that starts this test's own federation. Options are those of `cluster up`."""
+    with contextlib.ExitStack() as stack:
+
+        def start(sites, nodes_per_site, **options):
+            options = {"sites": sites, "nodes_per_site": nodes_per_site, "processors": 2} | options
+            return Mirror(stack.enter_context(Cluster(tmp_path / "cluster", **options)), tmp_path)
+
+        yield start
+
+
+def on_links(cluster):
+    return sum(link["bytes"] for link in json.loads((cluster.folder / "links.json").read_text())["links"])
+
+
+def leave_one_node_at_a_site(mirror):
+    """Returns that node, which now knows that it lacks holders for a third of the tiles."""
+    cluster = mirror.cluster
+    last, *lost = cluster.names(cluster.sites()[0])
+    cluster.await_full_replication()
+    cluster.kill(*lost)
+    mirror.run(total_of("rain"), node=last)
+    return last
+
+
+def write_track(path, cells):
+    """Four days of an orbit, in which each cell has its own time."""
+    hours = np.linspace(0, 95, cells)
+    turn = 2 * np.pi * hours / 1.67
+    lat, lon = 81 * np.sin(turn), (np.degrees(turn) - 15 * hours) % 360 - 180
+    return write_swath(path, lat, lon, hours, {"v": np.random.default_rng(0).random(cells)})
+
+
+def test_a_submitted_job_that_fails_over_keeps_to_the_limit(federation, tmp_path):
+    limit = 2_000_000
+    mirror = federation(2, 3, round_trip_ms=10, max_cross_site_bytes=limit, no_compaction=True)
+    cluster = mirror.cluster
+    load(cluster, "rain", write_globe(tmp_path / "rain.nc", 1, range(0, 48 * 24, 24), np.float64))
+    last, *lost = cluster.names(cluster.sites()[0])
+
+    around = {"dataset": "rain", "match": "window", "rows": 1, "columns": 1, "within": "12d", "reduce": "mean"}
+    job = total_of("around", "2016-03-01") | {"from": "rain", "join": {"around": around}, "halo": "exchange"}
+    with BareClient(cluster, last) as bare:
+
+        def submit_as_holders_fail():
+            """A node that has noticed their loss already refuses the job, rightly. Then this is done again."""
+            cluster.thaw(*lost)
+            cluster.await_full_replication()
+            cluster.freeze(*lost)
+            request = client.SubmitRequest(id=new_id(), text=json.dumps(job), detached=True, timeout_millis=60_000)
+            try:
+                return bare.clients.Submit(request)
+            except grpc.RpcError as error:
+                assert error_code(error) == "LIMIT_EXCEEDED", error
+
+        submitted = eventually(submit_as_holders_fail, "the job is confirmed")
+    before, began = on_links(cluster), time.monotonic()
+    cluster.kill(*lost)
+    log = cluster.folder / "logs" / f"{last}.log"
+    eventually(lambda: "is not kept" in log.read_text() or on_links(cluster) - before > 5 * limit, "the job has ended")
+    # A fetch gets no limit of its own.
+    assert "limit" in cluster.call("result", submitted.job, "-o", tmp_path / "out.nc", node=last).failed()
+    besides = IDLE_BYTES_A_SECOND * (time.monotonic() - began) + BYTES_OF_HANDSHAKES
+    assert on_links(cluster) - before <= min(1.1 * limit + besides, 5 * limit)
+
+    cluster.start(*lost)
+    cluster.await_full_replication()
+    for site in cluster.sites():
+        cluster.call("result", submitted.job, "-o", tmp_path / "out.nc", node=cluster.names(site)[0]).succeeded()
+
+
+def test_the_counters_agree_with_the_links_for_every_kind_of_job_that_fails_over(federation, tmp_path):
+    mirror = federation(2, 3, round_trip_ms=80, wan_mbit=200, heap="1g", no_compaction=True)
+    cluster = mirror.cluster
+    load(cluster, "rain", write_globe(tmp_path / "rain.nc", 0.5, range(0, 8 * 24, 24)))
+    load(cluster, "track", write_track(tmp_path / "track.nc", 100_000), halo_km=50, halo_time="1h")
+    last = leave_one_node_at_a_site(mirror)
+
+    def compare(kind, work, left_in_sockets=0):
+        before, began = on_links(cluster), time.monotonic()
+        counted = sum(work()["bytes"]["cross_site"].values())
+        # The emulator reports ten times a second.
+        time.sleep(0.3)
+        carried = on_links(cluster) - before
+        besides = IDLE_BYTES_A_SECOND * (time.monotonic() - began) + BYTES_OF_HANDSHAKES
+        seen = f"{kind}: the counters say {counted} bytes, and the links {carried}"
+        assert 0.95 * counted - left_in_sockets <= carried <= 1.05 * counted + besides, seen
+
+    def joined(**partner):
+        return total_of("p", "2016-01-03") | {"from": "rain", "join": {"p": partner}, "group": {"degrees": 1}}
+
+    spreads = {"a": "std(rain.v)", "b": "std(rain.v * rain.v)", "c": "mean(rain.v, lat)"}
+    halved = total_of("rain", "2016-01-05") | {"group": {"trixel": 12, "time": "day"}, "compute": spreads}
+    large_map = total_of("rain", "2016-01-09") | {"group": {"degrees": 0.5, "time": "day"}}
+    jobs = {
+        "chunks that are halved": halved,
+        "a map": large_map,
+        "quantiles": total_of("rain", "2016-01-09")
+        | {"group": {"degrees": 2}, "compute": {"q": "quantile(rain.v, 0.5)"}},
+        "a join within the halo": joined(dataset="track", match="nearest", km=50, within="1h"),
+        "an exchanged halo": joined(dataset="rain", match="offset", rows=10, columns=10) | {"halo": "exchange"},
+        "a coarse trixel join": joined(dataset="track", match="trixel", level=0, within="30m", reduce="max"),
+    }
+    for kind, job in jobs.items():
+        compare(kind, lambda job=job: mirror.run(job, node=last))
+
+    def submit_and_fetch():
+        submitted = cluster.json("submit", mirror.write(halved), node=last)
+        return cluster.json("result", submitted["job"], "-o", tmp_path / "submitted.nc", node=last)
+
+    compare("a submitted job", submit_and_fetch)
+
+    def run_and_strike(strike, **options):
+        before = on_links(cluster)
+        with ThreadPoolExecutor(1) as pool:
+            running = pool.submit(mirror.run, halved, **options)
+            eventually(lambda: running.done() or on_links(cluster) - before > 10_000_000, "the job is under way")
+            strike()
+            return running.result()
+
+    frozen, second, _ = cluster.names(cluster.sites()[1])
+    compare("a sender that freezes", lambda: run_and_strike(lambda: cluster.freeze(frozen), node=last))
+    cluster.thaw(frozen)
+    urls = {"TRIXEL_URL": ",".join(cluster.node(name)["url"] for name in (last, second))}
+    # What the three senders had written to their sockets for a node that died is counted, but never carried.
+    compare("a coordinator that dies", lambda: run_and_strike(lambda: cluster.kill(last), env=urls), 3_000_000)
