@@ -219,10 +219,11 @@ final class FailoverNodes implements AutoCloseable {
         }
     }
 
-    /** The last try may leave the catalog only a moment to answer in. That must not hide that the queues were full. */
+    /** The last try may leave the catalog only a moment to answer in. That must not hide an earlier cause. */
     private static boolean isMoreInformative(TrixelException latest, TrixelException earlier, Duration tried) {
         boolean wasHurried = latest.code() == ErrorCode.CATALOG_UNAVAILABLE && tried.compareTo(SLOW_FAILURE) < 0;
-        return latest.code() != ErrorCode.NODE_UNREACHABLE && !(wasHurried && earlier.code() == ErrorCode.OVERLOADED);
+        return latest.code() != ErrorCode.NODE_UNREACHABLE
+                && !(wasHurried && earlier.code() != ErrorCode.NODE_UNREACHABLE);
     }
 
     private static boolean mayDifferElsewhere(ErrorCode code) {

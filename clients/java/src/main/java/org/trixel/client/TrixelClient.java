@@ -6,11 +6,14 @@ import com.google.common.base.Splitter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
@@ -206,16 +209,29 @@ public final class TrixelClient implements AutoCloseable {
                 .setIngestHalo(ModelWire.encode(seen.ingestHalo()))
                 .setCancelledWidenings(seen.cancelledWidenings());
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
-        nodes.withFailover(
-                idleTimeout,
-                node -> node.stream(
-                        ClientsGrpc.getAlterDatasetMethod(),
-                        request.setTimeoutMillis(nodes.millisForTry(idleTimeout))
-                                .build(),
-                        reply -> {
-                            idleTimeout.progressed();
-                            progress.reached(reply.getFraction());
-                        }));
+        AtomicReference<@Nullable TrixelException> lackOfRoom = new AtomicReference<>();
+        try {
+            nodes.withFailover(idleTimeout, node -> {
+                try {
+                    node.stream(
+                            ClientsGrpc.getAlterDatasetMethod(),
+                            request.setTimeoutMillis(nodes.millisForTry(idleTimeout))
+                                    .build(),
+                            reply -> {
+                                idleTimeout.progressed();
+                                progress.reached(reply.getFraction());
+                            });
+                } catch (TrixelException e) {
+                    if (e.code() == ErrorCode.DISK_FULL) {
+                        lackOfRoom.set(e);
+                    }
+                    throw e;
+                }
+            });
+        } catch (TrixelException e) {
+            // A node cancels a widening that does not fit, and the next try learns only that it was cancelled.
+            throw e.code() == ErrorCode.WIDENING_CANCELLED ? Objects.requireNonNullElse(lackOfRoom.get(), e) : e;
+        }
     }
 
     /** Removes a dataset with all its versions, for good. Returns the version from which it is gone. */

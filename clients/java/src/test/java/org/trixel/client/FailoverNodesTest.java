@@ -169,4 +169,19 @@ class FailoverNodesTest {
                     .hasMessage("Connection reset");
         }
     }
+
+    @Test
+    void fullDisksAreNotBlamedOnACatalogThatTheLastTryLeftNoTime() {
+        Dialer dialer = (_, _) ->
+                new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
+        AtomicInteger tries = new AtomicInteger();
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
+            assertThatThrownBy(() -> nodes.withFailover(new IdleTimeout(Duration.ofMillis(700)), _ -> {
+                        throw tries.getAndIncrement() == 0
+                                ? new TrixelException(ErrorCode.DISK_FULL, "Full")
+                                : new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
+                    }))
+                    .hasMessage("Full");
+        }
+    }
 }

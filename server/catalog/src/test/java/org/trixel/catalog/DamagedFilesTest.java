@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.catalog.raft.LogRetention;
 
 /** Rot in the small files that say who a voter is, and where its log may begin. */
@@ -37,6 +40,31 @@ class DamagedFilesTest {
     @Test
     void aVoterWithADamagedCheckpointAndAPurgedLogVotesAgain() throws Exception {
         damageTheCheckpoint(new LogRetention(30, 4096), 100);
+    }
+
+    /** As Ratis leaves the file if the disk fills while it votes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVoterWhoseVoteWasEmptiedKeepsItsSeat(boolean isRebooted) throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            nodes.ingest("a2", 0);
+            String disk = nodes.catalog("a2").disk();
+            nodes.stop("a2");
+            try (Stream<Path> files = Files.walk(nodes.folder("a2").resolve("raft"))) {
+                Files.write(
+                        files.filter(file -> file.endsWith("raft-meta"))
+                                .findFirst()
+                                .orElseThrow(),
+                        new byte[0]);
+            }
+            if (isRebooted) {
+                nodes.reboot("a2");
+            }
+
+            assertVotesAgain(nodes, 1);
+            assertThat(nodes.catalog("a2").disk()).isEqualTo(disk);
+        }
     }
 
     private void damageTheCheckpoint(LogRetention retention, int ingests) throws Exception {

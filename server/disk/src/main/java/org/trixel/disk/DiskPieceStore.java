@@ -46,6 +46,9 @@ public final class DiskPieceStore implements PieceStore {
     /** The bytes of the puts under way, which the disk's free space may not show yet. */
     private final AtomicLong promisedBytes = new AtomicLong();
 
+    /** The size of the last put that was refused, until it would fit. Puts stop short of the reserve by up to this. */
+    private final AtomicLong refusedBytes = new AtomicLong();
+
     /** Creates the folder if need be, and finds every piece that was synced there. */
     public static DiskPieceStore open(Path folder) {
         try {
@@ -106,6 +109,8 @@ public final class DiskPieceStore implements PieceStore {
                 .sum();
         try {
             if (!freeSpace.fitsPieces(promisedBytes.addAndGet(bytes))) {
+                // Bounded, so that one put which no small disk could take does not mark it as full for good.
+                refusedBytes.set(Math.min(bytes, freeSpace.reserve()));
                 throw full();
             }
             inventory.checkWritable();
@@ -119,7 +124,12 @@ public final class DiskPieceStore implements PieceStore {
 
     @Override
     public boolean hasRoom() {
-        return freeSpace.fitsPieces(0);
+        long refused = refusedBytes.get();
+        boolean fits = freeSpace.fitsPieces(refused);
+        if (fits) {
+            refusedBytes.compareAndSet(refused, 0);
+        }
+        return fits;
     }
 
     @Override

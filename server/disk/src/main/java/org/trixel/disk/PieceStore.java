@@ -31,7 +31,7 @@ public interface PieceStore extends AutoCloseable {
      */
     void put(Map<PieceKey, byte[]> pieces);
 
-    /** Whether there is any room beyond the reserve. */
+    /** Whether there is room beyond the reserve: any at all, or after a refused put, enough for that put. */
     boolean hasRoom();
 
     /** False for a piece that is in {@link #doubt}. */

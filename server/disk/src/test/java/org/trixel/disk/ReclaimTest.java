@@ -384,6 +384,19 @@ class ReclaimTest {
         }
     }
 
+    @Test
+    void aDiskThatRefusesAPutIsFullUntilThatWouldFit() {
+        try (PieceStore store = open(folder)) {
+            disk.reportedFreeBytes.set(FaultyDisk.RESERVE + 1);
+            assertThat(store.hasRoom()).isTrue();
+            assertFails(ErrorCode.DISK_FULL, () -> put(store, 0, 1));
+            assertThat(store.hasRoom()).isFalse();
+
+            disk.reportedFreeBytes.set(FaultyDisk.RESERVE + size(0, 1) + 1);
+            assertThat(store.hasRoom()).isTrue();
+        }
+    }
+
     private PieceStore open(Path where) {
         PieceStore store = disk.openStore(where, 1 << 30, 4);
         store.listen(new PieceStore.Listener() {

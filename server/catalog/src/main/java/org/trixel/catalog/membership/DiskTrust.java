@@ -66,13 +66,13 @@ final class DiskTrust {
             return known.get();
         }
         String disk = node.identity().seat().disk();
+        Optional<DiskMarkRecord> mark = new DiskMark(disk)
+                .read()
+                .filter(its -> List.of("", bootstrap.getId()).contains(its.getBootstrapId()));
+        VoterStates.restoreEmptiedVote(bootstrap, folder.resolve(disk), mark);
         VoterState state = VoterStates.read(
                 bootstrap, folder.resolve(disk), node.replica().head().getSeatsList());
-        Testimony.Standing standing = new DiskMark(disk)
-                .read()
-                .filter(mark -> List.of("", bootstrap.getId()).contains(mark.getBootstrapId()))
-                .map(mark -> standingBy(mark, state))
-                .orElse(Testimony.Standing.UNPROVEN);
+        Testimony.Standing standing = mark.map(its -> standingBy(its, state)).orElse(Testimony.Standing.UNPROVEN);
         Testimony.Builder testimony = Testimony.newBuilder().setDisk(disk).setStanding(standing);
         if (standing != Testimony.Standing.LOST) {
             testimony.setState(state);

@@ -26,6 +26,9 @@ import org.trixel.catalog.v1.DiskMarkRecord;
  * the disk is then unproven. To lose a mark is always safe; to keep a stale one never is.
  */
 public record DiskMark(String disk) {
+    /** No disk reaches it. */
+    static final long RETIRED_TERM = Long.MAX_VALUE;
+
     private static final Logger LOG = LoggerFactory.getLogger(DiskMark.class);
     private static final Path FOLDER = Path.of("/dev/shm", "trixel-" + System.getProperty("user.name"));
     private static final boolean IS_USABLE = prepareFolder();
@@ -62,7 +65,7 @@ public record DiskMark(String disk) {
     /** For a disk that has given up its seat. That is a promise too, which no copy of it has. */
     public void retire() {
         read().ifPresent(mark -> write(mark.toBuilder()
-                .setState(mark.getState().toBuilder().setTerm(Long.MAX_VALUE))
+                .setState(mark.getState().toBuilder().setTerm(RETIRED_TERM))
                 .build()));
     }
 

@@ -1,16 +1,24 @@
 package org.trixel.catalog.raft;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.trixel.catalog.v1.Bootstrap;
+import org.trixel.catalog.v1.DiskMarkRecord;
 import org.trixel.catalog.v1.VoterState;
 
 /** Reads and compares {@link VoterState}s: what Raft needs a voter to remember. */
@@ -22,6 +30,8 @@ public final class VoterStates {
     /** Raft's order of logs: one that is no less than another has every committed entry that the other has. */
     public static final Comparator<VoterState> BY_LOG =
             Comparator.comparingLong(VoterState::getLastTerm).thenComparingLong(VoterState::getLastIndex);
+
+    private static final String VOTE_FILE = "raft-meta";
 
     private VoterStates() {}
 
@@ -40,16 +50,51 @@ public final class VoterStates {
      * @throws IOException also if they are corrupt
      */
     public static VoterState read(Bootstrap bootstrap, Path seatFolder, List<String> settledSeats) throws IOException {
+        VoterState.Builder state = readLog(bootstrap, seatFolder, settledSeats);
+        readVote(filesOf(bootstrap, seatFolder).resolve(VOTE_FILE), state);
+        return state.build();
+    }
+
+    private static VoterState.Builder readLog(Bootstrap bootstrap, Path seatFolder, List<String> settledSeats)
+            throws IOException {
         VoterState.Builder state =
                 EMPTY.toBuilder().addAllSeats(settledSeats.isEmpty() ? bootstrap.getSeatsList() : settledSeats);
         RaftCheckpoint checkpoint = new RaftCheckpoint(seatFolder);
-        Path folder = seatFolder.resolve(bootstrap.getId()).resolve("current");
+        Path folder = filesOf(bootstrap, seatFolder);
         if (Files.exists(folder)) {
-            readVote(folder.resolve("raft-meta"), state);
             LogFiles.read(LogReplay.segmentsIn(folder), checkpoint.index(), entry -> add(entry, state));
         }
         checkpoint.place().ifPresent(place -> extend(state, place));
-        return state.build();
+        return state;
+    }
+
+    /**
+     * Writes the file of a seat's vote again if it is empty. Ratis leaves it so when the disk fills as it writes a new term
+     * or vote, of which nobody has heard then. The mark has the last one that anybody may rely on. Without a mark the disk is
+     * unproven, and its {@link VoteFloor} stands for whatever it has forgotten.
+     */
+    public static void restoreEmptiedVote(Bootstrap bootstrap, Path seatFolder, Optional<DiskMarkRecord> mark)
+            throws IOException {
+        Path file = filesOf(bootstrap, seatFolder).resolve(VOTE_FILE);
+        if (!Files.exists(file) || Files.size(file) > 0) {
+            return;
+        }
+        long logTerm = readLog(bootstrap, seatFolder, List.of()).getLastTerm();
+        VoterState last = mark.map(DiskMarkRecord::getState)
+                .filter(state -> state.getTerm() >= logTerm && state.getTerm() != DiskMark.RETIRED_TERM)
+                .orElse(VoterState.newBuilder().setTerm(logTerm).build());
+        Properties vote = new Properties();
+        vote.setProperty("term", Long.toString(last.getTerm()));
+        vote.setProperty("votedFor", last.getVotedFor());
+        StringWriter text = new StringWriter();
+        vote.store(text, null);
+        Path next = seatFolder.resolve(VOTE_FILE + ".next");
+        Files.writeString(next, text.toString(), CREATE, TRUNCATE_EXISTING, SYNC);
+        Files.move(next, file, ATOMIC_MOVE);
+    }
+
+    private static Path filesOf(Bootstrap bootstrap, Path seatFolder) {
+        return seatFolder.resolve(bootstrap.getId()).resolve("current");
     }
 
     /** Does nothing if the log reaches that far already. */

@@ -86,12 +86,13 @@ public final class MaintenanceServices implements AutoCloseable {
         repair = new RepairService(network.self(), catalog, data.pieces(), removals, pieceFetcher, delay);
         widening = new HaloWidening(network, catalog, data.datasets(), repair);
         sweeping = new SweepService(network, catalog, data.store(), removals, sweepAfter, delay);
+        Rebalancer rebalancer = new Rebalancer(catalog, new CompletenessCollector(network, catalog));
         controller = new MaintenanceController(
                 catalog,
                 List.of(
-                        new MapSwitchover(catalog, new CompletenessCollector(network, catalog)),
+                        new MapSwitchover(catalog, new CompletenessCollector(network, catalog), rebalancer::putLast),
                         new AutomaticSplitter(network, catalog),
-                        new Rebalancer(catalog, new CompletenessCollector(network, catalog)),
+                        rebalancer,
                         new GarbageCollectionTrigger(catalog.retention())));
         compactor = new Compactor(network, catalog, sweeping.renewalPeriod());
     }

@@ -10,6 +10,7 @@ import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.HeadOrBuilder;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
@@ -18,6 +19,8 @@ import org.trixel.protocol.v1.JobRecord;
  * report full disks through the log ({@code DiskReporter}), so every node decides alike. Each kind of command has a
  * quota of its own, so that a flood of jobs stops no delete. A command is checked before it is proposed, since the log
  * takes room too, and again when it is applied.
+ *
+ * <p>Long jobs have a further quota as soon as any voter is full, since a few of them could stop its vote.
  */
 public final class ReserveQuotas {
     private static final int RESERVE_SHARE_OF_JOBS = 16;
@@ -29,6 +32,12 @@ public final class ReserveQuotas {
     /** A job's record, age and renewal; or a version, its time and its request. */
     private static final int ROWS_A_REQUEST = 3;
 
+    /** Four times an ordinary job. */
+    private static final int MIN_LONG_JOB_BYTES = 4 << 10;
+
+    /** The number of their quota, which no kind of command has. */
+    private static final int LONG_JOBS = 0;
+
     private ReserveQuotas() {}
 
     static long report(StateTransition transition, Command.DiskReport report) {
@@ -39,7 +48,11 @@ public final class ReserveQuotas {
             head.removeFullDisks(report.getSeat());
         }
         if (!areInForce(head)) {
+            long ofLongJobs = head.getQuotasUsedOrDefault(LONG_JOBS, 0);
             head.clearQuotasUsed();
+            if (head.getFullDisksCount() > 0) {
+                add(head, LONG_JOBS, ofLongJobs);
+            }
         }
         return head.getVersion();
     }
@@ -57,7 +70,9 @@ public final class ReserveQuotas {
             if (!fits(head, command.getKindCase(), bytesOf(command))) {
                 throw refusal("more requests of this kind");
             }
-        } else if (command.hasCreate() || command.hasCommit() || command.hasBeginWidening()) {
+        } else if (command.hasCreate()
+                || command.hasCommit()
+                || (command.hasBeginWidening() && !isCancellation(view, command.getBeginWidening()))) {
             // These can take far more room than their requests do, and are of no use without room for pieces.
             throw refusal("ingests, new datasets or wider halos");
         }
@@ -73,6 +88,7 @@ public final class ReserveQuotas {
     /** Refuses a job that may not be stored now. */
     public static void checkJob(HeadOrBuilder head, JobRecord job) {
         if (!areInForce(head)) {
+            checkLongJob(head, bytesOf(job));
             return;
         }
         if (JobCommands.isLarge(job)) {
@@ -83,9 +99,26 @@ public final class ReserveQuotas {
         }
     }
 
+    private static void checkLongJob(HeadOrBuilder head, long bytes) {
+        if (isChargedAsLong(head, bytes) && !fits(head, LONG_JOBS, RESERVE_SHARE_OF_JOBS, bytes)) {
+            throw new TrixelException(
+                    ErrorCode.DISK_FULL,
+                    "The disk of a voter is full (see 'trixel status'), so the catalog takes no more jobs with over %d KiB"
+                            + " of text and regions until older ones expire. Shorten the job, or free space on that disk.",
+                    MIN_LONG_JOB_BYTES >> 10);
+        }
+    }
+
+    private static boolean isChargedAsLong(HeadOrBuilder head, long bytes) {
+        return head.getFullDisksCount() > 0 && Math.abs(bytes) >= MIN_LONG_JOB_BYTES;
+    }
+
     /** @param bytes negative for rows that are removed, so that jobs go on at the rate at which they expire */
     static void chargeJobs(Head.Builder head, long bytes) {
         add(head, KindCase.CONFIRM, bytes);
+        if (isChargedAsLong(head, bytes)) {
+            add(head, LONG_JOBS, bytes);
+        }
     }
 
     static long bytesOf(JobRecord job) {
@@ -121,16 +154,35 @@ public final class ReserveQuotas {
         };
     }
 
+    /** It makes room. There is one for each pending widening at most, since none begins meanwhile. */
+    private static boolean isCancellation(StateView view, Command.Widen widen) {
+        return view.datasetsByName().values().stream()
+                .anyMatch(dataset -> dataset.id().toString().equals(widen.getDataset())
+                        && !dataset.ingestHalo().equals(dataset.halo())
+                        && ModelWire.encode(dataset.halo()).equals(widen.getHalo()));
+    }
+
     private static boolean fits(HeadOrBuilder head, KindCase kind, long bytes) {
+        return fits(
+                head,
+                kind.getNumber(),
+                kind == KindCase.CONFIRM ? RESERVE_SHARE_OF_JOBS : RESERVE_SHARE_OF_OTHERS,
+                bytes);
+    }
+
+    private static boolean fits(HeadOrBuilder head, int quota, int reserveShare, long bytes) {
         long reserve = Collections.min(head.getFullDisksMap().values());
-        long quota = reserve / (kind == KindCase.CONFIRM ? RESERVE_SHARE_OF_JOBS : RESERVE_SHARE_OF_OTHERS);
-        return head.getQuotasUsedOrDefault(kind.getNumber(), 0) + bytes <= quota;
+        return head.getQuotasUsedOrDefault(quota, 0) + bytes <= reserve / reserveShare;
     }
 
     private static void add(Head.Builder head, KindCase kind, long bytes) {
         if (areInForce(head)) {
-            head.putQuotasUsed(kind.getNumber(), Math.max(0, head.getQuotasUsedOrDefault(kind.getNumber(), 0) + bytes));
+            add(head, kind.getNumber(), bytes);
         }
+    }
+
+    private static void add(Head.Builder head, int quota, long bytes) {
+        head.putQuotasUsed(quota, Math.max(0, head.getQuotasUsedOrDefault(quota, 0) + bytes));
     }
 
     private static TrixelException refusal(String what) {

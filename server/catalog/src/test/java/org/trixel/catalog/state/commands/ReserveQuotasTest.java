@@ -21,8 +21,11 @@ import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TestLog;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.ModelWire;
 
 class ReserveQuotasTest {
     private static final long RESERVE_BYTES = 256 << 10;
@@ -116,6 +119,48 @@ class ReserveQuotasTest {
 
         assertThat(confirmMany("job")).isPositive();
         drop("rain");
+    }
+
+    @Test
+    void oneFullDiskLimitsLongJobsButNoOrdinaryOnes() {
+        report(true, "a1_disk");
+        assertThat(confirmLong("first")).isTrue();
+        report(false, "a2_disk");
+        assertThat(confirmLong("second")).isFalse();
+        assertThat(confirmMany("ordinary")).isEqualTo(MORE_THAN_FIT);
+
+        report(false, "a1_disk");
+        assertThat(confirmLong("third")).isTrue();
+    }
+
+    @Test
+    void aWideningCanBeCancelledOnFullDisksButNotBegunOrCorrected() {
+        Halo usable = log.view.dataset("rain").orElseThrow().halo();
+        beginWidening(usable.union(new Halo(2_000_000_000, 0)));
+        report(true, "a1_disk", "a2_disk");
+
+        assertRefused(ErrorCode.DISK_FULL, () -> beginWidening(usable.union(new Halo(1_000_000_000, 0))));
+        beginWidening(usable);
+        assertThat(log.view.dataset("rain").orElseThrow().ingestHalo()).isEqualTo(usable);
+        assertRefused(ErrorCode.DISK_FULL, () -> beginWidening(usable.union(new Halo(1_000_000_000, 0))));
+    }
+
+    private void beginWidening(Halo halo) {
+        Dataset rain = log.view.dataset("rain").orElseThrow();
+        log.append(Command.newBuilder()
+                .setBeginWidening(Command.Widen.newBuilder()
+                        .setDataset(rain.id().toString())
+                        .setHalo(ModelWire.encode(halo))
+                        .setIngestHalo(ModelWire.encode(rain.ingestHalo()))
+                        .setCancelledWidenings(rain.cancelledWidenings())));
+    }
+
+    /** It takes over half of the quota. */
+    private boolean confirmLong(String id) {
+        Command.Confirm.Builder confirm = Command.Confirm.newBuilder();
+        confirm.addJobsBuilder().setRecord(Samples.job(id).toBuilder().setText("x".repeat(10_000)));
+        log.append(Command.newBuilder().setConfirm(confirm));
+        return log.view.job(Samples.jobId(id)).isPresent();
     }
 
     private void drop(String name) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,11 +39,14 @@ public final class MapSwitchover implements MaintenancePlanner {
 
     private final Catalog catalog;
     private final CompletenessCollector collector;
+    private final Consumer<Set<Member>> onStalled;
 
     /** The nodes that are down or full, and since when. */
     private final Map<Member, Stopwatch> absences = new HashMap<>();
 
-    public MapSwitchover(Catalog catalog, CompletenessCollector collector) {
+    /** @param onStalled is told of the nodes for whose sake changes were cancelled */
+    public MapSwitchover(Catalog catalog, CompletenessCollector collector, Consumer<Set<Member>> onStalled) {
+        this.onStalled = onStalled;
         this.catalog = catalog;
         this.collector = collector;
     }
@@ -107,6 +111,7 @@ public final class MapSwitchover implements MaintenancePlanner {
                     slots.size(),
                     splits.size(),
                     absences.keySet());
+            onStalled.accept(absences.keySet());
             catalog.tileMapWriter().cancel(slots, splits, MaintenanceController.CATALOG_TIMEOUT);
         }
     }

@@ -1,6 +1,8 @@
 package org.trixel.node.maintenance.rebalance;
 
+import com.google.common.collect.Sets;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +48,9 @@ public final class Rebalancer implements MaintenancePlanner {
 
     private IdleTimeout pause = new IdleTimeout(Duration.ZERO);
 
+    /** The nodes that get no slots while there are other moves to make. */
+    private final Set<Member> stalled = new HashSet<>();
+
     public Rebalancer(Catalog catalog, CompletenessCollector collector) {
         this.catalog = catalog;
         this.collector = collector;
@@ -70,22 +75,36 @@ public final class Rebalancer implements MaintenancePlanner {
         }
     }
 
+    /**
+     * For nodes to which moves were cancelled. That frees the room which those moves took, so a full node would get the
+     * same moves again, and hold up a drain for good. To be called on the thread that plans.
+     */
+    public void putLast(Set<Member> nodes) {
+        stalled.addAll(nodes);
+    }
+
     private void beginRound(TileMap map, SeatPlan seats) {
         int maxArriving = maxArriving();
         Map<Integer, List<Member>> moves =
                 RebalancePlanner.nextRound(map, new RebalancePlanner.Constraints(seats, _ -> true, maxArriving));
         if (moves.isEmpty()) {
             balancedMap = map;
+            if (map.moves().isEmpty()) {
+                stalled.clear();
+            }
             return;
         }
         List<Member> active = map.federation().active();
-        Set<Member> available = collector.collect(active).available();
+        Set<Member> available = Sets.difference(collector.collect(active).available(), stalled);
         if (!available.containsAll(active)) {
             moves = RebalancePlanner.nextRound(
                     map, new RebalancePlanner.Constraints(seats, available::contains, maxArriving));
         }
         if (moves.isEmpty()) {
             pause = new IdleTimeout(PAUSE_IF_BLOCKED);
+            if (map.moves().isEmpty()) {
+                stalled.clear();
+            }
         } else {
             catalog.tileMapWriter().begin(map, moves, List.of(), MaintenanceController.CATALOG_TIMEOUT);
             LOG.info("Began to move {} slots", moves.size());

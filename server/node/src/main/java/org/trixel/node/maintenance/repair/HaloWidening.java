@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
@@ -17,6 +18,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.data.DatasetLookup;
+import org.trixel.node.data.HaloExchange;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.piece.cut.HaloCost;
 import org.trixel.protocol.ModelWire;
@@ -158,12 +160,15 @@ public final class HaloWidening {
         }
     }
 
-    /** A halo whose supplements are too large to gather must not become usable, nor go on binding ingests. */
+    /**
+     * A halo whose supplements are too large to gather, or do not fit, must not become usable, nor go on binding ingests.
+     * Cancelling it has the nodes sweep those that they have stored.
+     */
     private void backfillOrCancel(Dataset dataset, Halo halo, Consumer<Progress> replies, Duration timeout) {
         try {
             backfillAll(dataset, halo, replies);
         } catch (TrixelException e) {
-            if (e.code() == ErrorCode.LIMIT_EXCEEDED) {
+            if (e.code() == ErrorCode.LIMIT_EXCEEDED || e.code() == ErrorCode.DISK_FULL) {
                 catalog.beginWidening(dataset, dataset.halo(), timeout);
             }
             throw e;
@@ -189,6 +194,25 @@ public final class HaloWidening {
                 }
             });
         }
+        checkEverySlotBackfilled(dataset, failed);
+    }
+
+    /** Only a holder can find out whether a tile's supplements are too large, which those of a small dataset are not. */
+    private void checkEverySlotBackfilled(Dataset dataset, Set<Member> failed) {
+        if (failed.isEmpty() || catalog.view().summary(dataset.name()).bytes() <= HaloExchange.MAX_SUPPLEMENT_BYTES) {
+            return;
+        }
+        TileMap map = catalog.view().tileMap();
+        for (int slot = 0; slot < TileMap.SLOTS; slot++) {
+            if (failed.containsAll(map.holdersOfSlot(slot))) {
+                throw new TrixelException(
+                        ErrorCode.DATA_UNAVAILABLE,
+                        "None of %s could store the wider halo of '%s'. The widening stays pending. Run the same 'alter'"
+                                + " again when they are back, or cancel it with --cancel.",
+                        map.holdersOfSlot(slot),
+                        dataset.name());
+            }
+        }
     }
 
     private boolean askToBackfill(Member member, BackfillRequest request) {
@@ -196,7 +220,9 @@ public final class HaloWidening {
             network.call(member, PeersGrpc.getBackfillMethod(), request);
             return true;
         } catch (TrixelException e) {
-            if (e.code() == ErrorCode.LIMIT_EXCEEDED || e.code() == ErrorCode.DATA_UNAVAILABLE) {
+            if (e.code() == ErrorCode.LIMIT_EXCEEDED
+                    || e.code() == ErrorCode.DISK_FULL
+                    || e.code() == ErrorCode.DATA_UNAVAILABLE) {
                 throw e;
             }
             LOG.info(

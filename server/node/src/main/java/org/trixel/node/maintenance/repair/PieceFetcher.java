@@ -155,20 +155,31 @@ public final class PieceFetcher {
     /**
      * Stores the supplements of a widening whose round has come: see {@link SupplementDonors}. A supplement that its
      * donor does not give is gathered. Fails with {@link ErrorCode#DATA_UNAVAILABLE} if it cannot tell whether one is
-     * too large.
+     * too large, and with {@link ErrorCode#DISK_FULL} if one does not fit.
      *
      * @param onOversized as for {@link #gather}
      */
     void backfill(List<ExpectedPiece> supplements, int round, Runnable onOversized) {
-        if (!pieces.hasRoom()) {
-            return;
-        }
+        checkRoomFor(supplements);
         SupplementDonors donors = new SupplementDonors(network, catalog.tileMap());
         List<ExpectedPiece> due = supplements.stream()
                 .filter(supplement -> donors.roundOf(supplement.key().tile()) <= round)
                 .toList();
         gather(copyAll(due, donors), onOversized);
+        checkRoomFor(due);
         due.forEach(this::checkNotInDoubt);
+    }
+
+    /** A disk that has refused a put has no room, until that put would fit. */
+    private void checkRoomFor(List<ExpectedPiece> supplements) {
+        if (!pieces.hasRoom() && !supplements.stream().map(ExpectedPiece::key).allMatch(pieces::has)) {
+            throw new TrixelException(
+                    ErrorCode.DISK_FULL,
+                    "The wider halo of '%s' does not fit on the disk of %s. The widening is cancelled, and its room is"
+                            + " given back. Free or add space, or choose a narrower halo.",
+                    supplements.getFirst().dataset().name(),
+                    network.self());
+        }
     }
 
     /**
@@ -178,7 +189,6 @@ public final class PieceFetcher {
     private void checkNotInDoubt(ExpectedPiece supplement) {
         if (supplement.batch().bytes() > HaloExchange.MAX_SUPPLEMENT_BYTES
                 && !pieces.has(supplement.key())
-                && pieces.hasRoom()
                 && isWanted(supplement.dataset().id(), supplement.key().supplement())) {
             throw new TrixelException(
                     ErrorCode.DATA_UNAVAILABLE,
@@ -297,7 +307,7 @@ public final class PieceFetcher {
 
     private void tryToBuildSupplements(SupplementGroup group, Runnable onOversized) {
         PieceKey first = group.supplements().getFirst().key();
-        if (!isWanted(group.dataset().id(), group.halo())) {
+        if (!isWanted(group.dataset().id(), group.halo()) || !pieces.hasRoom()) {
             return;
         }
         // Most halo supplements are far below their bound, and should not depend on the parent budget.

@@ -200,6 +200,16 @@ class HaloWideningTest implements PeerNetwork {
         assertHalos(Halo.DEFAULT, Halo.DEFAULT);
     }
 
+    @Test
+    void aWideningThatDoesNotFitIsCancelled() {
+        duringNextBackfill = () -> {
+            throw new TrixelException(ErrorCode.DISK_FULL, "It does not fit.");
+        };
+
+        assertThatThrownBy(() -> widen(kilometres(500))).hasMessageContaining("does not fit");
+        assertHalos(Halo.DEFAULT, Halo.DEFAULT);
+    }
+
     private static AlterRequest.Builder kilometres(long kilometres) {
         return AlterRequest.newBuilder().setHaloMillimetres(kilometres * KM);
     }

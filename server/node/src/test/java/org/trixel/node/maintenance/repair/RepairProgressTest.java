@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -178,6 +179,27 @@ class RepairProgressTest {
 
         assertThat(failureToFetch(WIDER)).isEqualTo(ErrorCode.DATA_UNAVAILABLE);
         assertThat(failureToFetch(new Halo(2000, 0))).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    @Test
+    void aBackfillFailsIfTheDiskFillsAndIfItIsFull() {
+        AtomicBoolean isFull = new AtomicBoolean();
+        PieceStore filling = Reflection.newProxy(PieceStore.class, (_, method, arguments) -> switch (method.getName()) {
+            case "hasRoom" -> !isFull.get();
+            case "put" -> {
+                isFull.set(true);
+                throw new TrixelException(ErrorCode.DISK_FULL, "Full");
+            }
+            default -> method.invoke(store, arguments);
+        });
+        PieceFetcher fetcher = new PieceFetcher(
+                network, catalog.view(), new LocalPieces(filling), exchange, cpu, work, fullParent, _ -> {});
+        List<ExpectedPiece> supplements = List.of(expectedOf(new PieceKey(BATCH, tile(128), WIDER), 1));
+
+        for (int tries = 0; tries < 2; tries++) {
+            assertThatThrownBy(() -> fetcher.backfill(supplements, SupplementDonors.ROUNDS - 1, () -> {}))
+                    .hasMessageContaining("does not fit");
+        }
     }
 
     private ErrorCode failureToFetch(Halo reach) {

@@ -1,15 +1,21 @@
 """A move to a disk that has been full for two minutes is cancelled, so that a drain can go round it."""
 
 import numpy as np
+import pytest
 
+from harness.cluster import Cluster
 from harness.disks import SmallDisks
-from harness.known import call_for, known_bug, load, promise, write_globe
+from harness.known import call_for, load, write_globe
 
 
-@known_bug("B18", strict=False)
-def test_a_drain_goes_round_a_disk_that_rebalancing_fills(federation, tmp_path):
-    """Not strict: if the disk happens to fill right down to its reserve, the moves are cancelled as they should be."""
-    cluster = federation(1, 6, splitting="off", tile_level=5, heap="1g").cluster
+@pytest.fixture
+def cluster(tmp_path):
+    shape = {"sites": 1, "nodes_per_site": 6, "processors": 2, "heap": "1g"}
+    with Cluster(tmp_path / "cluster", splitting="off", tile_level=5, **shape) as cluster:
+        yield cluster
+
+
+def test_a_drain_goes_round_a_disk_that_rebalancing_fills(cluster, tmp_path):
     drained, *_, small = cluster.names()
     cluster.call("member", "drain", small).succeeded()
     with SmallDisks(cluster, small) as disks:
@@ -17,5 +23,4 @@ def test_a_drain_goes_round_a_disk_that_rebalancing_fills(federation, tmp_path):
         load(cluster, "rain", write_globe(tmp_path / "rain.nc", 0.25, range(24), np.float64))
         cluster.call("member", "resume", small).succeeded()
         outcome = call_for(160, cluster, "member", "drain", drained, "--timeout", "10m")
-        assert outcome.status in (0, None), str(outcome)
-        promise(outcome.status == 0, f"{outcome} {small} has {disks.free(small)} bytes free.")
+        assert outcome.status == 0, f"{outcome} {small} has {disks.free(small)} bytes free."

@@ -5,14 +5,22 @@ import json
 import os
 
 import numpy as np
+import pytest
 import yaml
 
 from harness.bare import BareClient, client, error_code, grpc, new_id
-from harness.cluster import eventually
+from harness.cluster import Cluster, eventually
 from harness.disks import MIB, SmallDisks
-from harness.known import known_bug, load, promise, total_of, write_globe
+from harness.known import load, total_of, write_globe
 
 RESERVE = SmallDisks.SIZE // 4
+
+
+@pytest.fixture
+def cluster(request, tmp_path):
+    """One site, of one node unless the test asks for more."""
+    with Cluster(tmp_path / "cluster", sites=1, nodes_per_site=getattr(request, "param", 1), processors=2) as cluster:
+        yield cluster
 
 
 def await_refusals(cluster):
@@ -30,24 +38,22 @@ def submit_padded(bare, size):
         return error_code(error)
 
 
-@known_bug("B17")
-def test_a_widening_that_does_not_fit_leaves_room_for_ingests(federation, tmp_path):
-    cluster = federation(1, 1).cluster
+def test_a_widening_that_does_not_fit_leaves_room_for_ingests(cluster, tmp_path):
     with SmallDisks(cluster):
         small = write_globe(tmp_path / "small.nc", 2, range(24))
         cluster.call("dataset", "create", "other", like=small).succeeded()
         # 15 MB, of which the wider halo takes six more copies.
         load(cluster, "rain", write_globe(tmp_path / "rain.nc", 0.5, range(8), np.float64))
-        widening = cluster.call("dataset", "alter", "rain", halo_time="12d")
-        if widening.status != 0:
-            cluster.call("dataset", "alter", "rain", cancel=True)
-        ingest = cluster.call("ingest", "other", small, timeout="15s")
-        promise(widening.status != 0 and ingest.status == 0, f"{widening}\n{ingest}")
+        before = cluster.segment_bytes()
+        widening = cluster.call("dataset", "alter", "rain", halo_time="12d", json=True)
+        widening.failed(3)
+        assert json.loads(widening.stdout)["error"]["code"] == "DISK_FULL"
+        cluster.call("ingest", "other", small, timeout="15s").succeeded()
+        eventually(lambda: cluster.segment_bytes() < before + 4 * MIB, "the widening's room is back")
+        cluster.await_full_replication()
 
 
-@known_bug("B17")
-def test_a_widening_can_be_cancelled_on_full_disks(federation, tmp_path):
-    cluster = federation(1, 1).cluster
+def test_a_widening_can_be_cancelled_on_full_disks(cluster, tmp_path):
     with SmallDisks(cluster) as disks, BareClient(cluster) as bare:
         load(cluster, "rain", write_globe(tmp_path / "rain.nc", 5, range(12)))
 
@@ -66,12 +72,11 @@ def test_a_widening_can_be_cancelled_on_full_disks(federation, tmp_path):
         assert halos() == (0, wide)
 
         outcome = cluster.call("dataset", "alter", "rain", cancel=True, timeout="5s")
-        promise(outcome.status == 0, outcome)
+        outcome.succeeded()
 
 
-@known_bug("S2")
-def test_a_widening_on_full_disks_blames_them(federation, tmp_path):
-    cluster = federation(1, 3).cluster
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+def test_a_widening_on_full_disks_blames_them(cluster, tmp_path):
     with SmallDisks(cluster) as disks:
         load(cluster, "rain", write_globe(tmp_path / "rain.nc", 10))
         disks.fill(*cluster.names(), leave=RESERVE - 4 * MIB)
@@ -80,17 +85,16 @@ def test_a_widening_on_full_disks_blames_them(federation, tmp_path):
         for attempt in range(40):
             outcome = cluster.call("dataset", "alter", "rain", halo_km=5, timeout=f"{2 + attempt % 3}s", json=True)
             outcome.failed(3)
-            promise(json.loads(outcome.stdout)["error"]["code"] == "DISK_FULL", f"{attempt}: {outcome}")
+            assert json.loads(outcome.stdout)["error"]["code"] == "DISK_FULL", f"{attempt}: {outcome}"
 
 
-@known_bug("S3")
-def test_jobs_do_not_stop_the_vote_of_one_full_node(federation, tmp_path):
-    cluster = federation(1, 3).cluster
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+def test_jobs_do_not_stop_the_vote_of_one_full_node(cluster, tmp_path):
     with SmallDisks(cluster) as disks, BareClient(cluster) as bare:
         load(cluster, "rain", write_globe(tmp_path / "rain.nc", 10))
         disks.fill(cluster.names()[-1], leave=RESERVE - MIB)
         eventually(lambda: cluster.status()["disks_full"] == 1, "the node knows that it is full")
         for number in range(2 * RESERVE // 100_000):
             code = submit_padded(bare, 100_000)
-            promise(not cluster.times_logged("It will not vote"), f"a voter stopped after {number} jobs")
+            assert not cluster.times_logged("It will not vote"), f"a voter stopped after {number} jobs"
             assert code in (None, "DISK_FULL")
