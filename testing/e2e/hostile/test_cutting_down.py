@@ -57,6 +57,34 @@ def test_a_piece_too_large_once_cut_cancels_its_split_and_is_refused_after_one(b
     assert_healthy()
 
 
+def test_a_piece_too_large_once_cut_is_read_though_its_split_overtook_its_commit(bare, mirror, random, assert_healthy):
+    """The same piece goes to a bucket that is not split, and one that is split before the commit."""
+    create(bare, "overtaken", 32, 64, 20_000, levels=(256, 256))
+    block = compressed_block(random)
+    for bucket in (5, 7):
+        time = T0 + bucket * BUCKET
+        piece = pieces.piece(block, rows=32, columns=64, time=time, layers=256 * 256)
+        request = pieces.replicate_request(new_id(), "overtaken", {HOME: piece})
+        request.parcel.pieces[0].tile.CopyFrom(split_request(bucket).tiles[0])
+        seal = bare.clients.Replicate(request).seal
+        if bucket == 7:
+            list(bare.clients.SplitTiles(split_request(bucket, levels=4)))
+        pieces.commit(bare, request.parcel.batch.ingest, "overtaken", [seal], steps=[time])
+
+    def totals(*days):
+        layer = "overtaken.v[d0=3, d1=200]"
+        job = {"from": "overtaken", "time": list(days), "compute": {"n": f"count({layer})", "sum": f"sum({layer})"}}
+        result = xr.load_dataset(mirror.run(job)["output"])
+        return result["n"].item(), result["sum"].item()
+
+    whole = totals("2020-01-21", "2020-01-22")
+    assert whole[0] == 32 * 64
+    assert totals("2020-01-29", "2020-01-30") == whole
+    mirror.cluster.await_full_replication()
+    assert totals("2020-01-29", "2020-01-30") == whole
+    assert_healthy()
+
+
 def test_ingests_that_every_leaf_has_in_its_halo_are_cut_in_parts(bare, mirror, random, assert_healthy):
     """The split comes first, so nothing refuses it. The leaves' pieces are together 1.3 GB."""
     list(bare.clients.SplitTiles(split_request(10, parts=128)))

@@ -28,10 +28,17 @@ record PatchEntry(boolean isOwned, PatchShape shape, int steps, int[] blockStart
     }
 
     byte[] readBlock(PieceBytes bytes, int block) {
-        return bytes.read(blockStarts[block], blockStarts[block + 1] - blockStarts[block]);
+        return bytes instanceof LazySlices slices
+                ? slices.block(blockStarts[block])
+                : bytes.read(blockStarts[block], blockStarts[block + 1] - blockStarts[block]);
     }
 
     void readBlock(PieceBytes bytes, int block, BlockBuffer buffer) {
+        if (bytes instanceof LazySlices slices) {
+            byte[] sliced = slices.block(blockStarts[block]);
+            System.arraycopy(sliced, 0, buffer.take(sliced.length), 0, sliced.length);
+            return;
+        }
         int length = blockStarts[block + 1] - blockStarts[block];
         bytes.read(blockStarts[block], length, buffer.take(length));
     }

@@ -55,7 +55,7 @@ public final class PatchSlicer {
      * @param target counts the blocks
      */
     public EncodedPatch slice(boolean isOwned, long[] cells, int[] steps, DerivedPiece target) {
-        int count = Arrays.stream(cells).mapToInt(Long::bitCount).sum();
+        int count = countOf(cells);
         PatchShape shape = patch.entry.shape();
         List<byte[]> sliced = new ArrayList<>(blocks.length);
         if (count == shape.cellCount()) {
@@ -76,6 +76,50 @@ public final class PatchSlicer {
         EncodedPatch part = somePoints(cells).toPatch(isOwned, units(steps), sliced);
         target.count(part.blocks().getFirst().join());
         return part;
+    }
+
+    /** Returns all its cells at all its steps, as halo. None of the steps may be hidden. */
+    public EncodedPatch wholeAsHalo(DerivedPiece target) {
+        List<byte[]> all = IntStream.range(0, blocks.length)
+                .mapToObj(this::verified)
+                .map(target::count)
+                .toList();
+        return EncodedPatch.of(false, patch.entry.shape(), new PatchSteps(patch.steps.entries()), all);
+    }
+
+    /** The shape of a {@link #slice}. */
+    PatchShape shapeOf(long[] cells) {
+        PatchShape shape = patch.entry.shape();
+        if (countOf(cells) == shape.cellCount()) {
+            return shape;
+        }
+        return shape instanceof GridShape grid
+                ? new GridShape(grid.firstRow(), grid.firstColumn(), cells.clone())
+                : somePoints(cells).shape();
+    }
+
+    /** One block of a {@link #slice}. */
+    byte[] blockOf(long[] cells, int[] steps, int block) {
+        PatchShape shape = patch.entry.shape();
+        boolean isLeading = block < shape.leadingBlocks();
+        if (countOf(cells) == shape.cellCount()) {
+            return isLeading || steps.length == patch.steps.frameCount() ? verified(block) : someSteps(block, steps);
+        }
+        return isLeading
+                ? somePoints(cells).block()
+                : someCells(
+                        block,
+                        steps,
+                        cells,
+                        shape instanceof GridShape ? CellMask.of(cells) : CellMask.first(countOf(cells)));
+    }
+
+    StoredPatch patch() {
+        return patch;
+    }
+
+    private static int countOf(long[] cells) {
+        return Arrays.stream(cells).mapToInt(Long::bitCount).sum();
     }
 
     private PointWriter.Encoded somePoints(long[] cells) {
@@ -106,7 +150,7 @@ public final class PatchSlicer {
                 .join();
     }
 
-    private PatchSteps units(int[] steps) {
+    PatchSteps units(int[] steps) {
         return new PatchSteps(
                 Arrays.stream(steps).mapToObj(patch.steps.entries()::get).toList());
     }

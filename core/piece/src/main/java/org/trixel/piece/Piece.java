@@ -1,6 +1,7 @@
 package org.trixel.piece;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -30,7 +31,7 @@ public final class Piece {
     private final PieceBytes bytes;
     private final PieceHeader header;
 
-    private Piece(PieceBytes bytes, PieceHeader header) {
+    Piece(PieceBytes bytes, PieceHeader header) {
         this.bytes = bytes;
         this.header = header;
     }
@@ -67,6 +68,32 @@ public final class Piece {
         return header.isWhole();
     }
 
+    /**
+     * Marks a tile's piece, in place, as standing for that of a smaller tile, which would be too large to store.
+     * {@code PieceSplitter.lazily} reads it.
+     */
+    public static byte[] markUncut(byte[] piece) {
+        ByteBuffer.wrap(piece).order(ByteOrder.LITTLE_ENDIAN).putInt(PieceHeader.UNCUT_MAGIC);
+        return piece;
+    }
+
+    /** Whether it has the cells of a larger tile than the one that it is stored for. It then gives no patches. */
+    public boolean isUncut() {
+        return header.isUncut();
+    }
+
+    /** An uncut piece as that of its larger tile, and any other as it is. */
+    public Piece unmarked() {
+        return new Piece(
+                bytes,
+                new PieceHeader(header.stepLists(), header.patches(), header.isWhole(), false, header.bytesHeld()));
+    }
+
+    /** Its bytes as they are stored. */
+    public int length() {
+        return bytes.length();
+    }
+
     /** Returns the piece for another scan, which then need not read the header. */
     public Piece reopen() {
         return new Piece(bytes.reopen(), header);
@@ -101,6 +128,7 @@ public final class Piece {
 
     /** Leaves out the steps that are not wanted, too. */
     public List<Patch> patches(Dataset dataset, IntPredicate unitIsVisible, Predicate<IngestUnit> wanted) {
+        Corruption.check(!isUncut(), "it has the cells of a larger tile");
         Schema schema = dataset.schema();
         int layers = schema.layerCount();
         List<VisibleSteps> stepLists = header.stepLists().stream()

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.ChecksummedBlock;
@@ -45,6 +47,10 @@ public final class PieceCompactor {
     /** @param newIndex takes a unit's index in this piece, and gives that in the result or {@link #LEFT_OUT} */
     public void add(PieceBytes piece, IntUnaryOperator newIndex) {
         PieceHeader header = PieceHeader.read(piece, piece.length());
+        if (header.isUncut()) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED, "A piece that was too large to cut cannot be compacted.");
+        }
         MemoryAccount.current().add(MemoryUse.PATCHES, header.bytesHeld());
         for (PatchEntry patch : header.patches()) {
             PatchSteps steps = header.stepLists().get(patch.steps());

@@ -17,14 +17,19 @@ import org.trixel.piece.codec.LittleEndian;
  * field by field.
  *
  * @param isWhole false if patches that its reader did not need may have been left out
+ * @param isUncut see {@link Piece#isUncut}
  * @param bytesHeld roughly its size in the heap; summed as it is read, since every scan of the piece asks
  */
-record PieceHeader(List<PatchSteps> stepLists, List<PatchEntry> patches, boolean isWhole, long bytesHeld) {
+record PieceHeader(
+        List<PatchSteps> stepLists, List<PatchEntry> patches, boolean isWhole, boolean isUncut, long bytesHeld) {
     /** The magic, the version, the length of the rest, and its checksum. */
     static final int PREFIX_BYTES = 4 * Integer.BYTES;
 
     /** "TXPC" */
     private static final int MAGIC = 0x43505854;
+
+    /** "txpu". No checksum covers it, so it differs from the other in every byte. */
+    static final int UNCUT_MAGIC = 0x75707874;
 
     private static final int VERSION = 3;
 
@@ -65,7 +70,11 @@ record PieceHeader(List<PatchSteps> stepLists, List<PatchEntry> patches, boolean
             int maxBytes,
             Predicate<PatchShape> isNeeded,
             BiConsumer<PatchEntry, PatchSteps> visitor) {
-        byte[] body = readBody(bytes, maxBytes);
+        Corruption.check(bytes.length() >= PREFIX_BYTES, "it is cut short");
+        ByteReader prefix = new ByteReader(bytes.read(0, PREFIX_BYTES), 0, PREFIX_BYTES);
+        int magic = prefix.readInt();
+        Corruption.check(magic == MAGIC || magic == UNCUT_MAGIC, "it does not begin as a piece does");
+        byte[] body = readBody(bytes, prefix, maxBytes);
         ByteReader in = new ByteReader(body, 0, body.length);
         long held = body.length;
         List<PatchSteps> stepLists = new ArrayList<>();
@@ -88,14 +97,19 @@ record PieceHeader(List<PatchSteps> stepLists, List<PatchEntry> patches, boolean
             chargePeriodically(++read, held);
         }
         Corruption.check(end == bytes.length(), "it is longer than its header says");
-        return new PieceHeader(stepLists, patches, patches.size() == read, BYTES_PER_HEADER + held - body.length);
+        return new PieceHeader(
+                stepLists,
+                patches,
+                patches.size() == read,
+                magic == UNCUT_MAGIC,
+                BYTES_PER_HEADER + held - body.length);
     }
 
     private static long bytesOf(PatchSteps steps) {
         return (long) BYTES_PER_STEP * steps.entries().size();
     }
 
-    private static long bytesOf(PatchEntry entry) {
+    static long bytesOf(PatchEntry entry) {
         return BYTES_PER_PATCH + (long) Integer.BYTES * entry.blockCount();
     }
 
@@ -115,10 +129,7 @@ record PieceHeader(List<PatchSteps> stepLists, List<PatchEntry> patches, boolean
         return Math.clamp(new ByteReader(field, 0, field.length).readInt(), 0, bytes.length());
     }
 
-    private static byte[] readBody(PieceBytes bytes, int maxBytes) {
-        Corruption.check(bytes.length() >= PREFIX_BYTES, "it is cut short");
-        ByteReader prefix = new ByteReader(bytes.read(0, PREFIX_BYTES), 0, PREFIX_BYTES);
-        Corruption.check(prefix.readInt() == MAGIC, "it does not begin as a piece does");
+    private static byte[] readBody(PieceBytes bytes, ByteReader prefix, int maxBytes) {
         int version = prefix.readInt();
         if (version != VERSION) {
             throw Corruption.found("it says it is of format %d, but this release reads format %d", version, VERSION);

@@ -5,12 +5,15 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
@@ -40,6 +43,9 @@ public final class HaloSupplements {
             .<Vicinity, List<Trixel>>weigher((_, trixels) -> trixels.size())
             .build(CacheLoader.from(Vicinity::trixels));
 
+    /** Slices of a small piece may well be a little larger than it. */
+    private static final int GROWTH_IGNORED_BYTES = 16 << 10;
+
     private HaloSupplements() {}
 
     /**
@@ -66,16 +72,63 @@ public final class HaloSupplements {
      * two tiles may overlap: cells that the target owns are left out. Units keep their indexes, hidden ones too.
      */
     public static Optional<byte[]> extract(Piece source, Dataset dataset, Tile target, Halo halo, Tiling tiling) {
-        PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
-        DerivedPiece supplement = new DerivedPiece();
-        PatchCutter.forEachPatch(source, dataset, patch -> {
-            if (patch.isOwned()) {
-                cutter.partsOf(patch).apply(target).stream()
-                        .filter(part -> !part.isOwned())
-                        .forEach(part -> part.addTo(supplement));
+        return extract(
+                source, dataset, target, new PatchCutter(dataset.schema(), halo, tiling), HaloSupplements::addSlices);
+    }
+
+    /**
+     * As {@link #extract}, but if those cells would outgrow their source once encoded again, it takes their patches whole.
+     * A halo may have cells too many. So a supplement is hardly larger than the pieces that it draws on.
+     */
+    public static Optional<byte[]> extractWithoutGrowth(
+            Piece source, Dataset dataset, Tile target, Halo halo, Tiling tiling) {
+        try {
+            Optional<byte[]> exact = extract(source, dataset, target, halo, tiling);
+            if (exact.isEmpty() || exact.get().length - GROWTH_IGNORED_BYTES <= source.length()) {
+                return exact;
             }
-        });
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
+                throw e;
+            }
+        }
+        return extract(
+                source, dataset, target, new PatchCutter(dataset.schema(), halo, tiling), HaloSupplements::addWhole);
+    }
+
+    private static Optional<byte[]> extract(
+            Piece source,
+            Dataset dataset,
+            Tile target,
+            PatchCutter cutter,
+            BiConsumer<List<PatchCutter.Part>, DerivedPiece> addPatch) {
+        DerivedPiece supplement = new DerivedPiece();
+        try {
+            PatchCutter.forEachPatch(source, dataset, patch -> {
+                if (patch.isOwned()) {
+                    addPatch.accept(cutter.partsOf(patch).apply(target), supplement);
+                }
+            });
+        } catch (TrixelException e) {
+            if (e.code() == ErrorCode.LIMIT_EXCEEDED) {
+                supplement.discard();
+            }
+            throw e;
+        }
         return supplement.isEmpty() ? Optional.empty() : Optional.of(supplement.toBytes());
+    }
+
+    private static void addSlices(List<PatchCutter.Part> parts, DerivedPiece supplement) {
+        parts.stream().filter(part -> !part.isOwned()).forEach(part -> part.addTo(supplement));
+    }
+
+    /** Not if the target owns some of the patch, which it would then have twice. */
+    private static void addWhole(List<PatchCutter.Part> parts, DerivedPiece supplement) {
+        if (parts.isEmpty() || parts.stream().anyMatch(PatchCutter.Part::isOwned)) {
+            addSlices(parts, supplement);
+        } else {
+            supplement.add(parts.getFirst().slicer().wholeAsHalo(supplement));
+        }
     }
 
     /** Makes one piece out of any number of halo supplements from one ingest. It may be of any size. */

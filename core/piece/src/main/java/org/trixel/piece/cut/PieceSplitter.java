@@ -13,6 +13,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.piece.DerivedPiece;
+import org.trixel.piece.LazySlices;
 import org.trixel.piece.Piece;
 
 /**
@@ -48,12 +49,32 @@ public final class PieceSplitter {
         List<DerivedPiece> cuts = new ArrayList<>();
         targets.forEach(_ -> cuts.add(new DerivedPiece()));
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
-        PatchCutter.forEachPatch(source, dataset, patch -> addToThoseThatFit(cutter.partsOf(patch), targets, cuts));
+        PatchCutter.forEachPatch(
+                source.unmarked(), dataset, patch -> addToThoseThatFit(cutter.partsOf(patch), targets, cuts));
         Map<Tile, byte[]> pieces = new LinkedHashMap<>();
         while (!cuts.isEmpty()) {
             pieces.put(targets.get(pieces.size()), cuts.removeFirst().toBytes());
         }
         return pieces;
+    }
+
+    /**
+     * Returns the piece that is stored for a tile, ready to be read. One that {@link Piece#isUncut} has the cells that
+     * {@link #to} would have given it, but each block is cut as it is read. Any other is returned as it is.
+     */
+    public static Piece lazily(Tile tile, Piece stored, Dataset dataset, Halo halo, Tiling tiling) {
+        if (!stored.isUncut()) {
+            return stored;
+        }
+        LazySlices slices = new LazySlices();
+        PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
+        PatchCutter.forEachPatch(
+                stored.unmarked(),
+                dataset,
+                patch -> cutter.partsOf(patch)
+                        .apply(tile)
+                        .forEach(part -> slices.add(part.isOwned(), part.cells(), part.steps(), part.slicer())));
+        return slices.toPiece();
     }
 
     /** Gives up the last cuts whenever all together outgrow the allowance. */

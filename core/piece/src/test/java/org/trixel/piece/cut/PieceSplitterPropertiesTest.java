@@ -25,6 +25,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
@@ -158,6 +159,33 @@ class PieceSplitterPropertiesTest {
             assertThatThrownBy(() -> recut(scenario, List.of(damaged), List.of(tile)))
                     .isInstanceOfSatisfying(
                             TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT_DATA));
+        }
+    }
+
+    @Property(tries = 25)
+    void anUncutPieceReadsAsIfItWereCut(@ForAll long seed) {
+        Scenario scenario = Scenario.random(seed);
+        Dataset dataset = scenario.dataset();
+        List<Batch> batches = scenario.cut();
+        for (Tile base : someTiles(batches, new Random(seed))) {
+            byte[] piece = piecesOf(batches, base).getFirst();
+            byte[] uncut = Piece.markUncut(piece.clone());
+            Piece.verify(uncut);
+            assertThatThrownBy(() -> open(uncut).patches(dataset, _ -> true)).hasMessageContaining("larger tile");
+            List<Tile> targets = children(base, base.trixel().level() + 1, base.isTimeless() ? 1 : 2);
+            recut(scenario, List.of(piece), targets).forEach((target, cut) -> {
+                List<Patch> lazy = PieceSplitter.lazily(target, open(uncut), dataset, dataset.halo(), scenario.tiling())
+                        .patches(dataset, _ -> true);
+                for (Predicate<Patch> kind : List.of(OWNED, HALO)) {
+                    CutterPropertiesTest.assertSameCells(
+                            lazy.stream()
+                                    .filter(kind)
+                                    .flatMap(patch ->
+                                            Cell.of(patch, dataset.schema().layerCount()).stream())
+                                    .toList(),
+                            cellsOf(scenario, cut, kind));
+                }
+            });
         }
     }
 

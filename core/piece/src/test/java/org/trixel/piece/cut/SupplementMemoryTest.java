@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
@@ -73,10 +75,31 @@ class SupplementMemoryTest {
         assertThat(peakBytes).hasValueBetween(DerivedPiece.MAX_BYTES, 48 << 20);
     }
 
-    private byte[] supplementOf(byte[] source, int layers) {
+    @ParameterizedTest
+    @ValueSource(ints = {500, 10_000})
+    void cellsThatWouldOutgrowTheirSourceAreTakenInWholePatches(int layers) {
+        byte[] source = piece(layers);
+        Dataset dataset = datasetOf(layers);
+
+        byte[] supplement = HaloSupplements.extractWithoutGrowth(
+                        Piece.open(PieceBytes.of(source)), dataset, TARGET, HALO, Tiling.DEFAULT)
+                .orElseThrow();
+
+        assertThat(supplement).hasSameSizeAs(source);
+        Piece.verify(supplement);
+        assertThat(Piece.open(PieceBytes.of(supplement)).patches(dataset, _ -> true))
+                .singleElement()
+                .matches(patch -> !patch.isOwned() && patch.cellCount() == ROWS * COLUMNS);
+    }
+
+    private static Dataset datasetOf(int layers) {
         Schema schema = Scenario.schema(
                 new RectilinearGrid(axis(10_000, ROWS), axis(90_010_000, COLUMNS)), Schema.Timing.INSTANTS, layers);
-        Dataset dataset = new Dataset("dense", schema, Halo.NONE, Map.of());
+        return new Dataset("dense", schema, Halo.NONE, Map.of());
+    }
+
+    private byte[] supplementOf(byte[] source, int layers) {
+        Dataset dataset = datasetOf(layers);
         return account.call(() -> HaloSupplements.extract(
                         Piece.open(PieceBytes.of(source)), dataset, TARGET, HALO, Tiling.DEFAULT))
                 .orElseThrow();

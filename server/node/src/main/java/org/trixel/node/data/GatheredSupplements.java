@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
@@ -28,10 +29,18 @@ public final class GatheredSupplements {
     private final Tile target;
     private final Halo halo;
     private final Map<BatchId, List<byte[]>> parts = new HashMap<>();
+    private final Predicate<BatchId> isUnlimited;
     private long bytes;
+    private long limitedBytes;
     private @Nullable Tile missingSource;
 
     public GatheredSupplements(Dataset dataset, Tile target, Halo halo) {
+        this(dataset, target, halo, _ -> false);
+    }
+
+    /** @param isUnlimited whether a batch's supplement is limited by the memory account alone */
+    GatheredSupplements(Dataset dataset, Tile target, Halo halo, Predicate<BatchId> isUnlimited) {
+        this.isUnlimited = isUnlimited;
         this.dataset = dataset;
         this.target = target;
         this.halo = halo;
@@ -42,7 +51,8 @@ public final class GatheredSupplements {
             return;
         }
         bytes += part.size();
-        if (bytes > HaloExchange.MAX_SUPPLEMENT_BYTES) {
+        limitedBytes += isUnlimited.test(batch) ? 0 : part.size();
+        if (limitedBytes > HaloExchange.MAX_SUPPLEMENT_BYTES) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "Looking %s into '%s' would fetch over %d MiB for a single tile. Reduce the join's reach.",

@@ -2,6 +2,8 @@ package org.trixel.node.data;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
@@ -10,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -25,6 +28,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
@@ -35,6 +39,7 @@ import org.trixel.node.rpc.ScatterGather;
 import org.trixel.node.rpc.TileReplicaLocator;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.piece.cut.HaloSupplements;
+import org.trixel.piece.cut.PieceSplitter;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.Answer;
@@ -61,6 +66,7 @@ public final class HaloExchange {
     /** A long reach in time may draw on millions of pieces, and each takes about a kilobyte while it is asked for. */
     private static final int MAX_SOURCES_AT_ONCE = 2048;
 
+    private static final int MAX_OVERSIZED_KEPT = 4096;
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
     private final PeerNetwork network;
@@ -68,6 +74,10 @@ public final class HaloExchange {
     private final DatasetLookup datasets;
     private final LocalPieces pieces;
     private final PieceTaskRunner work;
+
+    /** Supplements of a usable halo that repair found too large to store. A job fetches them into its own memory. */
+    private final Cache<PieceKey, Boolean> oversized =
+            CacheBuilder.newBuilder().maximumSize(MAX_OVERSIZED_KEPT).build();
 
     /** A tile, and the batches whose halo supplements it needs. */
     public record Target(Tile tile, List<StoredBatch> batches) {}
@@ -115,6 +125,15 @@ public final class HaloExchange {
                         || source.period().widenedBy(halo.millis()).overlaps(target.period()));
     }
 
+    /** From now on, and until this node restarts, jobs here fetch that supplement whatever its size. */
+    public void noteOversized(PieceKey supplement) {
+        oversized.put(supplement, true);
+    }
+
+    public boolean isOversized(PieceKey supplement) {
+        return oversized.getIfPresent(supplement) != null;
+    }
+
     /**
      * As {@link #gatherAll}, for a job. If the supplements are too large to hold together but lie within the dataset's
      * halo, it fails with {@link ErrorCode#DATA_UNAVAILABLE}, so that the scan is retried: repair is storing them here,
@@ -123,7 +142,13 @@ public final class HaloExchange {
     public Map<Tile, GatheredSupplements> gather(
             Dataset dataset, List<Target> targets, Halo halo, JobTrafficCounter jobTrafficCounter) {
         try {
-            return gatherAll(dataset, targets, halo, jobTrafficCounter);
+            return gatherAll(
+                    dataset,
+                    targets,
+                    halo,
+                    jobTrafficCounter,
+                    (batch, tile) ->
+                            dataset.halo().covers(halo) && isOversized(new PieceKey(batch, tile, dataset.halo())));
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.LIMIT_EXCEEDED && dataset.halo().covers(halo)) {
                 throw new TrixelException(
@@ -152,9 +177,20 @@ public final class HaloExchange {
      */
     public Map<Tile, GatheredSupplements> gatherAll(
             Dataset dataset, List<Target> targets, Halo halo, JobTrafficCounter jobTrafficCounter) {
+        return gatherAll(dataset, targets, halo, jobTrafficCounter, (_, _) -> false);
+    }
+
+    private Map<Tile, GatheredSupplements> gatherAll(
+            Dataset dataset,
+            List<Target> targets,
+            Halo halo,
+            JobTrafficCounter jobTrafficCounter,
+            BiPredicate<BatchId, Tile> isUnlimited) {
         Map<Tile, GatheredSupplements> supplements = new HashMap<>();
-        targets.forEach(
-                target -> supplements.put(target.tile(), new GatheredSupplements(dataset, target.tile(), halo)));
+        targets.forEach(target -> supplements.put(
+                target.tile(),
+                new GatheredSupplements(
+                        dataset, target.tile(), halo, batch -> isUnlimited.test(batch, target.tile()))));
         Tiling tiling = catalog.tileMap().tiling();
         Iterator<Source> sources = Iterators.concat(Iterators.transform(
                 targets.iterator(),
@@ -249,7 +285,12 @@ public final class HaloExchange {
         try {
             return pieces.read(
                     item.source(),
-                    source -> HaloSupplements.extract(source, dataset, item.target(), halo, tiling)
+                    source -> HaloSupplements.extractWithoutGrowth(
+                                    PieceSplitter.lazily(item.source().tile(), source, dataset, Halo.NONE, tiling),
+                                    dataset,
+                                    item.target(),
+                                    halo,
+                                    tiling)
                             .orElse(new byte[0]));
         } catch (TrixelException e) {
             if (e.code() != ErrorCode.IO_FAILURE || Thread.currentThread().isInterrupted()) {

@@ -40,6 +40,7 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
+import org.trixel.piece.Piece;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.HaloSupplements;
 import org.trixel.piece.cut.PieceSplitter;
@@ -222,6 +223,11 @@ public final class PieceFetcher {
         }
     }
 
+    /** Whether the piece is neither here, nor a supplement that jobs fetch since it is too large to store. */
+    boolean lacks(PieceKey key) {
+        return !pieces.has(key) && !exchange.isOversized(key);
+    }
+
     /** False once the widening to that halo has been cancelled. */
     boolean isWanted(DatasetId dataset, Halo supplement) {
         return catalog.datasetById(dataset)
@@ -323,8 +329,16 @@ public final class PieceFetcher {
                 tiles.forEach(tile -> tryToBuildSupplements(tile, onOversized));
                 return;
             }
+            if (group.supplements().size() > 1 && e.code() == ErrorCode.LIMIT_EXCEEDED) {
+                // They may be too large only together.
+                group.supplements()
+                        .forEach(one -> tryToBuildSupplements(
+                                new SupplementGroup(List.of(one), group.maxBytes()), onOversized));
+                return;
+            }
             LOG.info("Cannot build the halo supplements of {} now: {}", first.tile(), e.getMessage());
             if (e.code() == ErrorCode.LIMIT_EXCEEDED) {
+                exchange.noteOversized(first);
                 onOversized.run();
             }
         }
@@ -401,6 +415,21 @@ public final class PieceFetcher {
         }
     }
 
+    /**
+     * In place of a piece that is too large to cut, gives the one that it would be cut from. Only for a leaf that is in
+     * use: a split that is still pending is cancelled instead.
+     */
+    private Optional<byte[]> uncut(PieceKey key) {
+        TileMap map = catalog.tileMap();
+        if (uncuttable.getIfPresent(key) == null || !map.isLeaf(key.tile())) {
+            return Optional.empty();
+        }
+        return map.lineage(key.tile()).stream()
+                .flatMap(larger -> pieces.readCharged(new PieceKey(key.batch(), larger)).stream())
+                .findFirst()
+                .map(Piece::markUncut);
+    }
+
     /** Serves {@code Copy}: sends the requested pieces that this node has intact, or can cut from a larger tile's. */
     public void serve(Member caller, CopyRequest request, Consumer<CopiedPieces> replies) {
         boolean isSameSite = network.isAtThisSite(caller);
@@ -430,7 +459,7 @@ public final class PieceFetcher {
         // Before reading, since the piece may arrive in between.
         boolean onItsWay = isSameSite && crossSiteInFlight.contains(key);
         Optional<byte[]> held = key.supplement().equals(Halo.NONE)
-                ? pieces.readCharged(key).or(() -> cut(key, cut))
+                ? pieces.readCharged(key).or(() -> cut(key, cut)).or(() -> uncut(key))
                 : pieces.readCharged(key, isSameSite ? MAX_COPIED_SUPPLEMENT_BYTES : MAX_CROSS_SITE_SUPPLEMENT_BYTES);
         return held.map(piece -> CopiedPiece.newBuilder().setPiece(UnsafeByteOperations.unsafeWrap(piece)))
                 .or(() -> onItsWay ? Optional.of(CopiedPiece.newBuilder().setOnItsWay(true)) : Optional.empty());

@@ -77,7 +77,7 @@ public final class RepairService implements AutoCloseable {
         this.pieces = pieces;
         this.pieceFetcher = pieceFetcher;
         expectedPieces = new ExpectedPieces(self, catalog.view(), removals::lastScannedMap);
-        missingPieces = new MissingPieces(expectedPieces, pieces::has);
+        missingPieces = new MissingPieces(expectedPieces, key -> !pieceFetcher.lacks(key));
         backfills = new HaloBackfills(expectedPieces, pieces::has);
         antiEntropyScan = new AntiEntropyScan(self, catalog.view(), expectedPieces, removals, this::review);
         replay = new LogReplayBarrier(catalog::isReady, () -> catalog.view().index(), LogReplayBarrier.MAX_HOLD);
@@ -172,7 +172,7 @@ public final class RepairService implements AutoCloseable {
     }
 
     private Stream<ExpectedPiece> missing(Stream<ExpectedPiece> wanted) {
-        return wanted.filter(expected -> !pieces.has(expected.key()));
+        return wanted.filter(expected -> pieceFetcher.lacks(expected.key()));
     }
 
     private void fetch() {

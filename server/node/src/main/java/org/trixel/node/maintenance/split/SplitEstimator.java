@@ -21,6 +21,7 @@ import org.trixel.node.data.LocalPieces;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PieceBytes;
+import org.trixel.piece.cut.PieceSplitter;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.SplitEstimateReply;
@@ -118,7 +119,13 @@ public final class SplitEstimator {
 
     private List<CellSample.Cell> draw(Source source, int count, SplittableRandom random) {
         // A patch keeps the positions that it has decoded, so each is let go once it is passed.
-        Deque<Patch> patches = new ArrayDeque<>(pieces.open(source.key()).patches(source.dataset(), _ -> true));
+        Deque<Patch> patches = new ArrayDeque<>(PieceSplitter.lazily(
+                        source.key().tile(),
+                        pieces.open(source.key()),
+                        source.dataset(),
+                        source.halo(),
+                        catalog.tileMap().tiling())
+                .patches(source.dataset(), _ -> true));
         long all = patches.stream().mapToLong(SplitEstimator::cellsOf).sum();
         List<CellSample.Cell> cells = new ArrayList<>();
         long passed = 0;

@@ -37,6 +37,7 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.HaloSupplements;
+import org.trixel.piece.cut.PieceSplitter;
 
 /**
  * Loads the input for scanning one tile: the driving patches that the tile owns, and each join's partner patches within
@@ -207,7 +208,17 @@ final class TileInputLoader {
 
     private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile home, Wanted wanted) {
         return batch.has(home)
-                ? visible(open(new PieceKey(batch.id(), home), dataset, wanted), dataset, batch, wanted).stream()
+                ? visible(
+                        PieceSplitter.lazily(
+                                home,
+                                open(new PieceKey(batch.id(), home), dataset, wanted),
+                                dataset,
+                                batch.halo(),
+                                plan.tiling()),
+                        dataset,
+                        batch,
+                        wanted)
+                        .stream()
                 : Stream.empty();
     }
 

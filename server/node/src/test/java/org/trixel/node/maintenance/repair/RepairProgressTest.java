@@ -202,6 +202,37 @@ class RepairProgressTest {
         }
     }
 
+    @Test
+    void aSupplementThatIsTooLargeToStoreIsFetchedByJobsAndIsNotMissing() {
+        ByteString tooLarge = UnsafeByteOperations.unsafeWrap(new byte[(int) HaloExchange.MAX_SUPPLEMENT_BYTES + 1]);
+        network.routes.unary(PeersGrpc.getExtractMethod(), PEER, request -> {
+            Answers.Builder answers = Answers.newBuilder();
+            for (int item = 0; item < request.getTargets(0).getSourcesCount(); item++) {
+                boolean isFirst = ModelWire.decode(request.getTargets(0).getSources(item))
+                        .tile()
+                        .equals(firstSource());
+                answers.addAnswersBuilder().addItems(item).setContent(isFirst ? tooLarge : ByteString.EMPTY);
+            }
+            return JobFrame.newBuilder().setHalo(answers).build();
+        });
+
+        assertThat(gather(1, 128)).isEmpty();
+
+        assertThat(pieceFetcher.lacks(new PieceKey(BATCH, tile(128), WIDER))).isFalse();
+        List<HaloExchange.Target> targets = List.of(new HaloExchange.Target(tile(128), List.of(batchOf(1))));
+        assertThat(exchange.gather(DATASET, targets, WIDER, new JobTrafficCounter(network))
+                        .values())
+                .singleElement()
+                .matches(fetched -> fetched.isComplete() && fetched.heapBytes() > tooLarge.size());
+        assertThat(failureToFetch(new Halo(2000, 0))).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    private static Tile firstSource() {
+        return HaloExchange.sources(DATASET, batchOf(1), tile(128), WIDER, Tiling.DEFAULT)
+                .findFirst()
+                .orElseThrow();
+    }
+
     private ErrorCode failureToFetch(Halo reach) {
         return catchThrowableOfType(
                         TrixelException.class,
