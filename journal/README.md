@@ -125,6 +125,12 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b09-deaf-leader](b09-deaf-leader.md) | A busy leader that could send but not hear went on leading. |
 | [b10-read-errors-erased-pieces](b10-read-errors-erased-pieces.md) | A passing read error erased intact pieces. |
 | [b12-unreadable-copy-counted](b12-unreadable-copy-counted.md) | A copy that could not be opened still counted. |
+| [b17-widening-fills-disks](b17-widening-fills-disks.md) | A widening that did not fit filled the disks, succeeded, and could not be cancelled. |
+| [b18-nearly-full-disk-stalls-drain](b18-nearly-full-disk-stalls-drain.md) | A nearly full disk stalled a drain. |
+| [s2-full-disks-blamed-on-voters](s2-full-disks-blamed-on-voters.md) | S2: on full disks, commands blamed dead voters. |
+| [s3-jobs-use-up-a-reserve](s3-jobs-use-up-a-reserve.md) | S3: long jobs used up one voter's reserve. |
+| [s9-oversized-pieces](s9-oversized-pieces.md) | S9: a leaf or a halo was unavailable if its piece grew too large. |
+| [s10-vote-on-a-full-disk](s10-vote-on-a-full-disk.md) | S10: a vote on a disk that had just filled cost the seat. |
 | [b19-hdf5-chunks-garbled](b19-hdf5-chunks-garbled.md) | Chunks with bitshuffle or LZF, or unfiltered edge chunks, were stored as garbage. |
 | [b20-values-misread](b20-values-misread.md) | Unwritten records became zeros, packings were half applied, and a valid range hid every byte. |
 | [b21-dated-file-timeless](b21-dated-file-timeless.md) | B21: a dated file passed as timeless |

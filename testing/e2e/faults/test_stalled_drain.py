@@ -5,7 +5,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.disks import SmallDisks
-from harness.known import call_for, load, write_globe
+from harness.known import load, write_globe
 
 
 @pytest.fixture
@@ -18,9 +18,9 @@ def cluster(tmp_path):
 def test_a_drain_goes_round_a_disk_that_rebalancing_fills(cluster, tmp_path):
     drained, *_, small = cluster.names()
     cluster.call("member", "drain", small).succeeded()
-    with SmallDisks(cluster, small) as disks:
+    with SmallDisks(cluster, small):
         # The other four have room for all of it.
         load(cluster, "rain", write_globe(tmp_path / "rain.nc", 0.25, range(24), np.float64))
         cluster.call("member", "resume", small).succeeded()
-        outcome = call_for(160, cluster, "member", "drain", drained, "--timeout", "10m")
-        assert outcome.status == 0, f"{outcome} {small} has {disks.free(small)} bytes free."
+        cluster.call("member", "drain", drained, timeout="5m").succeeded()
+        assert cluster.times_logged("Cancelling") <= 1, "the drain waited for that disk only once"

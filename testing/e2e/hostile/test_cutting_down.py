@@ -72,8 +72,13 @@ def test_a_piece_too_large_once_cut_is_read_though_its_split_overtook_its_commit
         pieces.commit(bare, request.parcel.batch.ingest, "overtaken", [seal], steps=[time])
 
     def totals(*days):
-        layer = "overtaken.v[d0=3, d1=200]"
-        job = {"from": "overtaken", "time": list(days), "compute": {"n": f"count({layer})", "sum": f"sum({layer})"}}
+        compute = {"n": "count(overtaken.v)", "sum": "sum(overtaken.v)"}
+        job = {
+            "from": "overtaken",
+            "time": list(days),
+            "select": {"overtaken": {"d0": 3, "d1": 200}},
+            "compute": compute,
+        }
         result = xr.load_dataset(mirror.run(job)["output"])
         return result["n"].item(), result["sum"].item()
 

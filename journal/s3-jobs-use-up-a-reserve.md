@@ -1,0 +1,14 @@
+# S3: jobs used up one voter's reserve
+
+**How it showed.** 94 jobs of 100 kB stopped the vote of a node that was down to its reserve, while the others had room.
+
+**Found by** the independent search for bugs at `1cf62f64`.
+
+**Cause.** The catalog's quotas began only when the voters with room were no majority.
+
+**Fix.** Jobs of 4 KiB or more share a quota of 1/16 of the reserve as soon as any voter is full. Ordinary jobs and ingests stay outside it: to refuse them everywhere for one full disk would cost
+more than the one vote that it saves. They take about 1 KiB each, and jobs give that back as they expire.
+
+**Tests.** `ReserveQuotasTest`, and `faults/test_full_disks.py`, which needs root.
+
+**Cost.** While one voter is full, long jobs beyond 64 MiB in all are refused with `DISK_FULL`. The state machine decides otherwise than before, so all nodes must be upgraded together, and not while a voter is full.
