@@ -148,5 +148,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b34-debug-log-has-tokens](b34-debug-log-has-tokens.md) | Tokens reached debug logs and readable files; other users' escapes reached the terminal. |
 | [b38-limit-between-sites](b38-limit-between-sites.md) | A submitted job that failed over ignored the limit on bytes between sites. |
 | [b40-counters-missed-cancelled-calls](b40-counters-missed-cancelled-calls.md) | The byte counters left out cancelled calls. |
+| [b36-merge-memory-no-timeout](b36-merge-memory-no-timeout.md) | A job that waited for merge memory neither ended nor timed out. |
+| [b37-result-overruns-timeout](b37-result-overruns-timeout.md) | Frozen nodes stretched a job's timeout. |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
 | [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |

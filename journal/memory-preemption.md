@@ -46,6 +46,8 @@ jobs that are computed ahead now get a sixteenth of that at their entry node. Ot
 
 ## What is left
 
+[The fix of B36](b36-merge-memory-no-timeout.md) has since dealt with both of these.
+
 - Merges are not preempted. They hold memory while they wait, and starting one again wastes all its scans. Work done ahead for `submit` now gives
   up a chunk after 10 minutes without progress (`AheadLimitsTest`). A waiting client can hold a merge for as long as it likes.
 - An honest tile that takes over 0.5 s, and is demoted, can wait behind endless ones.

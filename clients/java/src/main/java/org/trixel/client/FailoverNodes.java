@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -184,8 +185,18 @@ final class FailoverNodes implements AutoCloseable {
         return Math.clamp(idleTimeout.left().toMillis(), 1, millis);
     }
 
+    /** By how much this process, or its node, is short of processor time. */
+    double stretch() {
+        return Math.max(currentStretch, dialer.health().factor());
+    }
+
     /** Repeats an attempt, at one node after another, for as long as its failures may be that node's own. */
     void withFailover(IdleTimeout idleTimeout, Consumer<NodeConnection> attempt) {
+        withFailover(idleTimeout, () -> false, attempt);
+    }
+
+    /** @param isOver a second limit, which a node that is slow to fail does not restart */
+    void withFailover(IdleTimeout idleTimeout, BooleanSupplier isOver, Consumer<NodeConnection> attempt) {
         TrixelException mostTelling = null;
         while (true) {
             int node = -1;
@@ -210,7 +221,7 @@ final class FailoverNodes implements AutoCloseable {
                         && tried.elapsed().compareTo(SLOW_FAILURE) > 0) {
                     idleTimeout.progressed();
                 }
-                if (idleTimeout.isOver()) {
+                if (idleTimeout.isOver() || isOver.getAsBoolean()) {
                     throw mostTelling;
                 }
                 failOver(node, e.code());

@@ -57,10 +57,23 @@ final class ResultDownload {
     }
 
     JobReport from(FailoverNodes nodes) {
+        JobTimeout jobTimeout = new JobTimeout(timeout, JobTimeout.GRACE, nodes::stretch);
+        Runnable check = () -> {
+            if (jobTimeout.isOver()) {
+                throw jobTimeout.error();
+            }
+        };
         nodes.withFailover(
                 idleTimeout,
+                jobTimeout::isOver,
                 node -> node.stream(
-                        ClientsGrpc.getFetchMethod(), request(nodes.millisForTry(idleTimeout)), this::accept));
+                        ClientsGrpc.getFetchMethod(),
+                        request(nodes.millisForTry(idleTimeout)),
+                        frame -> {
+                            accept(frame, jobTimeout);
+                            check.run();
+                        },
+                        check));
         sink.finish();
         return new JobReport(job, snapshot.orElseThrow(), cellsScanned, unmatched, usage);
     }
@@ -71,13 +84,15 @@ final class ResultDownload {
                 .addAllDoneChunks(doneChunks)
                 .setIsResumed(tries++ > 0)
                 .setTimeoutMillis(timeout.toMillis())
+                .setWantsProgressSigns(true)
                 .setCatalogTimeoutMillis(millis);
         unconfirmed.ifPresent(
                 submission -> request.setSubmission(submission.toBuilder().setTimeoutMillis(millis)));
         return request.build();
     }
 
-    private void accept(ResultFrame frame) {
+    private void accept(ResultFrame frame, JobTimeout jobTimeout) {
+        boolean isRepeat = frame.hasLayout() && snapshot.isPresent();
         usage = UsageCounters.max(UsageCounters.sum(usage, frame.getUsage()), frame.getTotal());
         switch (frame.getContentCase()) {
             case LAYOUT -> begin(frame.getLayout());
@@ -86,11 +101,17 @@ final class ResultDownload {
             case PROGRESS -> advance(frame.getProgress().getFraction());
             case CONTENT_NOT_SET -> {}
         }
+        // Afterwards, since the time that the sink takes is no waiting.
+        if (frame.getProgress().hasObstacle()) {
+            jobTimeout.waitsFor(frame.getProgress().getObstacle());
+        } else if (!isRepeat) {
+            jobTimeout.progressed();
+        }
     }
 
     /**
-     * Restarts the idle timeout, which only bounds the search for another node: the coordinator decides when a job has
-     * stalled.
+     * Restarts the idle timeout, which only bounds the search for another node: the {@link JobTimeout} decides when a job
+     * has stalled.
      */
     private void advance(double fraction) {
         if (fraction > farthest) {

@@ -16,6 +16,9 @@ import org.trixel.protocol.rpc.RpcFailures;
 
 /** A socket to a node whose answers the test gives. */
 final class ScriptedChannel extends Dialer.CloseableChannel {
+    /** An answer after which the call stays open. */
+    record NoEnd(Object reply) {}
+
     private final Function<Object, Object> answers;
 
     ScriptedChannel(Function<Object, Object> answers) {
@@ -48,7 +51,12 @@ final class ScriptedChannel extends Dialer.CloseableChannel {
         public void sendMessage(Q request) {
             Listener<R> caller = requireNonNull(listener, "The call has not started");
             try {
-                caller.onMessage((R) answers.apply(request));
+                Object answer = answers.apply(request);
+                if (answer instanceof NoEnd(Object reply)) {
+                    caller.onMessage((R) reply);
+                    return;
+                }
+                caller.onMessage((R) answer);
                 caller.onClose(Status.OK, new Metadata());
             } catch (TrixelException e) {
                 StatusRuntimeException failure = RpcFailures.encode(e);

@@ -73,6 +73,16 @@ public final class NodeConnection implements AutoCloseable {
         stream(calls, method, request, REPLIES_AHEAD, replies);
     }
 
+    /** Likewise, and runs {@code whenQuiet}, which may throw, after each half second without a reply. */
+    public <Q, R> void stream(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies, Runnable whenQuiet) {
+        TrixelException.throwIfInterrupted();
+        LivenessCheck liveness = new LivenessCheck();
+        exchange(new StreamingCall<>(calls, method, request, REPLIES_AHEAD), replies, () -> {
+            liveness.run();
+            whenQuiet.run();
+        });
+    }
+
     /** Likewise, over any channel to the same node, and with at most so many replies in the heap. */
     public <Q, R> void stream(
             Channel channel, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {

@@ -5,12 +5,14 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.UsageCounters;
 import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Traffic;
 import org.trixel.protocol.v1.Usage;
 
@@ -31,6 +33,7 @@ public final class JobTrafficCounter {
     private final String job;
     private Usage unreported = Usage.getDefaultInstance();
     private long crossSiteBytes;
+    private final AtomicLong repliesHeard = new AtomicLong();
 
     /** For work that is no job's, and has no limit. */
     public JobTrafficCounter(PeerNetwork network) {
@@ -54,14 +57,20 @@ public final class JobTrafficCounter {
         }
     }
 
-    /** Sends a request, and takes on the counts that come with its replies. */
+    /**
+     * Sends a request, and takes on the counts that come with its replies. {@link ProgressSigns} are only {@link
+     * #repliesHeard heard}, except a merger's, which are for the client.
+     */
     public <Q extends MessageLite> void ask(
             Member to, MethodDescriptor<Q, JobFrame> method, Q request, Consumer<JobFrame> replies) {
         count(to, control(request));
         notingGaps(() -> network.stream(to, method, request, frame -> {
             add(frame.getUsage());
             countReceived(to, () -> classify(frame.toBuilder()));
-            replies.accept(frame);
+            repliesHeard.incrementAndGet();
+            if (!frame.hasProgress() || method.equals(PeersGrpc.getMergeMethod())) {
+                replies.accept(frame);
+            }
         }));
     }
 
@@ -70,18 +79,19 @@ public final class JobTrafficCounter {
         countReceived(caller, () -> control(request));
     }
 
+    public long repliesHeard() {
+        return repliesHeard.get();
+    }
+
     /** Wraps the replies to a caller, so that each is counted and carries the counts so far. Any thread may send. */
     public Consumer<JobFrame.Builder> replyingTo(Member caller, Consumer<JobFrame> replies) {
-        Object oneAtATime = new Object();
-        return frame -> {
-            synchronized (oneAtATime) {
-                Traffic traffic = classify(frame);
-                count(caller, traffic);
-                ScopedValue.where(ON_UNSENT, bytes -> refund(traffic, bytes))
-                        .run(() -> notingGaps(
-                                () -> replies.accept(frame.setUsage(drain()).build())));
-            }
-        };
+        return new OneAtATime<>(frame -> {
+            Traffic traffic = classify(frame);
+            count(caller, traffic);
+            ScopedValue.where(ON_UNSENT, bytes -> refund(traffic, bytes))
+                    .run(() -> notingGaps(
+                            () -> replies.accept(frame.setUsage(drain()).build())));
+        });
     }
 
     /** A call that answered for less than it was asked may have sent more after its last reply. */

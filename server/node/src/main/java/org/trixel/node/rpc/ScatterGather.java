@@ -84,6 +84,9 @@ public final class ScatterGather<T> {
     /** Left unanswered by attempts that have ended, and about to be asked for again. */
     private final List<Item> leftovers = new ArrayList<>();
 
+    /** Not answered yet. Any thread may read it. */
+    private final Set<Item> open = ConcurrentHashMap.newKeySet();
+
     private IdleTimeout retryDelay = new IdleTimeout(Duration.ZERO);
     private @Nullable StragglerDetector stragglerDetector;
     private ToIntFunction<T> keyOf = _ -> 0;
@@ -148,12 +151,28 @@ public final class ScatterGather<T> {
                     checkNothingHalfUsed();
                     collectLeftovers(ended);
                 }
+                if (idleTimeout.isOver()) {
+                    running.forEach(Attempt::abandonIfHopeless);
+                }
                 retryIfDue(taskGroup);
             }
             checkNothingHalfUsed();
             running.stream().filter(attempt -> !attempt.isHedge).forEach(_ -> onRetry.run());
             return stranded.stream().map(item -> item.value).toList();
         }
+    }
+
+    /** For any thread, while it runs. */
+    public List<T> unanswered() {
+        return open.stream().map(item -> item.value).toList();
+    }
+
+    /** Likewise, but only the items that every node has failed to answer for at least once. */
+    public List<T> lacking() {
+        return open.stream()
+                .filter(item -> item.wasStranded)
+                .map(item -> item.value)
+                .toList();
     }
 
     private boolean awaitsAnswers() {
@@ -234,10 +253,15 @@ public final class ScatterGather<T> {
     private List<Item> divide(List<Item> unasked) {
         List<Item> items = new ArrayList<>(unasked.size());
         for (Item item : unasked) {
-            for (T part : partsOf.apply(item.value)) {
+            List<T> parts = partsOf.apply(item.value);
+            if (!parts.contains(item.value)) {
+                open.remove(item);
+            }
+            for (T part : parts) {
                 items.add(part.equals(item.value) ? item : new Item(part));
             }
         }
+        open.addAll(items);
         return items;
     }
 
@@ -248,6 +272,7 @@ public final class ScatterGather<T> {
             if (item.askedBy.isEmpty() && item.bug != null) {
                 throw item.bug;
             } else if (item.askedBy.isEmpty()) {
+                item.wasStranded = true;
                 stranded.add(item);
             }
         }
@@ -293,6 +318,7 @@ public final class ScatterGather<T> {
         final List<Attempt> askedBy = new ArrayList<>();
 
         volatile boolean answered;
+        volatile boolean wasStranded;
         /** A node failed on it in a way that waiting is unlikely to mend. */
         @Nullable
         TrixelException bug;
@@ -314,9 +340,16 @@ public final class ScatterGather<T> {
 
         volatile int accepted;
 
+        /** Whether its node was suspect when it was asked. */
+        private final boolean isLastResort;
+
+        private volatile @Nullable Thread thread;
+        private volatile boolean isAbandoned;
+
         Attempt(Member node, List<Item> items) {
             this.node = node;
             this.items = items;
+            isLastResort = network.isSuspect(node);
             isHedge = !items.getFirst().askedBy.isEmpty();
             for (Item item : items) {
                 item.tried.add(node);
@@ -326,6 +359,7 @@ public final class ScatterGather<T> {
 
         void run(TaskGroup taskGroup) {
             Thread own = Thread.currentThread();
+            thread = own;
             Stopwatch whole = new Stopwatch();
             outstandingRequests.asked(node, items.size());
             try {
@@ -342,6 +376,18 @@ public final class ScatterGather<T> {
             }
             outstandingRequests.settled(node, items.size() - accepted);
             endings.add(this);
+        }
+
+        /** A suspect node is asked only because there is time to spare, so it is not awaited beyond that. */
+        void abandonIfHopeless() {
+            Thread own = thread;
+            if (isLastResort && own != null && network.isSuspect(node)) {
+                // Never while an answer is half used.
+                synchronized (accepting) {
+                    isAbandoned = true;
+                    own.interrupt();
+                }
+            }
         }
 
         /**
@@ -373,6 +419,9 @@ public final class ScatterGather<T> {
             quiet.restart();
             synchronized (accepting) {
                 checkNothingHalfUsed();
+                if (isAbandoned) {
+                    throw TrixelException.interrupted();
+                }
                 for (int index : indices) {
                     if (index < 0 || index >= items.size() || offered.get(index)) {
                         throw new TrixelException(
@@ -395,6 +444,7 @@ public final class ScatterGather<T> {
                 accepted += covered.size();
                 outstandingRequests.settled(node, covered.size());
                 covered.forEach(item -> item.answered = true);
+                covered.forEach(open::remove);
             }
             idleTimeout.progressed();
         }

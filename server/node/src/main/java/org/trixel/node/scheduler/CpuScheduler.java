@@ -46,6 +46,7 @@ public final class CpuScheduler implements AutoCloseable {
     private final List<Slice> waiting = new ArrayList<>();
     private int running;
     private long movedAt;
+    private long steps;
 
     public CpuScheduler(int cores) {
         this(cores, () -> System.nanoTime());
@@ -71,6 +72,20 @@ public final class CpuScheduler implements AutoCloseable {
                 .filter(share -> share.workClass == WorkClass.LARGE)
                 .distinct()
                 .count();
+    }
+
+    /** A count that grows while any work runs here, unless it hangs. */
+    public synchronized long steps() {
+        return steps;
+    }
+
+    /** As {@link JobShare#steps}, which it first raises if the job waits for cores that are getting on with others. */
+    public synchronized long stepsOf(JobShare share) {
+        if (nanoClock.getAsLong() - movedAt < STANDSTILL.toNanos()
+                && waiting.stream().anyMatch(slice -> slice.claim.share.equals(share))) {
+            share.advanced();
+        }
+        return share.steps();
     }
 
     synchronized int slicesWaiting() {
@@ -194,6 +209,8 @@ public final class CpuScheduler implements AutoCloseable {
             movedAt = nanoClock.getAsLong();
             claim.charge(movedAt - settledAt);
             settledAt = movedAt;
+            steps++;
+            claim.share.advanced();
         }
 
         void pauseIfDue() {

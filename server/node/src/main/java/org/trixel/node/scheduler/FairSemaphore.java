@@ -17,10 +17,13 @@ import org.trixel.protocol.rpc.Stopwatch;
  * Nothing overtakes the next in line, so small requests cannot starve a large one. Thread-safe.
  */
 public final class FairSemaphore {
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
     private final int capacity;
     private final Multiset<String> held = HashMultiset.create();
     private final List<Ticket> waiting = new ArrayList<>();
     private final Stopwatch sinceEntry = new Stopwatch();
+    private long steps;
 
     public FairSemaphore(int capacity) {
         this.capacity = capacity;
@@ -36,6 +39,15 @@ public final class FairSemaphore {
 
     public synchronized long waitingOf(String user) {
         return waiting.stream().filter(ticket -> ticket.user.equals(user)).count();
+    }
+
+    public synchronized int held() {
+        return held.size();
+    }
+
+    /** A count that grows when a ticket enters, or one that holds units gets nearer to giving them back. */
+    public synchronized long steps() {
+        return steps;
     }
 
     /** A ticket for no units has entered at once, and may grow. */
@@ -87,6 +99,7 @@ public final class FairSemaphore {
         waiting.remove(ticket);
         held.add(ticket.user, ticket.units);
         sinceEntry.restart();
+        steps++;
         ticket.entered.release();
     }
 
@@ -133,6 +146,25 @@ public final class FairSemaphore {
 
         public void await() {
             InterruptibleWaits.acquire(entered, 1);
+        }
+
+        /** Waits to enter, and notes in the share whenever the line moves meanwhile. */
+        public void await(JobShare share) {
+            long seen = steps();
+            while (!await(POLL_INTERVAL)) {
+                long now = steps();
+                if (now != seen) {
+                    seen = now;
+                    share.advanced();
+                }
+            }
+        }
+
+        /** Tells the line that this ticket's work has finished a step. */
+        public void progressed() {
+            synchronized (FairSemaphore.this) {
+                steps += units > 0 ? 1 : 0;
+            }
         }
 
         /** For a ticket that has entered. */

@@ -47,8 +47,13 @@ public final class JobQueue {
         FairSemaphore line = lineOf(share);
         try (FairSemaphore.Ticket ticket = join(line, share.user())) {
             IdleTimeout own = new IdleTimeout(timeout);
+            long stepsSeen = line.steps();
             while (!ticket.await(Comparators.min(timeout, standstill).dividedBy(POLLS_A_STANDSTILL))) {
                 line.nudge(standstill);
+                if (line.steps() != stepsSeen) {
+                    stepsSeen = line.steps();
+                    share.advanced();
+                }
                 if (own.isOver() && line.stillFor().compareTo(timeout) >= 0) {
                     throw overloaded(line, share.user());
                 }

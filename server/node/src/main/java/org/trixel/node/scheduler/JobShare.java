@@ -1,5 +1,7 @@
 package org.trixel.node.scheduler;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /**
  * One job's identity in this node's schedulers for cores and memory: its user, whether it is small or large, and the
  * processor time that it has been charged. Maintenance and the verification of parcels each have one share too.
@@ -10,6 +12,7 @@ public final class JobShare {
     final WorkClass workClass;
     final CpuAccount account = new CpuAccount();
     private final String user;
+    private final AtomicLong steps = new AtomicLong();
 
     public JobShare(String user, long jobCells) {
         this(user, jobCells <= SMALL_JOB_CELLS ? WorkClass.SMALL : WorkClass.LARGE);
@@ -22,6 +25,16 @@ public final class JobShare {
 
     public String user() {
         return user;
+    }
+
+    /** Notes that the job has had a core, or that a line in which it waits has moved. */
+    public void advanced() {
+        steps.incrementAndGet();
+    }
+
+    /** A count that grows whenever the job has {@link #advanced}. */
+    public long steps() {
+        return steps.get();
     }
 
     public boolean isSmall() {

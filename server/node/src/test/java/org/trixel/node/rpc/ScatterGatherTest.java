@@ -23,6 +23,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -77,6 +78,16 @@ class ScatterGatherTest {
 
     private static TrixelException death() {
         return new TrixelException(ErrorCode.NODE_UNREACHABLE, "gone");
+    }
+
+    @Test
+    @Timeout(60)
+    void aSuspectNodeIsNotAwaitedBeyondTheTimeout() {
+        network.suspects.addAll(List.of(A1, A2, B1, B2));
+
+        List<Integer> left = run(Duration.ofSeconds(1), (_, _, _) -> InterruptibleWaits.sleep(Duration.ofDays(1)));
+
+        assertThat(left).containsExactlyInAnyOrderElementsOf(ITEMS);
     }
 
     @Test

@@ -27,12 +27,16 @@ import org.trixel.protocol.v1.PeersGrpc;
 /**
  * Sends each chunk of one job to a merger, with failover and hedged requests. The nodes of one site take the chunks
  * round-robin, unless {@link SiteOffload} offers a merger at a quieter site. If a merger fails, the next one is asked,
- * and at last this node merges the chunk itself. If a merger is a straggler, a second one is asked as well, and the
- * first to finish wins. The {@link JobCoordinator} calls it for several chunks at once.
+ * and at last this node merges the chunk itself. It does so at once after a silent merger, since each costs seconds of
+ * the job's timeout. If a merger is a straggler, a second one is asked as well, and the first to finish wins.
+ * The {@link JobCoordinator} calls it for several chunks at once.
  */
 final class ChunkDispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkDispatcher.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+    /** A merger that fails after so long a silence is likely frozen or cut off, and the rest of its site with it. */
+    private static final Duration LONG_SILENCE = Duration.ofSeconds(2);
 
     private final PeerNetwork network;
     private final List<Member> nodes;
@@ -110,8 +114,15 @@ final class ChunkDispatcher {
             if (merger.equals(network.self())) {
                 break;
             }
-            if (!network.isSuspect(merger) && tryMerger(merger, request, attempts.get())) {
+            if (network.isSuspect(merger)) {
+                continue;
+            }
+            Stopwatch silence = new Stopwatch();
+            if (tryMerger(merger, request, attempts.get().andThen(_ -> silence.restart()))) {
                 return;
+            }
+            if (silence.elapsed().compareTo(LONG_SILENCE) > 0) {
+                break;
             }
         }
         traffic.ask(network.self(), PeersGrpc.getMergeMethod(), request, attempts.get());

@@ -119,6 +119,10 @@ public final class JobAdmission {
         return plan;
     }
 
+    long planningSteps() {
+        return memory.steps();
+    }
+
     /** Counts a plan as in use. */
     MemoryPool.Hold hold(JobPlan plan) {
         return plans.hold(plan);

@@ -20,7 +20,9 @@ import org.trixel.model.result.JobId;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.OneAtATime;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.MemoryPool;
@@ -127,7 +129,18 @@ public final class JobCoordinator {
      * Streams a job's result: its layout, and then the blocks of each chunk that the client does not have yet. If the
      * request carries a submission, the job is confirmed first.
      */
-    public void fetch(FetchRequest request, Consumer<ResultFrame> replies) {
+    public void fetch(FetchRequest request, Consumer<ResultFrame> client) {
+        Consumer<ResultFrame> replies = new OneAtATime<>(client);
+        try (ProgressSigns signs = new ProgressSigns(admission::planningSteps, progress -> {
+            if (request.getWantsProgressSigns()) {
+                replies.accept(ResultFrame.newBuilder().setProgress(progress).build());
+            }
+        })) {
+            fetch(request, replies, signs);
+        }
+    }
+
+    private void fetch(FetchRequest request, Consumer<ResultFrame> replies, ProgressSigns signs) {
         Duration wait = Duration.ofMillis(request.getCatalogTimeoutMillis());
         JobTrafficCounter traffic = new JobTrafficCounter(
                 network, request.hasSubmission() ? request.getSubmission().getId() : request.getJob());
@@ -148,6 +161,7 @@ public final class JobCoordinator {
                 replies.accept(ResultFrame.newBuilder()
                         .setLayout(admission.layout(plan))
                         .build());
+                signs.follow(share(plan)::steps);
                 if (!early.finish(plan.record())) {
                     early.close();
                     deliver(plan, request, traffic, replies);

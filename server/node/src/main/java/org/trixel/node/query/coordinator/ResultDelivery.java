@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.OneAtATime;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.ResultFrame;
@@ -24,6 +25,7 @@ final class ResultDelivery {
     private final Map<Integer, Double> fractionsUnderWay = new HashMap<>();
     private final Set<Integer> chunksDone;
     private final Map<Integer, Long> sparseBytesByChunk = new HashMap<>();
+    private final Consumer<Runnable> inTurn = new OneAtATime<>(Runnable::run);
     private long sparseBytes;
 
     ResultDelivery(
@@ -42,17 +44,17 @@ final class ResultDelivery {
     /** Takes the frames of one merger's attempt at a chunk. Others may run before it, or beside it. */
     Consumer<JobFrame> newAttempt(int chunk) {
         AtomicLong sent = new AtomicLong();
-        return frame -> {
+        return frame -> inTurn.accept(() -> {
             // A dense result's size was known when it was admitted.
             long values =
                     (long) frame.getBlock().getTrixelsCount() * frame.getBlock().getValuesCount();
             checkSize(chunk, sent.addAndGet(Double.BYTES * values));
             accept(chunk, frame);
-        };
+        });
     }
 
     /** Every attempt sends its chunk from the start, so only the one that has come farthest counts. */
-    private synchronized void checkSize(int chunk, long sentByAttempt) {
+    private void checkSize(int chunk, long sentByAttempt) {
         long counted = sparseBytesByChunk.getOrDefault(chunk, 0L);
         if (sentByAttempt > counted) {
             sparseBytesByChunk.put(chunk, sentByAttempt);
@@ -61,7 +63,7 @@ final class ResultDelivery {
         limits.checkResult(sparseBytes);
     }
 
-    private synchronized void accept(int chunk, JobFrame frame) {
+    private void accept(int chunk, JobFrame frame) {
         limits.checkCrossSite(traffic.crossSiteBytes());
         switch (frame.getContentCase()) {
             case BLOCK -> send(ResultFrame.newBuilder().setBlock(frame.getBlock()));
@@ -71,8 +73,12 @@ final class ResultDelivery {
                 sendProgress();
             }
             case PROGRESS -> {
-                fractionsUnderWay.merge(chunk, frame.getProgress().getFraction(), Math::max);
-                sendProgress();
+                if (frame.getProgress().hasObstacle()) {
+                    send(ResultFrame.newBuilder().setProgress(frame.getProgress()));
+                } else {
+                    fractionsUnderWay.merge(chunk, frame.getProgress().getFraction(), Math::max);
+                    sendProgress();
+                }
             }
             case PARTIAL, HALO, TOO_MANY_GROUPS, CONTENT_NOT_SET ->
                 throw new IllegalStateException("A merger sent " + frame.getContentCase());

@@ -8,11 +8,16 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,19 +40,24 @@ import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.OutstandingRequests;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.rpc.ScatterGather;
 import org.trixel.node.rpc.StragglerDetector;
 import org.trixel.node.rpc.TileReplicaLocator;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.MemoryBudget;
+import org.trixel.node.scheduler.memory.Preemption;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Progress;
@@ -60,10 +70,14 @@ import org.trixel.protocol.v1.ScanRequest;
  *
  * <p>Quantiles take several passes over the tiles. A chunk that proves to have too many groups is computed in halves.
  * The chunks of a job that is computed ahead are written to the {@link ChunkResultCache}, and sent from there.
- * Thread-safe.
+ *
+ * <p>A merge that keeps others from memory gives it back when its {@link MergeTurn} is over, and begins again. If it
+ * lacks a tile, it first waits for that without any memory. Thread-safe.
  */
 public final class MergeService {
     private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
+
+    private static final Duration TURN_CHECK_INTERVAL = Duration.ofMillis(250);
 
     /** Until some node has finished its part, the others are late only if the whole job runs slower than this. */
     private static final long MIN_CELLS_A_MILLISECOND = 2_000;
@@ -96,6 +110,11 @@ public final class MergeService {
 
     private final OutstandingRequests largeJobRequests = new OutstandingRequests();
 
+    /** A fetch that waits for one of these tells its client how that is getting on. */
+    private final Map<ChunkOfJob, ChunkTask> aheadTasks = new ConcurrentHashMap<>();
+
+    private record ChunkOfJob(JobRecord job, int index) {}
+
     /** @param maxAheadStandstill how long a chunk that is computed ahead may go without progress */
     public MergeService(
             PeerNetwork network,
@@ -117,16 +136,29 @@ public final class MergeService {
     }
 
     public void merge(Member caller, MergeRequest request, Consumer<JobFrame> replies) {
-        JobPlan plan = plans.ofReference(request.getJob());
-        try (var _ = plans.hold(plan)) {
-            merge(plan, caller, request, replies);
+        JobTrafficCounter traffic =
+                new JobTrafficCounter(network, request.getJob().getId());
+        Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
+        // Nobody waits for a chunk that is only kept.
+        try (ProgressSigns signs = ProgressSigns.toPeer(cpu::steps, request.getKeepOnly() ? _ -> {} : out)) {
+            JobPlan plan = plans.ofReference(request.getJob());
+            try (var _ = plans.hold(plan)) {
+                merge(plan, request, traffic, out, signs);
+            }
         }
     }
 
-    private void merge(JobPlan plan, Member caller, MergeRequest request, Consumer<JobFrame> replies) {
+    private void merge(
+            JobPlan plan,
+            MergeRequest request,
+            JobTrafficCounter traffic,
+            Consumer<JobFrame.Builder> out,
+            ProgressSigns signs) {
         int index = request.getChunk();
-        JobTrafficCounter traffic = new JobTrafficCounter(network, plan.record().getId());
-        Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
+        ChunkTask own = new ChunkTask(plan, Duration.ofMillis(request.getTimeoutMillis()), traffic, out);
+        ChunkOfJob key = new ChunkOfJob(plan.reference(), index);
+        signs.follow(() -> own.steps() + aheadTasks.getOrDefault(key, own).steps());
+        signs.explainStallsBy(() -> aheadTasks.getOrDefault(key, own).obstacle.get());
         if (plan.record().getDetached()) {
             Optional<ChunkResultCache.Chunk> chunk = results.computeOnce(plan.id(), plan.snapshot(), index, file -> {
                 if (!request.getKeepOnly()) {
@@ -140,7 +172,7 @@ public final class MergeService {
             }
             traffic.noteGap();
         }
-        new ChunkTask(plan, Duration.ofMillis(request.getTimeoutMillis()), traffic, out).run(index);
+        own.run(index);
     }
 
     /** What the chunk cost goes with its last frame, so that a replay that is broken off does not count it twice. */
@@ -167,10 +199,14 @@ public final class MergeService {
         BlockingQueue<Boolean> ended = new LinkedBlockingQueue<>();
         try (var _ = plans.hold(plan);
                 TaskGroup taskGroup = new TaskGroup(1)) {
+            ChunkTask task = new ChunkTask(plan, Duration.ZERO, traffic, out);
+            ChunkOfJob key = new ChunkOfJob(plan.reference(), index);
             taskGroup.start(() -> {
                 try {
-                    new ChunkTask(plan, Duration.ZERO, traffic, out).run(index);
+                    aheadTasks.put(key, task);
+                    task.run(index);
                 } finally {
+                    aheadTasks.remove(key, task);
                     ended.add(true);
                 }
             });
@@ -190,6 +226,15 @@ public final class MergeService {
         }
     }
 
+    /** A tile that every holder has failed to scan, the time that is left to wait for it, and the error after that. */
+    private record Lack(Tile tile, IdleTimeout idleTimeout, TrixelException error) {}
+
+    /** The tiles that are being asked for. */
+    private record Wave(ScatterGather<Tile> scans, IdleTimeout idleTimeout) {}
+
+    /** What a merge that gave its memory back does next. */
+    private record Retry(MergeTurn turn, Optional<Lack> lack) {}
+
     /** The computing of one chunk, from listing its tiles to sending its last block. */
     private final class ChunkTask {
         private final JobPlan plan;
@@ -199,6 +244,9 @@ public final class MergeService {
         private final JobShare share;
         private final ChunkDone.Builder done = ChunkDone.newBuilder();
         private final IdleTimeout untilProgress = new IdleTimeout(PROGRESS_INTERVAL);
+
+        /** What it waits for, if it does not advance. */
+        private volatile Supplier<Optional<TrixelException>> obstacle = Optional::empty;
 
         ChunkTask(JobPlan plan, Duration timeout, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
             this.plan = plan;
@@ -214,15 +262,16 @@ public final class MergeService {
             out.accept(JobFrame.newBuilder().setDone(done.setChunk(index)));
         }
 
+        long steps() {
+            return cpu.stepsOf(share) + traffic.repliesHeard();
+        }
+
         private void compute(Chunk chunk) {
             try {
+                obstacle = this::noMemory;
                 Counted counted = memory.computeWithAccount(share, 0, account -> Counted.of(list(chunk, account)));
                 if (counted.tiles() > 0 || !chunk.isSparse()) {
-                    long waveBytes = Math.min(counted.tiles(), TILES_A_WAVE) * BYTES_A_TILE;
-                    memory.withAccount(
-                            share,
-                            ChunkMerge.bytesNeeded(plan.job(), chunk) + waveBytes,
-                            account -> merge(chunk, counted.listing().orElseGet(() -> list(chunk, account)), account));
+                    mergeInTurns(chunk, counted);
                 }
             } catch (TooManyGroups _) {
                 chunk.halves().forEach(this::compute);
@@ -231,14 +280,82 @@ public final class MergeService {
             }
         }
 
+        private void mergeInTurns(Chunk chunk, Counted counted) {
+            long bytes =
+                    ChunkMerge.bytesNeeded(plan.job(), chunk) + Math.min(counted.tiles(), TILES_A_WAVE) * BYTES_A_TILE;
+            Optional<Retry> next = Optional.of(new Retry(MergeTurn.FIRST, Optional.empty()));
+            while (next.isPresent()) {
+                next.get().lack().ifPresent(lack -> awaitTile(chunk, lack));
+                MergeTurn turn = next.get().turn();
+                next = memory.computePreemptibly(share, bytes, turn.isDemoted(), (account, preemption) -> {
+                    try {
+                        return new Run(chunk, counted, account).watch(turn, preemption);
+                    } finally {
+                        obstacle = this::noMemory;
+                    }
+                });
+            }
+        }
+
+        private Optional<TrixelException> noMemory() {
+            return Optional.of(new TrixelException(
+                    ErrorCode.OVERLOADED,
+                    "Within the job's timeout, other jobs have left it no memory at node %s. Try again later or at another"
+                            + " node, or allow a longer --timeout.",
+                    network.self().name()));
+        }
+
+        /** Has the tile scanned, and drops the partial. */
+        private void awaitTile(Chunk chunk, Lack lack) {
+            obstacle = () -> Optional.of(lack.error());
+            ScanRequest template = scanRequest(chunk).build();
+            ScatterGather.Task<Tile> probe = (node, tiles, answers) ->
+                    scan(node, template, tiles, partial -> answers.accept(partial.getItemsList(), () -> {}));
+            TileReplicaLocator<Tile> replicas = new TileReplicaLocator<>(
+                    catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
+            List<Tile> lacking = new ScatterGather<>(network, replicas, probe, lack.idleTimeout(), traffic::countRetry)
+                    .hedgedBy(stragglerDetector())
+                    .dividedBy(tile -> catalog.tileMap().leaves(tile, chunk::mayTouch))
+                    .run(List.of(lack.tile()));
+            if (!lacking.isEmpty()) {
+                throw lack.error();
+            }
+            obstacle = this::noMemory;
+        }
+
+        private StragglerDetector stragglerDetector() {
+            return new StragglerDetector(
+                    Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND), cpu::isOverloaded);
+        }
+
+        private ScanRequest.Builder scanRequest(Chunk chunk) {
+            return ScanRequest.newBuilder()
+                    .setJob(plan.reference())
+                    .addAllChunk(Longs.asList(chunk.toLongs()))
+                    .setJobCells(plan.estimate().cells());
+        }
+
+        private void scan(Member node, ScanRequest template, List<Tile> tiles, Consumer<Answer> partials) {
+            ScanRequest request = template.toBuilder()
+                    .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
+                    .build();
+            traffic.ask(node, PeersGrpc.getScanMethod(), request, frame -> {
+                if (frame.hasTooManyGroups()) {
+                    throw new TooManyGroups(plan.job().groupsPerChunk());
+                }
+                partials.accept(frame.getPartial());
+            });
+        }
+
         private TileListing list(Chunk chunk, MemoryAccount account) {
             return cpu.compute(share, () -> account.call(() -> new TileListing(plan.tiles(chunk))));
         }
 
         /** It may be begun again with more memory. Blocks hold final values, so those that come twice do no harm. */
-        private void merge(Chunk chunk, TileListing tiles, MemoryAccount account) {
+        private ChunkMerge merge(Chunk chunk, TileListing tiles, MemoryAccount account, Run run) {
             ChunkMerge merge = account.call(() -> new ChunkMerge(plan.job(), chunk));
-            try (BlockSender blockSender = new BlockSender(Math.min(cpu.cores(), merge.maxBlocksAtOnce()), out)) {
+            try (BlockSender blockSender = new BlockSender(
+                    Math.min(cpu.cores(), merge.maxBlocksAtOnce()), out.andThen(_ -> run.stalled.restart()))) {
                 if (chunk.groupCount() > FEW_GROUPS) {
                     blockSender.add(() -> {
                         cpu.run(share, merge::makeRoom);
@@ -248,15 +365,20 @@ public final class MergeService {
                 List<Chunk> bands = merge.bands(MIN_BAND_GROUPS);
                 OpenBands open = new OpenBands(bands, tiles.trixels(), band -> send(merge.finish(band), blockSender));
                 do {
-                    new Pass(chunk, merge, open, blockSender, account).run(tiles);
+                    new Pass(chunk, merge, open, blockSender, account, run).run(tiles);
                 } while (!merge.needsOnePass() && cpu.compute(share, () -> account.call(merge::nextPass)));
                 if (bands.isEmpty()) {
                     onCoreIf(chunk.isSparse(), () -> merge.finish(GROUPS_A_BLOCK))
                             .forEach(block -> send(List.of(block), blockSender));
                 }
                 checkState(open.isEmpty(), "A band is still open after its last tile");
+                run.fraction = 1;
                 blockSender.finish();
             }
+            return merge;
+        }
+
+        private void count(ChunkMerge merge) {
             done.setCellsScanned(done.getCellsScanned() + merge.cellsScanned());
             merge.unmatched()
                     .forEach((alias, cells) -> done.putUnmatched(alias, done.getUnmatchedOrThrow(alias) + cells));
@@ -297,6 +419,78 @@ public final class MergeService {
             return isHeavy ? cpu.compute(share, work::get) : work.get();
         }
 
+        /** One turn of a merge, from getting its memory to giving it back. */
+        private final class Run {
+            private final Chunk chunk;
+            private final Counted counted;
+            private final MemoryAccount account;
+            private final Stopwatch held = new Stopwatch();
+            private final Stopwatch stalled = new Stopwatch();
+            private volatile double fraction;
+            private volatile Optional<Wave> wave = Optional.empty();
+
+            Run(Chunk chunk, Counted counted, MemoryAccount account) {
+                this.chunk = chunk;
+                this.counted = counted;
+                this.account = account;
+            }
+
+            /** Merges on another thread, so as to stop it wherever it waits. Returns empty if the chunk is done. */
+            Optional<Retry> watch(MergeTurn turn, Preemption preemption) {
+                obstacle = () -> wave.flatMap(this::obstacleOf);
+                Semaphore ended = new Semaphore(0);
+                try (TaskGroup taskGroup = new TaskGroup(1)) {
+                    Future<ChunkMerge> merge = taskGroup.compute(() -> {
+                        try {
+                            return merge(chunk, counted.listing().orElseGet(() -> list(chunk, account)), account, this);
+                        } finally {
+                            ended.release();
+                        }
+                    });
+                    for (Stopwatch checked = new Stopwatch();
+                            !InterruptibleWaits.tryAcquire(ended, TURN_CHECK_INTERVAL);
+                            checked.restart()) {
+                        if (stalled.elapsed().compareTo(checked.elapsed()) < 0) {
+                            preemption.progressed();
+                        }
+                        Optional<Retry> retry = preemption.isWanted() ? retryIfOver(turn) : Optional.empty();
+                        if (retry.isPresent()) {
+                            return retry;
+                        }
+                    }
+                    count(InterruptibleWaits.join(merge));
+                    return Optional.empty();
+                }
+            }
+
+            private Optional<Retry> retryIfOver(MergeTurn turn) {
+                Duration quiet = stalled.elapsed();
+                Duration worked = held.elapsed().minus(quiet);
+                Optional<Lack> lack = wave.flatMap(this::lackOf);
+                // A starved node hears everyone late, and work done twice would only starve it more.
+                long stretch = Math.round(network.health().factor());
+                return turn.isOver(worked.dividedBy(stretch), quiet.dividedBy(stretch), fraction, lack.isPresent())
+                        ? Optional.of(new Retry(turn.next(worked, lack.isPresent()), lack))
+                        : Optional.empty();
+            }
+
+            private Optional<Lack> lackOf(Wave wave) {
+                List<Tile> tiles = wave.scans().lacking();
+                return tiles.stream()
+                        .min(Comparator.naturalOrder())
+                        .map(tile ->
+                                new Lack(tile, wave.idleTimeout(), UnavailableTiles.tiles(tiles, plan.job(), timeout)));
+            }
+
+            private Optional<TrixelException> obstacleOf(Wave wave) {
+                return lackOf(wave)
+                        .map(Lack::error)
+                        .or(() -> Optional.of(wave.scans().unanswered())
+                                .filter(tiles -> !tiles.isEmpty())
+                                .map(tiles -> UnavailableTiles.unanswered(tiles, plan.job())));
+            }
+        }
+
         /** One pass over a chunk: it has each tile scanned, and merges it exactly once. */
         private final class Pass {
             private final Chunk chunk;
@@ -304,22 +498,27 @@ public final class MergeService {
             private final OpenBands bands;
             private final BlockSender blockSender;
             private final MemoryAccount account;
+            private final Run run;
             private final ScanRequest template;
             private final AtomicLong expected = new AtomicLong();
             private final AtomicLong covered = new AtomicLong();
 
-            Pass(Chunk chunk, ChunkMerge merge, OpenBands bands, BlockSender blockSender, MemoryAccount account) {
+            Pass(
+                    Chunk chunk,
+                    ChunkMerge merge,
+                    OpenBands bands,
+                    BlockSender blockSender,
+                    MemoryAccount account,
+                    Run run) {
+                this.run = run;
                 this.account = account;
                 this.chunk = chunk;
                 this.merge = merge;
                 this.bands = bands;
                 this.blockSender = blockSender;
-                template = ScanRequest.newBuilder()
-                        .setJob(plan.reference())
-                        .addAllChunk(Longs.asList(chunk.toLongs()))
+                template = scanRequest(chunk)
                         .setQuantileQuery(
                                 UnsafeByteOperations.unsafeWrap(onCoreIf(!merge.needsOnePass(), merge::quantileQuery)))
-                        .setJobCells(plan.estimate().cells())
                         .build();
             }
 
@@ -337,15 +536,15 @@ public final class MergeService {
                         catalog,
                         tile -> tile,
                         tile -> account.call(() -> plan.batches(plan.job().driver(), tile.period())));
-                List<Tile> lacking = new ScatterGather<>(
-                                network, replicas, this::ask, new IdleTimeout(timeout), traffic::countRetry)
-                        .hedgedBy(new StragglerDetector(
-                                Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND),
-                                cpu::isOverloaded))
+                IdleTimeout idleTimeout = new IdleTimeout(timeout);
+                ScatterGather<Tile> scans = new ScatterGather<>(
+                                network, replicas, this::ask, idleTimeout, traffic::countRetry)
+                        .hedgedBy(stragglerDetector())
                         .balancedBy(share.isSmall() ? smallJobRequests : largeJobRequests, Tile::hashCode)
                         .spreadIf(merge.needsOnePass() && isWorthSpreading())
-                        .dividedBy(this::leavesOf)
-                        .run(tiles);
+                        .dividedBy(this::leavesOf);
+                run.wave = Optional.of(new Wave(scans, idleTimeout));
+                List<Tile> lacking = scans.run(tiles);
                 if (!lacking.isEmpty()) {
                     throw UnavailableTiles.tiles(lacking, plan.job(), timeout);
                 }
@@ -362,15 +561,9 @@ public final class MergeService {
             }
 
             private void ask(Member node, List<Tile> tiles, ScatterGather.Answers answers) {
-                ScanRequest request = template.toBuilder()
-                        .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
-                        .build();
-                traffic.ask(node, PeersGrpc.getScanMethod(), request, frame -> {
-                    if (frame.hasTooManyGroups()) {
-                        throw new TooManyGroups(plan.job().groupsPerChunk());
-                    }
-                    List<Integer> items = frame.getPartial().getItemsList();
-                    byte[] partial = frame.getPartial().getContent().toByteArray();
+                scan(node, template, tiles, answer -> {
+                    List<Integer> items = answer.getItemsList();
+                    byte[] partial = answer.getContent().toByteArray();
                     answers.accept(items, () -> add(partial, Lists.transform(items, tiles::get)));
                 });
             }
@@ -385,6 +578,8 @@ public final class MergeService {
                 }
                 bands.merged(tiles);
                 double fraction = merge.progress((double) covered.addAndGet(tiles.size()) / expected.get());
+                run.fraction = fraction;
+                run.stalled.restart();
                 if (untilProgress.isOver()) {
                     untilProgress.progressed();
                     blockSender.add(() -> List.of(JobFrame.newBuilder()

@@ -24,6 +24,24 @@ final class UnavailableTiles {
     private UnavailableTiles() {}
 
     static TrixelException tiles(List<Tile> tiles, Job job, Duration waited) {
+        return new TrixelException(
+                ErrorCode.DATA_UNAVAILABLE,
+                "After waiting %s, no node that answers has all the cells that the job needs for %s. See 'trixel status'"
+                        + " and bring those nodes back, or leave these places and times out.",
+                Durations.format(waited.toMillis()),
+                name(tiles, job));
+    }
+
+    /** For tiles whose holders have neither answered nor failed. */
+    static TrixelException unanswered(List<Tile> tiles, Job job) {
+        return new TrixelException(
+                ErrorCode.DATA_UNAVAILABLE,
+                "Within the job's timeout, no node has got on with %s. Their holders may be frozen, hung, or full of"
+                        + " other jobs: see 'trixel status', or allow a longer --timeout.",
+                name(tiles, job));
+    }
+
+    private static String name(List<Tile> tiles, Job job) {
         Map<TimeRange, List<Long>> byPeriod = tiles.stream()
                 .sorted()
                 .collect(Collectors.groupingBy(
@@ -34,12 +52,7 @@ final class UnavailableTiles {
                 .map(entry -> "trixels %s %s"
                         .formatted(abridged(entry.getValue(), MAX_TRIXELS_NAMED, ", "), when(entry.getKey(), job)))
                 .toList();
-        return new TrixelException(
-                ErrorCode.DATA_UNAVAILABLE,
-                "After waiting %s, no node that answers has all the cells that the job needs for %s. See 'trixel status'"
-                        + " and bring those nodes back, or leave these places and times out.",
-                Durations.format(waited.toMillis()),
-                abridged(parts, MAX_PERIODS_NAMED, "; "));
+        return abridged(parts, MAX_PERIODS_NAMED, "; ");
     }
 
     private static String when(TimeRange period, Job job) {

@@ -90,6 +90,11 @@ public final class PlanMemory {
                 .orElseThrow(() -> new TrixelException(ErrorCode.OVERLOADED, "There is no room to compute it ahead."));
     }
 
+    /** A count that grows while the cores, for which all planning takes turns, get on with their work. */
+    public long steps() {
+        return cpu.steps();
+    }
+
     long maxBytesHeld() {
         return memory.plans().capacity();
     }

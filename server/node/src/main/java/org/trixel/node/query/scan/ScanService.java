@@ -42,6 +42,7 @@ import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.ScanParallelism;
@@ -119,7 +120,15 @@ public final class ScanService {
 
     public void scan(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
         try (var _ = lists.hold(request.getTilesCount())) {
-            run(new Task(caller, request, replies));
+            JobTrafficCounter traffic =
+                    new JobTrafficCounter(network, request.getJob().getId());
+            traffic.received(caller, request);
+            Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
+            try (ProgressSigns signs = ProgressSigns.toPeer(cpu::steps, out)) {
+                Task task = new Task(caller, request, traffic, out);
+                signs.follow(() -> cpu.stepsOf(task.share) + traffic.repliesHeard());
+                run(task);
+            }
         }
     }
 
@@ -144,15 +153,14 @@ public final class ScanService {
         private final boolean isByTrixel;
         private final TileQueue queue;
 
-        Task(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
+        Task(Member caller, ScanRequest request, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
+            this.traffic = traffic;
+            this.out = out;
             plan = plans.ofReference(request.getJob());
             chunk = plan.job().chunk(Longs.toArray(request.getChunkList()));
             quantileQuery = request.getQuantileQuery().toByteArray();
             mayShareValues = network.isAtThisSite(caller);
             share = plan.share(request.getJobCells());
-            traffic = new JobTrafficCounter(network, request.getJob().getId());
-            traffic.received(caller, request);
-            out = traffic.replyingTo(caller, replies);
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
             isByTrixel = ChunkScan.reusesLayouts(plan.job());
             queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());

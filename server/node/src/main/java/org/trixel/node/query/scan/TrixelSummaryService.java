@@ -29,6 +29,7 @@ import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.rpc.ScatterGather;
 import org.trixel.node.rpc.TileReplicaLocator;
 import org.trixel.node.scheduler.CpuScheduler;
@@ -209,7 +210,9 @@ public final class TrixelSummaryService {
         Consumer<JobFrame.Builder> out =
                 new JobTrafficCounter(network, request.getJob().getId()).replyingTo(caller, replies);
         JobPlan plan = plans.ofReference(request.getJob());
-        try (var _ = plans.hold(plan)) {
+        JobShare share = plan.share(plan.estimate().cells());
+        try (var _ = plans.hold(plan);
+                var _ = ProgressSigns.toPeer(() -> cpu.stepsOf(share), out)) {
             summarise(plan, request, out);
         }
     }

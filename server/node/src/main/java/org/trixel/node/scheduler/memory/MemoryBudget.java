@@ -1,6 +1,8 @@
 package org.trixel.node.scheduler.memory;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -34,6 +36,9 @@ public final class MemoryBudget {
 
     /** A task keeps its memory for at least this much work on each of its steps. */
     private static final Duration QUANTUM = Duration.ofMillis(500);
+
+    /** The least that a demoted task works on a step before another user's has a turn. It doubles with each turn. */
+    private static final Duration DEMOTED_QUANTUM = Duration.ofSeconds(10);
 
     /** A longer time between two checks was spent waiting for a core, and is not counted as work. */
     private static final long MAX_CHECK_GAP_NANOS = 10_000_000;
@@ -84,7 +89,7 @@ public final class MemoryBudget {
 
     /** Work that needs under a megabyte never waits; work that needs more than the budget runs alone. */
     public void with(JobShare share, long bytes, Runnable work) {
-        try (Reservation reservation = new Reservation(share, unitsOf(bytes), /* isDemoted= */ false)) {
+        try (Reservation reservation = new Reservation(share, unitsOf(bytes), /* isDemoted= */ false, QUANTUM)) {
             reservation.await();
             work.run();
         }
@@ -98,27 +103,35 @@ public final class MemoryBudget {
      * @param work may be run several times, so it must leave nothing half done when a charge throws
      */
     public <T> T computeWithAccount(JobShare share, long expectedBytes, Function<MemoryAccount, T> work) {
-        return computePreemptibly(share, expectedBytes, (account, _) -> work.apply(account));
+        return computePreemptibly(
+                share, expectedBytes, /* startsDemoted= */ false, (account, _) -> work.apply(account));
     }
 
     /**
      * As {@link #withAccount}, for work that may run for days, and must not keep others from memory meanwhile. This is
-     * a two-level feedback queue. A task that finishes no step within its quantum is stopped once, and demoted: it is
-     * run again, undisturbed until its next save point, but demoted tasks together get only half of the common memory.
+     * a two-level feedback queue. A task that finishes no step within its quantum is stopped, and demoted: it is
+     * run again, but demoted tasks together get only half of the common memory. Different users take turns at that, and
+     * each turn is twice as long as the last.
      */
     public void withPreemptibleAccount(JobShare share, long expectedBytes, BiConsumer<MemoryAccount, Preemption> work) {
-        var _ = computePreemptibly(share, expectedBytes, (account, preemption) -> {
-            work.accept(account, preemption);
-            return true;
-        });
+        var _ = computePreemptibly(
+                share,
+                expectedBytes,
+                /* startsDemoted= */ false,
+                (account, preemption) -> {
+                    work.accept(account, preemption);
+                    return true;
+                });
     }
 
-    private <T> T computePreemptibly(
-            JobShare share, long expectedBytes, BiFunction<MemoryAccount, Preemption, T> work) {
+    /** As {@link #withPreemptibleAccount}, also for work that has stopped itself, and comes back demoted. */
+    public <T> T computePreemptibly(
+            JobShare share, long expectedBytes, boolean startsDemoted, BiFunction<MemoryAccount, Preemption, T> work) {
         int units = unitsOf(expectedBytes);
-        boolean isDemoted = false;
+        boolean isDemoted = startsDemoted;
+        Duration quantum = QUANTUM;
         while (true) {
-            Reservation reservation = new Reservation(share, units, isDemoted);
+            Reservation reservation = new Reservation(share, units, isDemoted, quantum);
             try (reservation;
                     CacheAllowance caches = new CacheAllowance(freeCacheBytes)) {
                 reservation.await();
@@ -132,6 +145,7 @@ public final class MemoryBudget {
                 preempted.rethrowUnlessFor(reservation);
                 units = preempted.units;
                 isDemoted = preempted.isDemoted;
+                quantum = isDemoted ? reservation.nextQuantum() : QUANTUM;
             }
         }
     }
@@ -205,6 +219,7 @@ public final class MemoryBudget {
     private final class Reservation implements Preemption, AutoCloseable {
         private final JobShare share;
         private final boolean isDemoted;
+        private final Duration quantum;
         private final FairSemaphore line;
         private final FairSemaphore.Ticket inDemoted;
         private final ParentBudget.Child child;
@@ -216,7 +231,8 @@ public final class MemoryBudget {
         private long checkedAt = System.nanoTime();
         private long workedNanos;
 
-        Reservation(JobShare share, int units, boolean isDemoted) {
+        Reservation(JobShare share, int units, boolean isDemoted, Duration quantum) {
+            this.quantum = quantum;
             this.share = share;
             this.units = units;
             this.isDemoted = isDemoted;
@@ -230,14 +246,14 @@ public final class MemoryBudget {
 
         /** A demoted task joins its line only when its turn has come, or it would hold memory while it waits. */
         void await() {
-            inDemoted.await();
+            inDemoted.await(share);
             FairSemaphore.Ticket ticket = line.join(share.user(), units);
             if (line == reserve) {
                 inReserve = ticket;
             } else {
                 inCommon = ticket;
             }
-            ticket.await();
+            ticket.await(share);
             inParent.grow((long) units * UNIT_BYTES);
         }
 
@@ -249,7 +265,7 @@ public final class MemoryBudget {
             long now = System.nanoTime();
             workedNanos += Math.min(now - checkedAt, MAX_CHECK_GAP_NANOS);
             checkedAt = now;
-            if (!isDemoted && workedNanos > QUANTUM.toNanos() && isInTheWay()) {
+            if (workedNanos > quantum.toNanos() && isWanted()) {
                 throw new Preempted(this, units, /* isDemoted= */ true);
             }
         }
@@ -257,6 +273,27 @@ public final class MemoryBudget {
         @Override
         public void progressed() {
             workedNanos = 0;
+            inCommon.progressed();
+            inReserve.progressed();
+            inDemoted.progressed();
+        }
+
+        Duration nextQuantum() {
+            return Collections.max(
+                    List.of(DEMOTED_QUANTUM, Duration.ofNanos(2 * workedNanos), isDemoted ? quantum : QUANTUM));
+        }
+
+        /**
+         * A demoted task has much to lose. So it does not give way to its own user's, nor to a line that tasks which are
+         * not demoted hold up.
+         */
+        @Override
+        public boolean isWanted() {
+            if (!isDemoted) {
+                return isInTheWay();
+            }
+            return (isStuck(demoted) && demoted.waiting() > demoted.waitingOf(share.user()))
+                    || (isStuck(common) && common.held() <= Math.max(demoted.held(), units));
         }
 
         @Override

@@ -16,4 +16,7 @@ public interface Preemption {
 
     /** Call it when the task has handed on all that it did, so that being stopped costs nothing. */
     void atSavePoint();
+
+    /** For a task that decides for itself when to stop: whether others have waited too long for its memory. */
+    boolean isWanted();
 }

@@ -45,6 +45,47 @@ class PreemptionTest {
     }
 
     @Test
+    void aLongStepOfAnotherUserGetsATurnAmongEndlessTasks() {
+        JobShare careless = new JobShare("careless", Threads.LARGE);
+        threads.start(
+                () -> budget.computePreemptibly(
+                        careless,
+                        2 * TASK_BYTES,
+                        /* startsDemoted= */ true,
+                        (_, preemption) -> {
+                            starts.incrementAndGet();
+                            while (true) {
+                                InterruptibleWaits.sleep(Duration.ofMillis(1));
+                                preemption.check();
+                            }
+                        }),
+                () -> starts.get() > 0);
+
+        JobShare honest = new JobShare("honest", Threads.LARGE);
+        assertThat(budget.<Boolean>computePreemptibly(honest, TASK_BYTES, /* startsDemoted= */ true, (_, _) -> true))
+                .isTrue();
+    }
+
+    @Test
+    void waitingBehindATaskThatAdvancesCountsAsProgress() {
+        JobShare holder = new JobShare("holder", Threads.LARGE);
+        threads.start(
+                () -> budget.withPreemptibleAccount(holder, 4 * TASK_BYTES, (_, preemption) -> {
+                    starts.incrementAndGet();
+                    while (true) {
+                        InterruptibleWaits.sleep(Duration.ofMillis(10));
+                        preemption.progressed();
+                    }
+                }),
+                () -> starts.get() > 0);
+
+        JobShare waiter = new JobShare("waiter", Threads.LARGE);
+        threads.start(() -> budget.with(waiter, TASK_BYTES, () -> {}), () -> waiter.steps() >= 2);
+
+        assertThat(budget.waiting()).isEqualTo(1);
+    }
+
+    @Test
     void tasksWithSavePointsTakeTurns() {
         startEndless(Threads.SMALL, Preemption::atSavePoint);
 

@@ -1,14 +1,22 @@
 """`--timeout` bounds the time spent waiting without progress."""
 
 import numpy as np
+import pytest
 
+from harness.cluster import Cluster
 from harness.files import write_grid
-from harness.known import call_for, known_bug, load, promise, total_of, write_globe
+from harness.known import call_for, load, total_of, write_globe
+from harness.mirror import Mirror
 
 
-@known_bug("B36")
-def test_a_job_that_waits_for_merge_memory_ends_or_times_out(federation, tmp_path):
-    mirror = federation(1, 1, heap="1g")
+@pytest.fixture
+def mirror(request, tmp_path):
+    with Cluster(tmp_path / "cluster", processors=2, **request.param) as cluster:
+        yield Mirror(cluster, tmp_path)
+
+
+@pytest.mark.parametrize("mirror", [{"sites": 1, "nodes_per_site": 1, "heap": "1g"}], indirect=True, ids=["1x1"])
+def test_a_job_that_waits_for_merge_memory_ends_or_times_out(mirror, tmp_path):
     cluster = mirror.cluster
     axis = np.arange(2000) / 10_000
     fine = write_grid(tmp_path / "fine.nc", 10 + axis, 20 + axis, [0], {"v": np.ones((1, 2000, 2000), np.float32)})
@@ -24,6 +32,10 @@ def test_a_job_that_waits_for_merge_memory_ends_or_times_out(federation, tmp_pat
     endless = daily_map(
         "fine", "near.v", join={"near": {"dataset": "fine", "match": "radius", "km": 50, "reduce": "mean"}}
     )
+    # It merges nothing, but it is at work.
+    outcome = call_for(18, cluster, "run", endless, "-o", tmp_path / "out.nc", "--timeout", "5s")
+    assert outcome.status is None, outcome
+
     for _ in range(8):
         cluster.call("submit", endless, env={"TRIXEL_USER": "first"}).succeeded()
     # They may take a moment to fill the memory.
@@ -31,12 +43,12 @@ def test_a_job_that_waits_for_merge_memory_ends_or_times_out(federation, tmp_pat
         outcome = call_for(
             30, cluster, "run", daily_map("rain", "rain.v"), "-o", tmp_path / "out.nc", "--timeout", "5s"
         )
-        promise(outcome.status is not None, outcome)
+        assert outcome.status is not None, outcome
+    cluster.call("run", daily_map("rain", "rain.v"), "-o", tmp_path / "out.nc").succeeded()
 
 
-@known_bug("B37")
-def test_frozen_mergers_do_not_stretch_the_timeout_of_a_result(federation, tmp_path):
-    mirror = federation(2, 5)
+@pytest.mark.parametrize("mirror", [{"sites": 2, "nodes_per_site": 5}], indirect=True, ids=["2x5"])
+def test_frozen_mergers_do_not_stretch_the_timeout_of_a_result(mirror, tmp_path):
     cluster = mirror.cluster
     there, here = cluster.sites()
     load(cluster, "rain", write_globe(tmp_path / "rain.nc", 10))
@@ -48,5 +60,5 @@ def test_frozen_mergers_do_not_stretch_the_timeout_of_a_result(federation, tmp_p
     cluster.kill(*(name for name in cluster.names(here) if name != last))
     cluster.freeze(*cluster.names(there))
     outcome = call_for(12, cluster, "result", job, "-o", tmp_path / "out.nc", "--timeout", "5s", node=last)
-    promise(outcome.status is not None, outcome)
+    assert outcome.status is not None, outcome
     outcome.failed(3)

@@ -1,0 +1,51 @@
+package org.trixel.node.query.merge;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+
+/**
+ * Says when a merge that keeps others waiting must give its memory back. That wastes its scans, so it must have stalled,
+ * or be far from its end. As in a multilevel feedback queue, each turn's quantum is twice the last, so a merge that
+ * can end does end, and wastes about as much work as it needs at most.
+ *
+ * @param isDemoted whether it waits with the other long merges, which together get half of the memory
+ */
+record MergeTurn(Duration quantum, boolean isDemoted) {
+    /** Longer than it takes to notice a frozen holder. */
+    static final MergeTurn FIRST = new MergeTurn(Duration.ofSeconds(4), /* isDemoted= */ false);
+
+    private static final Duration MIN_DEMOTED_QUANTUM = Duration.ofSeconds(30);
+
+    /** Others wait for a merge that advances, if it should end within this time. */
+    private static final Duration NEAR_END = Duration.ofMinutes(2);
+
+    /** A stall is borne for as long as the work before it took, but for no more quanta than this. */
+    private static final int MAX_QUANTA_STALLED = 8;
+
+    /** A merge that lacks a tile cannot end, so it gets only a part of that time. */
+    private static final int HASTE_IF_LACKING = 4;
+
+    /**
+     * @param worked from the turn's start to its latest partial or block
+     * @param stalled since then
+     * @param fraction how much of the merge is done
+     * @param lacksTiles whether every holder of some tile has failed to scan it
+     */
+    boolean isOver(Duration worked, Duration stalled, double fraction, boolean lacksTiles) {
+        Duration patience = Comparators.max(quantum, Comparators.min(worked, quantum.multipliedBy(MAX_QUANTA_STALLED)));
+        if (stalled.compareTo(lacksTiles ? patience.dividedBy(HASTE_IF_LACKING) : patience) > 0) {
+            return true;
+        }
+        return worked.compareTo(quantum) > 0
+                && worked.toMillis() * (1 - fraction)
+                        > fraction * Comparators.max(NEAR_END, quantum).toMillis();
+    }
+
+    /** A merge that only lacked a tile is no long one. */
+    MergeTurn next(Duration worked, boolean lackedTiles) {
+        Duration doubled = Comparators.max(quantum, worked).multipliedBy(2);
+        return lackedTiles
+                ? new MergeTurn(doubled, isDemoted)
+                : new MergeTurn(Comparators.max(doubled, MIN_DEMOTED_QUANTUM), /* isDemoted= */ true);
+    }
+}

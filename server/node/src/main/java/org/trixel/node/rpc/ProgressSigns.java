@@ -1,0 +1,83 @@
+package org.trixel.node.rpc;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.Obstacle;
+import org.trixel.protocol.v1.Progress;
+
+/**
+ * Tells the caller of one of a job's calls, once a second, that the work advances, however far it is from its next
+ * answer. The signs are passed up to the client, whose idle timeout they restart. Unlike a heartbeat, a sign needs
+ * evidence: the work has had a core, has heard from a node that works for it, or waits in a line that moves. Without
+ * any, the caller may be told what the work waits for, which becomes the job's error if its timeout passes.
+ */
+public final class ProgressSigns implements AutoCloseable {
+    private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+    private final TaskGroup sender = new TaskGroup(1);
+    private volatile LongSupplier steps;
+    private volatile Supplier<Optional<TrixelException>> obstacle = Optional::empty;
+
+    /**
+     * @param steps a count that changes whenever the work advances
+     * @param out is called on a thread of its own. If it throws, the signs end; the call's next reply will fail too.
+     */
+    public ProgressSigns(LongSupplier steps, Consumer<Progress> out) {
+        this.steps = steps;
+        sender.start(() -> sendAll(out));
+    }
+
+    public static ProgressSigns toPeer(LongSupplier steps, Consumer<JobFrame.Builder> out) {
+        return new ProgressSigns(
+                steps, progress -> out.accept(JobFrame.newBuilder().setProgress(progress)));
+    }
+
+    /** For the work's next stage. */
+    public void follow(LongSupplier steps) {
+        this.steps = steps;
+    }
+
+    public void explainStallsBy(Supplier<Optional<TrixelException>> obstacle) {
+        this.obstacle = obstacle;
+    }
+
+    private void sendAll(Consumer<Progress> out) {
+        long stepsSeen = steps.getAsLong();
+        Optional<Obstacle> told = Optional.empty();
+        while (true) {
+            InterruptibleWaits.sleep(INTERVAL);
+            long now = steps.getAsLong();
+            if (now != stepsSeen) {
+                stepsSeen = now;
+                told = Optional.empty();
+                out.accept(Progress.getDefaultInstance());
+            } else {
+                Optional<Obstacle> present = obstacle.get().map(ProgressSigns::encode);
+                if (present.isPresent() && !present.equals(told)) {
+                    told = present;
+                    out.accept(Progress.newBuilder().setObstacle(present.get()).build());
+                }
+            }
+        }
+    }
+
+    private static Obstacle encode(TrixelException error) {
+        return Obstacle.newBuilder()
+                .setIsData(error.code() == ErrorCode.DATA_UNAVAILABLE)
+                .setMessage(String.valueOf(error.getMessage()))
+                .build();
+    }
+
+    @Override
+    public void close() {
+        sender.close();
+    }
+}

@@ -1,0 +1,210 @@
+package org.trixel.node.query.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.data.SwathCatalog.SWATH;
+import static org.trixel.node.data.SwathCatalog.TILE;
+import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.rpc.FakeNetwork.A1;
+
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.compute.ChunkScan;
+import org.trixel.job.Job;
+import org.trixel.model.tile.Tiling;
+import org.trixel.node.data.DatasetLookup;
+import org.trixel.node.data.SwathCatalog;
+import org.trixel.node.query.coordinator.JobLimits;
+import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.query.plan.PlanMemory;
+import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.node.scheduler.JobShare;
+import org.trixel.node.scheduler.Threads;
+import org.trixel.node.scheduler.memory.JobMemory;
+import org.trixel.node.scheduler.memory.MemoryBudget;
+import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.MergeRequest;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Progress;
+import org.trixel.protocol.v1.ScanRequest;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
+
+/** A merge that cannot go on leaves its memory to others, and still ends once it can. */
+@Timeout(120)
+class StalledMergeTest {
+    private static final Duration FOR_EVER = Duration.ofDays(1);
+    private static final long MIB = 1 << 20;
+    private static final JobRecord MAP = JobRecord.newBuilder()
+            .setId("5d0c2c9e-6b7e-4c53-9c53-0e2b1f6f7a11")
+            .setText("{from: swath, time: [1970-01-01, 1970-01-02], group: {degrees: 1}, compute: {m: mean(swath.v)}}")
+            .addDatasets(SWATH.id().toString())
+            .setSnapshot(1)
+            .build();
+
+    private final FakeNetwork network = new FakeNetwork();
+    private final CpuScheduler cpu = new CpuScheduler(1);
+    private final ParentBudget heap = ParentBudget.ofThisHeap(() -> 0);
+    private final MemoryBudget memory = new MemoryBudget(32 * MIB, heap, ParentBudget.Role.HOLDER);
+    private final TaskGroup calls = new TaskGroup(1);
+    private final List<JobFrame> frames = new CopyOnWriteArrayList<>();
+    private final AtomicInteger scans = new AtomicInteger();
+    private volatile BiConsumer<ScanRequest, Consumer<JobFrame>> holder = this::answer;
+
+    @TempDir
+    Path folder;
+
+    private UnreplicatedCatalog catalog;
+    private JobPlanner plans;
+    private MergeService merger;
+
+    @BeforeEach
+    void start() throws IOException {
+        catalog = SwathCatalog.open(folder.resolve("catalog"));
+        SwathCatalog.ingest(catalog, TILE, 1);
+        plans = new JobPlanner(
+                catalog, new DatasetLookup(catalog), Tiling.DEFAULT, new PlanMemory(cpu, JobMemory.within(heap)));
+        ChunkResultCache kept = new ChunkResultCache(folder.resolve("kept"), () -> true);
+        merger = new MergeService(network, catalog.view(), plans, kept, JobLimits.DEFAULT, cpu, memory, FOR_EVER);
+        network.routes.stream(PeersGrpc.getScanMethod(), PEER, (_, request, replies) -> {
+            BiConsumer<ScanRequest, Consumer<JobFrame>> present = holder;
+            scans.incrementAndGet();
+            present.accept(request, replies);
+        });
+    }
+
+    @AfterEach
+    void stop() {
+        calls.close();
+        cpu.close();
+        catalog.close();
+    }
+
+    @Test
+    void aLostTileIsAwaitedWithoutMemory() {
+        holder = (_, _) -> {};
+        Future<?> merge = begin(MAP, FOR_EVER, frames::add);
+
+        takeAllMemory(() -> {
+            int before = scans.get();
+            Threads.until(() -> scans.get() > before + 1);
+            holder = this::answer;
+        });
+
+        assertEndsOnce(merge);
+    }
+
+    @Test
+    void theTimeoutOfALostTileRunsOnWhileOthersHaveTheMemory() {
+        holder = (_, _) -> {};
+        Future<?> merge = begin(MAP, Duration.ofSeconds(6), frames::add);
+
+        takeAllMemory(() -> assertThatThrownBy(() -> InterruptibleWaits.join(merge))
+                .hasMessageContainingAll("After waiting 6s", "trixels 128"));
+    }
+
+    @Test
+    void anEndlessScanOfASubmittedJobIsStoppedAndItsFetchHearsThatItWorks() {
+        holder = (_, replies) -> {
+            while (true) {
+                replies.accept(JobFrame.newBuilder()
+                        .setProgress(Progress.getDefaultInstance())
+                        .build());
+                InterruptibleWaits.sleep(Duration.ofMillis(100));
+            }
+        };
+        Future<?> merge = begin(MAP.toBuilder().setDetached(true).build(), Duration.ZERO, frames::add);
+        Threads.until(() -> frames.size() >= 4);
+        assertThat(frames).allMatch(JobFrame::hasProgress);
+
+        takeAllMemory(() -> holder = this::answer);
+
+        assertEndsOnce(merge);
+    }
+
+    @Test
+    void aClientThatDoesNotReadKeepsNoMemoryFromOthers() {
+        CountDownLatch reads = new CountDownLatch(1);
+        Future<?> merge = begin(MAP, FOR_EVER, frame -> {
+            Threads.await(reads);
+            frames.add(frame);
+        });
+
+        takeAllMemory(reads::countDown);
+
+        assertEndsOnce(merge);
+    }
+
+    @Test
+    void aHungScanGivesNoSignOfProgressAndItsTilesAreNamed() {
+        holder = (_, _) -> InterruptibleWaits.sleep(FOR_EVER);
+        var _ = begin(MAP, FOR_EVER, frames::add);
+
+        Threads.until(() -> frames.stream()
+                .anyMatch(
+                        frame -> frame.getProgress().getObstacle().getMessage().contains("trixels 128")));
+        int told = frames.size();
+        InterruptibleWaits.sleep(Duration.ofSeconds(3));
+
+        assertThat(frames).hasSize(told);
+    }
+
+    /** Returns once the merge has its memory. */
+    private Future<?> begin(JobRecord job, Duration timeout, Consumer<JobFrame> client) {
+        MergeRequest request = MergeRequest.newBuilder()
+                .setJob(job)
+                .setTimeoutMillis(timeout.toMillis())
+                .build();
+        Future<?> merge = calls.compute(() -> {
+            merger.merge(A1, request, client);
+            return true;
+        });
+        Threads.until(() -> scans.get() > 0 || merge.isDone());
+        return merge;
+    }
+
+    private void takeAllMemory(Runnable meanwhile) {
+        memory.with(
+                new JobShare("other", Threads.LARGE),
+                32 * MIB,
+                () -> memory.with(new JobShare("other", Threads.SMALL), 16 * MIB, meanwhile));
+    }
+
+    private void assertEndsOnce(Future<?> merge) {
+        InterruptibleWaits.join(merge);
+        assertThat(frames).filteredOn(JobFrame::hasDone).hasSize(1);
+    }
+
+    private void answer(ScanRequest request, Consumer<JobFrame> replies) {
+        Job job = plans.ofReference(request.getJob()).job();
+        ChunkScan scan = new ChunkScan(job, job.chunk(Longs.toArray(request.getChunkList())), new byte[0], true);
+        replies.accept(JobFrame.newBuilder()
+                .setPartial(Answer.newBuilder()
+                        .addAllItems(IntStream.range(0, request.getTilesCount())
+                                .boxed()
+                                .toList())
+                        .setContent(ByteString.copyFrom(scan.drain().bytes())))
+                .build());
+    }
+}
