@@ -130,6 +130,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [s2-full-disks-blamed-on-voters](s2-full-disks-blamed-on-voters.md) | S2: on full disks, commands blamed dead voters. |
 | [s3-jobs-use-up-a-reserve](s3-jobs-use-up-a-reserve.md) | S3: long jobs used up one voter's reserve. |
 | [s9-oversized-pieces](s9-oversized-pieces.md) | S9: a leaf or a halo was unavailable if its piece grew too large. |
+| [s10-innocent-job-refused](s10-innocent-job-refused.md) | S10: a job that had run beside a poison job was refused for good. |
 | [s10-vote-on-a-full-disk](s10-vote-on-a-full-disk.md) | S10: a vote on a disk that had just filled cost the seat. |
 | [b19-hdf5-chunks-garbled](b19-hdf5-chunks-garbled.md) | Chunks with bitshuffle or LZF, or unfiltered edge chunks, were stored as garbage. |
 | [b20-values-misread](b20-values-misread.md) | Unwritten records became zeros, packings were half applied, and a valid range hid every byte. |

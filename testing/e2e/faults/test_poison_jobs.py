@@ -113,3 +113,37 @@ def test_a_job_survives_any_number_of_kills_and_one_exhausted_heap(mirror):
     output = mirror.folder / "survivor.nc"
     report = cluster.json("result", confirmation.job, "-o", output)
     mirror.verify(report | {"job_file": mirror.write(LARGE_RESULT), "output": output})
+
+
+def test_an_innocent_job_that_ran_beside_a_poison_job_can_be_fetched(mirror):
+    cluster = mirror.cluster
+    innocent = confirm(cluster, LARGE_RESULT).job
+    bad_job = confirm_poison(cluster)
+    *crashing, witness = cluster.names()
+    log = cluster.folder / "logs" / f"{witness}.log"
+    for node in crashing:
+        told = log.read_text().count(f"Node {node} ran out of memory, with 2 jobs")
+        with BareClient(cluster, node) as bare:
+            call = begin_unread(bare, cluster, node, innocent)
+            poison(cluster, node, bad_job)
+            call.cancel()
+        cluster.start(node)
+        eventually(
+            lambda node=node, told=told: log.read_text().count(f"Node {node} ran out of memory, with 2 jobs") > told,
+            "the third is told",
+        )
+
+    output = mirror.folder / "innocent.nc"
+    report = cluster.json("result", innocent, "-o", output, node=witness)
+    mirror.verify(report | {"job_file": mirror.write(LARGE_RESULT), "output": output})
+
+    # The other gets a trial too, but not from a client that was asking for it before the crashes.
+    with BareClient(cluster, witness) as bare, pytest.raises(grpc.RpcError, match="so it was stopped"):
+        list(bare.clients.Fetch(client.FetchRequest(job=bad_job, age_millis=3_600_000), timeout=PATIENCE_SECONDS))
+    told = cluster.times_logged(f"Node {witness} ran out")
+    poison(cluster, witness, bad_job)
+    eventually(lambda: cluster.times_logged(f"Node {witness} ran out") >= told + 2, "the others are told")
+    for node in crashing:
+        assert "not tried again" in cluster.call("result", bad_job, "-o", output, node=node).failed()
+        assert cluster.is_running(node)
+    cluster.start(witness)

@@ -1,17 +1,16 @@
 """What is acknowledged and intact can be read, or the error says why not."""
 
 import glob
-import json
 import re
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from harness.bare import BareClient, client, grpc, new_id
-from harness.cluster import concurrently, eventually
+from harness.bare import BareClient
+from harness.cluster import concurrently
 from harness.files import write_swath
-from harness.known import known_bug, load, only_number, promise, total_of, write_globe
+from harness.known import known_bug, only_number, promise, total_of, write_globe
 from harness.streams import Stream, describe, slab, swath_source
 
 DAY_MILLIS = 86_400_000
@@ -80,40 +79,3 @@ def test_a_certificate_that_is_out_of_date_is_named_as_the_cause(federation):
         }
         outcome = cluster.call("dataset", "list", env=clock, timeout="5s", json=True)
         promise(outcome.status == 0 or re.search("certificate|clock", outcome.stdout, re.IGNORECASE), outcome)
-
-
-@known_bug("S10")
-def test_an_innocent_job_that_ran_beside_a_poison_job_can_be_fetched(federation, tmp_path, monkeypatch):
-    """As in faults/test_poison_jobs.py, the nodes are told that their heaps are far larger than they are."""
-    monkeypatch.setenv("JDK_JAVA_OPTIONS", f"-Dtrixel.assumedHeapBytes={100 << 30}")
-    cluster = federation(3, 1, heap="384m").cluster
-    load(cluster, "rain", write_globe(tmp_path / "rain.nc", 1))
-    ring = [[-170, -80], [170, -80], [170, 80], [-170, 80]]
-    features = [{"type": "Feature", "geometry": {"type": "Polygon", "coordinates": [ring]}}] * 60_000
-
-    def confirm(group, regions=""):
-        text = json.dumps(total_of("rain") | {"group": group})
-        with BareClient(cluster) as bare:
-            request = client.SubmitRequest(id=new_id(), text=text, regions=regions, timeout_millis=60_000)
-            return bare.clients.Submit(request).job
-
-    def fetch(bare, job):
-        return bare.clients.Fetch(client.FetchRequest(job=job, timeout_millis=600_000, catalog_timeout_millis=60_000))
-
-    # Far more than fits in the sockets, so it stays in hand for as long as nobody reads it.
-    innocent = confirm({"degrees": 0.1})
-    poison = confirm({"regions": "any.geojson"}, json.dumps({"type": "FeatureCollection", "features": features}))
-    *crashing, witness = cluster.names()
-    for node in crashing:
-        with BareClient(cluster, node) as reader, BareClient(cluster, node) as poisoner:
-            unread = fetch(reader, innocent)
-            assert next(unread).HasField("layout")
-            with pytest.raises(grpc.RpcError):
-                list(fetch(poisoner, poison))
-            eventually(lambda node=node: not cluster.is_running(node), f"{node} has died")
-        cluster.start(node)
-    log = cluster.folder / "logs" / f"{witness}.log"
-    eventually(lambda: all(f"Node {node} ran out" in log.read_text() for node in crashing), "the third is told")
-
-    outcome = cluster.call("result", innocent, "-o", tmp_path / "out.nc", node=witness)
-    promise(outcome.status == 0, outcome)

@@ -12,6 +12,7 @@ import org.trixel.model.result.ResultSink;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.UsageCounters;
 import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.FetchRequest;
@@ -33,6 +34,7 @@ final class ResultDownload {
     private final Duration timeout;
     private final IdleTimeout idleTimeout;
 
+    private final Stopwatch age = new Stopwatch();
     private final Set<Integer> doneChunks = new HashSet<>();
     private final Map<String, Long> unmatched = new TreeMap<>();
     private long cellsScanned;
@@ -85,6 +87,7 @@ final class ResultDownload {
                 .setIsResumed(tries++ > 0)
                 .setTimeoutMillis(timeout.toMillis())
                 .setWantsProgressSigns(true)
+                .setAgeMillis(age.elapsed().toMillis())
                 .setCatalogTimeoutMillis(millis);
         unconfirmed.ifPresent(
                 submission -> request.setSubmission(submission.toBuilder().setTimeoutMillis(millis)));

@@ -11,10 +11,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
@@ -27,7 +27,10 @@ import org.trixel.protocol.v1.Crash;
  * A circuit breaker for poison jobs: it stops and refuses any job that was running on two nodes when they ran out of
  * memory. Every RPC of a job passes through {@link #guard}, so it does not matter whether the client, the coordinator
  * or a merger retries. Only a {@code CrashReporter} blames a job: a node that is killed, frozen, cut off or loses power
- * reports nothing. Thread-safe.
+ * reports nothing.
+ *
+ * <p>If other jobs ran beside it each time, it may be innocent. Then the breaker is only half open: what was under way
+ * is stopped and refused, but a user who asks anew gets a <em>trial</em>. Thread-safe.
  */
 public final class CrashGuard {
     /** As long as a job is kept by default. */
@@ -38,9 +41,16 @@ public final class CrashGuard {
     private static final Logger LOG = LoggerFactory.getLogger(CrashGuard.class);
     private static final int CRASHES_TO_REFUSE = 2;
 
-    private record KnownCrash(Crash crash, Set<Long> jobs, Stopwatch age) {}
+    /** No trial begins sooner after a report. By then all nodes have heard of it, and the job's retries have ended. */
+    private static final Duration COOLING_TIME = Duration.ofSeconds(10);
 
-    private record ActiveJob(OptionalInt slot, Set<Call> calls) {}
+    private record KnownCrash(Crash crash, Set<Long> jobs, Stopwatch age) {
+        long jobCount() {
+            return jobs.stream().filter(key -> key != trialKeyOf(key)).count();
+        }
+    }
+
+    private record ActiveJob(List<Integer> slots, Set<Call> calls) {}
 
     private static final class Call {
         final Thread thread = Thread.currentThread();
@@ -48,27 +58,44 @@ public final class CrashGuard {
     }
 
     private final ActiveJobTable table;
+    private final Duration coolingTime;
     private final Map<Long, ActiveJob> active = new HashMap<>();
 
     /** By id, oldest first. */
     private final SequencedMap<String, KnownCrash> crashes = new LinkedHashMap<>();
 
     public CrashGuard(ActiveJobTable table) {
+        this(table, COOLING_TIME);
+    }
+
+    CrashGuard(ActiveJobTable table, Duration coolingTime) {
         this.table = table;
+        this.coolingTime = coolingTime;
     }
 
     /** @param jobOf gives what names a request's job at every node */
     public <Q, R> RpcRoutes.Handler<Q, R> guard(Function<Q, String> jobOf, RpcRoutes.Handler<Q, R> handler) {
-        return (caller, request, replies) -> run(jobOf.apply(request), () -> handler.handle(caller, request, replies));
+        return guard(jobOf, _ -> Duration.ZERO, handler);
+    }
+
+    /** @param ageOf gives how long ago the user asked. A request that is older than a crash is a retry, and no trial. */
+    public <Q, R> RpcRoutes.Handler<Q, R> guard(
+            Function<Q, String> jobOf, Function<Q, Duration> ageOf, RpcRoutes.Handler<Q, R> handler) {
+        return (caller, request, replies) ->
+                run(jobOf.apply(request), ageOf.apply(request), () -> handler.handle(caller, request, replies));
     }
 
     void run(String job, Runnable work) {
+        run(job, Duration.ZERO, work);
+    }
+
+    void run(String job, Duration age, Runnable work) {
         long key = keyOf(job);
-        Call call = enter(key);
+        Call call = enter(key, age);
         try {
             work.run();
         } catch (RuntimeException e) {
-            throw wasStopped(call) ? refusal(nodesLostTo(key)) : e;
+            throw wasStopped(call) ? refusal(key) : e;
         } finally {
             leave(key, call);
         }
@@ -79,16 +106,45 @@ public final class CrashGuard {
         return Hashing.sha256().hashString(job, StandardCharsets.UTF_8).asLong() | 1;
     }
 
-    private synchronized Call enter(long key) {
-        List<String> lost = nodesLostTo(key);
-        if (lost.size() >= CRASHES_TO_REFUSE) {
-            throw refusal(lost);
+    /** Stands beside a job's key in the table while it is on trial. */
+    static long trialKeyOf(long key) {
+        return key & ~1L;
+    }
+
+    private synchronized Call enter(long key, Duration age) {
+        boolean isOnTrial = crashesWith(key).size() >= CRASHES_TO_REFUSE;
+        if (isOnTrial) {
+            checkTrial(key, age);
         }
         Call call = new Call();
-        active.computeIfAbsent(key, _ -> new ActiveJob(table.add(key), new HashSet<>()))
+        List<Long> listed = isOnTrial ? List.of(key, trialKeyOf(key)) : List.of(key);
+        active.computeIfAbsent(key, _ -> new ActiveJob(slotsFor(listed), new HashSet<>()))
                 .calls()
                 .add(call);
         return call;
+    }
+
+    private List<Integer> slotsFor(List<Long> keys) {
+        return keys.stream().flatMap(key -> table.add(key).stream().boxed()).toList();
+    }
+
+    private void checkTrial(long key, Duration age) {
+        Duration sinceReport = crashesWith(key).getLast().age().elapsed();
+        if (isPoison(key) || age.compareTo(sinceReport) > 0) {
+            throw refusal(key);
+        }
+        if (sinceReport.compareTo(coolingTime) < 0) {
+            throw new TrixelException(
+                    ErrorCode.OVERLOADED,
+                    "The job was running as nodes %s ran out of memory. Try again in a moment, or allow a longer --timeout.",
+                    nodesLostTo(key));
+        }
+    }
+
+    /** For a job that two crashes name: whether one names no other job, or two more came during its trials. */
+    private boolean isPoison(long key) {
+        return crashesWith(key).stream().anyMatch(known -> known.jobCount() == 1)
+                || crashesWith(trialKeyOf(key)).size() >= CRASHES_TO_REFUSE;
     }
 
     private synchronized boolean wasStopped(Call call) {
@@ -99,7 +155,7 @@ public final class CrashGuard {
         ActiveJob job = requireNonNull(active.get(key));
         job.calls().remove(call);
         if (job.calls().isEmpty()) {
-            job.slot().ifPresent(table::remove);
+            job.slots().forEach(table::remove);
             active.remove(key);
         }
         if (call.isStopped) {
@@ -111,8 +167,9 @@ public final class CrashGuard {
     synchronized void learn(Collection<Crash> reported) {
         for (Crash crash : reported) {
             if (!crashes.containsKey(crash.getId())) {
-                LOG.warn("Node {} ran out of memory, with {} jobs in hand.", crash.getNode(), crash.getJobsCount());
-                crashes.put(crash.getId(), new KnownCrash(crash, Set.copyOf(crash.getJobsList()), new Stopwatch()));
+                KnownCrash known = new KnownCrash(crash, Set.copyOf(crash.getJobsList()), new Stopwatch());
+                LOG.warn("Node {} ran out of memory, with {} jobs in hand.", crash.getNode(), known.jobCount());
+                crashes.put(crash.getId(), known);
                 crash.getJobsList().forEach(this::stopIfBlamed);
             }
         }
@@ -127,7 +184,7 @@ public final class CrashGuard {
     }
 
     private void stopIfBlamed(long key) {
-        if (active.containsKey(key) && nodesLostTo(key).size() >= CRASHES_TO_REFUSE) {
+        if (active.containsKey(key) && crashesWith(key).size() >= CRASHES_TO_REFUSE) {
             for (Call call : active.get(key).calls()) {
                 call.isStopped = true;
                 call.thread.interrupt();
@@ -135,24 +192,34 @@ public final class CrashGuard {
         }
     }
 
-    private synchronized List<String> nodesLostTo(long key) {
+    private List<KnownCrash> crashesWith(long key) {
         forgetOld();
         return crashes.values().stream()
                 .filter(known -> known.jobs().contains(key))
-                .map(known -> known.crash().getNode())
                 .toList();
+    }
+
+    private String nodesLostTo(long key) {
+        return crashesWith(key).stream().map(known -> known.crash().getNode()).collect(Collectors.joining(" and "));
     }
 
     private void forgetOld() {
         crashes.values().removeIf(known -> known.age().elapsed().compareTo(MAX_CRASH_AGE) > 0);
     }
 
-    private static TrixelException refusal(List<String> nodes) {
+    private synchronized TrixelException refusal(long key) {
+        if (!isPoison(key)) {
+            return new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The job was running as nodes %s ran out of memory, so it was stopped. Others ran beside it, and may have"
+                            + " been the cause: tell the operator. 'trixel result' tries a submitted job once more; run any other anew.",
+                    nodesLostTo(key));
+        }
         return new TrixelException(
                 ErrorCode.LIMIT_EXCEEDED,
                 "The job was running as nodes %s ran out of memory and stopped, so it is not tried again. Another job may"
                         + " have been the cause: tell the operator, and split this one into smaller jobs before you submit"
                         + " it anew.",
-                String.join(" and ", nodes));
+                nodesLostTo(key));
     }
 }

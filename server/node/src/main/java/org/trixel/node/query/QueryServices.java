@@ -98,17 +98,21 @@ public final class QueryServices implements AutoCloseable {
     }
 
     public void route(RpcRoutes routes, CrashGuard guard) {
-        // A job that is only explained has no id.
+        // A job that is only explained has no id. Neither it nor one that is being submitted gets a trial.
         routes.stream(
                 ClientsGrpc.getExplainMethod(),
                 CLIENT,
                 guard.guard(
-                        SubmitRequest::getText, (_, request, replies) -> replies.accept(admission.explain(request))));
+                        SubmitRequest::getText,
+                        _ -> CrashGuard.MAX_CRASH_AGE,
+                        (_, request, replies) -> replies.accept(admission.explain(request))));
         routes.stream(
                 ClientsGrpc.getSubmitMethod(),
                 CLIENT,
                 guard.guard(
-                        SubmitRequest::getId, (_, request, replies) -> replies.accept(coordinator.submit(request))));
+                        SubmitRequest::getId,
+                        _ -> CrashGuard.MAX_CRASH_AGE,
+                        (_, request, replies) -> replies.accept(coordinator.submit(request))));
         routes.stream(
                 ClientsGrpc.getFetchMethod(),
                 CLIENT,
@@ -116,6 +120,7 @@ public final class QueryServices implements AutoCloseable {
                         request -> request.hasSubmission()
                                 ? request.getSubmission().getId()
                                 : request.getJob(),
+                        request -> Duration.ofMillis(request.getAgeMillis()),
                         (_, request, replies) -> coordinator.fetch(request, replies)));
         routes.stream(
                 PeersGrpc.getMergeMethod(),

@@ -175,6 +175,7 @@ final class RequestChecks {
     private static void checkFetch(FetchRequest request) {
         checkTimeout(request.getTimeoutMillis());
         checkDuration("catalog_timeout_millis", request.getCatalogTimeoutMillis());
+        checkDuration("age_millis", request.getAgeMillis());
         if (request.hasSubmission()) {
             checkSubmission(request.getSubmission());
             checkArgument(

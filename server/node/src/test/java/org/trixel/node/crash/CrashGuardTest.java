@@ -1,6 +1,7 @@
 package org.trixel.node.crash;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -51,6 +52,41 @@ class CrashGuardTest {
         InterruptibleWaits.acquire(begun, 1);
         guard.learn(crash("a2", "poison"));
         assertThatThrownBy(() -> InterruptibleWaits.join(attempt)).hasMessageContaining("a1 and a2");
+    }
+
+    @Test
+    void aJobThatOnlyRanBesideOthersIsTriedForANewRequestButNotForARetry() {
+        CrashGuard cooled = new CrashGuard(ActiveJobTable.inMemory(), Duration.ZERO);
+        for (String node : List.of("a1", "a2", "a3", "a4")) {
+            cooled.learn(crash(node, "poison", "innocent"));
+        }
+
+        cooled.run("innocent", () -> {});
+        assertThatThrownBy(() -> cooled.run("poison", Duration.ofHours(1), () -> {}))
+                .hasMessageContaining("so it was stopped");
+    }
+
+    @Test
+    void aJobThatWasAloneInACrashGetsNoTrial() {
+        CrashGuard cooled = new CrashGuard(ActiveJobTable.inMemory(), Duration.ZERO);
+        cooled.learn(crash("a1", "poison", "innocent"));
+        cooled.learn(crash("a2", "poison"));
+
+        assertThatThrownBy(() -> cooled.run("poison", () -> {})).hasMessageContaining("not tried again");
+    }
+
+    @Test
+    void trialsEndAfterTwoMoreCrashesThoughTheJobWasNeverAlone(@TempDir Path folder) {
+        CrashGuard cooled = new CrashGuard(ActiveJobTable.inFolder(folder), Duration.ZERO);
+        for (String node : List.of("a1", "a2", "a3", "a4")) {
+            Crash.Builder crash = Crash.newBuilder().setId(node).setNode(node);
+            Runnable report =
+                    () -> assertThatNoException().isThrownBy(() -> crash.addAllJobs(ActiveJobTable.read(folder)));
+            cooled.run("poison", () -> cooled.run("beside it at " + node, report));
+            cooled.learn(List.of(crash.build()));
+        }
+
+        assertThatThrownBy(() -> cooled.run("poison", () -> {})).hasMessageContaining("not tried again");
     }
 
     @Test
