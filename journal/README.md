@@ -139,6 +139,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b23-levels-mixed](b23-levels-mixed.md) | B23: files with other levels were mixed into one series |
 | [b24-job-text-dropped](b24-job-text-dropped.md) | A negation, and other parts of a job, were dropped. |
 | [b25-zarr-result-cut-short](b25-zarr-result-cut-short.md) | A Zarr result was published cut short. |
+| [b26-loader-answers-by-node](b26-loader-answers-by-node.md) | A bulk loader could give one version two answers, leave out halos or double cells. |
 | [b27-sound-files-refused](b27-sound-files-refused.md) | Sound HDF5 and GRIB2 files were called damaged. |
 | [b28-any-user-erases-history](b28-any-user-erases-history.md) | Any user could erase old versions, drop datasets and remove nodes. |
 | [b29-any-user-uses-up-splits](b29-any-user-uses-up-splits.md) | Any user could use up all splits, for good. |

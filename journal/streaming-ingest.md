@@ -35,7 +35,7 @@ figures for cutting in the client are from before nodes verified its pieces.
 ## What we chose
 
 Both. Ingests must not get slower, and a bulk load should not spend the cores that jobs need. Everyone streams, unless the operator has
-given them a loader's token. Both ways run the same loop (`ingest/Upload`) and the same cutter.
+given them a loader's token. Both ways run the same loop (`ingest/Upload`) and the same cutter. Later, [only the first option was kept](b26-loader-answers-by-node.md).
 
 **Wrong guess:** we expected streaming to be several times slower on one-core nodes. It is not, since cutting in the client is already held
 back by the entry nodes and the links, and a node's JVM stays warm where a client's starts cold.

@@ -1,12 +1,14 @@
 # Verifying what a loader sends
 
+Bulk loaders [have since been retired](b26-loader-answers-by-node.md). The verifier remains, for the pieces that nodes cut.
+
 ## The problem
 
 Nodes checked a piece's checksums and bounds, and believed the rest. A bare client with the common token showed what that allowed. A false
 `top`, a piece under the wrong tile and a doubled patch all committed, and gave wrong answers with exit status 0. A second `Replicate` under a
 committed id turned an old snapshot's sum from 20 into 3,996. Receipts copied from another ingest got an ingest of nothing acknowledged.
 
-Cutting in the client stays, for bulk loaders with a token of their own. [The guarantees](../docs/guarantees.md#what-a-loader-is-trusted-for) say what they are still trusted for.
+Cutting in the client stays, for bulk loaders with a token of their own. They are still trusted for halos, and not to double cells.
 
 ## Pieces: verify once, at the entry node
 

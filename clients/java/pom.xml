@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>trixel-client</artifactId>
-  <description>The Java client: cuts and sends ingests, submits jobs and collects results.</description>
+  <description>The Java client: streams ingests, submits jobs and collects results.</description>
 
   <dependencies>
     <dependency>

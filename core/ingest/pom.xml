@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>trixel-ingest</artifactId>
-  <description>The loop of an ingest: cut, replicate, commit. A node runs it for streamed cells, and a loader for its own.</description>
+  <description>The loop of an ingest: cut, replicate, commit. A node runs it for the cells that a client streams.</description>
 
   <dependencies>
     <dependency>

@@ -85,7 +85,6 @@ def _federation(sites, parser):
         os.environ["TRIXEL_TOKEN"],
         os.environ["TRIXEL_URL"].split(","),
         urls,
-        os.environ.get("TRIXEL_LOADER_TOKEN", ""),
         os.environ.get("TRIXEL_OPERATOR_TOKEN", ""),
     )
 

@@ -30,7 +30,6 @@ def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, flood=None, 
             env["TRIXEL_TOKEN"],
             [node["url"] for node in cluster.nodes()],
             urls,
-            env["TRIXEL_LOADER_TOKEN"],
             env["TRIXEL_OPERATOR_TOKEN"],
         )
         workload = Workload(federation, history, seed)

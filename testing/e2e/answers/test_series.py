@@ -6,7 +6,6 @@ import netCDF4
 import numpy as np
 import pytest
 
-from harness.cluster import STREAMING
 from harness.files import Stored, write_grid
 from harness.mirror import each_of
 from trixel_reference import Refused
@@ -61,9 +60,8 @@ def test_a_scenario_continues_the_historical_run_but_does_not_replace_another(mi
 
     mirror.load("cmip", run("historical", [0, 1], 1), run("ssp126", [2, 3], 10))
     later, other = run("ssp585", [4], 1000), run("ssp585", [3], 100)
-    for env in ({}, STREAMING):
-        message = refused(mirror, "cmip", later, other, env=env)
-        assert all(part in message for part in ("'ssp585'", "'ssp126'", "2016-01-04", "delete cmip --time")), message
+    message = refused(mirror, "cmip", later, other)
+    assert all(part in message for part in ("'ssp585'", "'ssp126'", "2016-01-04", "delete cmip --time")), message
     assert total(mirror, "cmip") == 6 * (1 + 1 + 10 + 10)
 
     mirror.ingest("cmip", run("ssp126", [1, 2], 20))  # reprocessed, and overlapping the historical run
@@ -143,7 +141,7 @@ def test_steps_of_another_period_or_method_are_refused(mirror, tmp_path):
         write, own, other, *wording = cases[name]
         mirror.load(name, write(tmp_path / f"{name}.nc", *own))
         stranger = write(tmp_path / f"{name}-other.nc", *other)
-        message = refused(mirror, name, stranger, env=STREAMING if len(name) % 2 else {})
+        message = refused(mirror, name, stranger)
         assert all(part in message for part in [*wording, "--like"]), message
 
     each_of(cases, check)

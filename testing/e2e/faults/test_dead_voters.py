@@ -4,7 +4,7 @@ import threading
 
 import numpy as np
 
-from harness.bare import BareClient, client, new_id
+from harness.bare import BareClient, ingest, new_id
 from harness.cluster import Cluster, eventually
 from harness.mirror import Mirror
 from harness.weather import MAIN_JOB, Weather
@@ -44,7 +44,9 @@ def test_the_incoming_voter_is_wiped_while_the_log_is_busy(federation):
     def write_to_the_log():
         with BareClient(cluster, cluster.names(other_site)[0]) as bare:
             while not stop.wait(0.05):
-                bare.clients.Abandon.future(client.LeaseRequest(ingest=new_id(), timeout_millis=5000)).exception()
+                # The node writes the earlier attempt's abort to the log, before it looks for the dataset.
+                start = {"dataset": "absent", "earlier_attempt": new_id(), "timeout_millis": 5000}
+                bare.clients.Ingest(iter([ingest.IngestRequest(start=start)])).exception()
 
     def is_mended():
         status = cluster.status()

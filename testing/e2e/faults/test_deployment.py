@@ -34,8 +34,8 @@ def test_configured_nodes_bootstrap_a_federation_and_another_joins(tmp_path):
         "configure", hosts, "-o", tmp_path / "out", data="data", port=port, allow_small=True, keep_versions="30d"
     ).succeeded()
     exports = (tmp_path / "out/lima.env").read_text()
-    assert "LOADER" not in exports and "OPERATOR" not in exports
-    exports += (tmp_path / "out/loader.token.env").read_text() + (tmp_path / "out/operator.token.env").read_text()
+    assert "OPERATOR" not in exports
+    exports += (tmp_path / "out/operator.token.env").read_text()
     env = dict(word.split("=", 1) for word in shlex.split(exports) if "=" in word)
 
     nodes = []

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from harness.cluster import STREAMING, eventually
+from harness.cluster import eventually
 from harness.files import write_grid
 
 JOB = {
@@ -28,7 +28,7 @@ def test_the_node_that_cuts_is_lost_in_mid_stream(federation, random, fault):
     before = cluster.status()["version"]
 
     with ThreadPoolExecutor(1) as pool:
-        ingest = pool.submit(federation.ingest, "field", file, env=STREAMING)
+        ingest = pool.submit(federation.ingest, "field", file)
         # A node with this heap cuts the file into a dozen batches, so the first is stored long before the last is sent.
         eventually(lambda: ingest.done() or cluster.segment_bytes() > 1 << 20, "some pieces are stored", pause=0.02)
         getattr(cluster, fault)(entry)

@@ -43,20 +43,19 @@ def new_id():
 class BareClient:
     """One connection to one node, by default the first. Use it in `with`.
 
-    The three tokens default to the cluster's; "" sends none. `options` are gRPC's channel arguments.
+    The tokens default to the cluster's; "" sends none. `options` are gRPC's channel arguments.
     Calls are made on `clients` and `peers`, the generated stubs, or with raw bytes on `channel`.
     """
 
-    def __init__(self, cluster, node=None, token=None, options=(), loader_token=None, operator_token=None):
+    def __init__(self, cluster, node=None, token=None, options=(), operator_token=None):
         self.address = cluster.node(node or cluster.names()[0])["url"].removeprefix("https://")
         token = cluster.env()["TRIXEL_TOKEN"] if token is None else token
         credentials = grpc.ssl_channel_credentials((cluster.folder / "secrets/authority.pem").read_bytes())
         if token:
             credentials = grpc.composite_channel_credentials(credentials, grpc.access_token_call_credentials(token))
-        loader_token = cluster.env()["TRIXEL_LOADER_TOKEN"] if loader_token is None else loader_token
         operator_token = cluster.env()["TRIXEL_OPERATOR_TOKEN"] if operator_token is None else operator_token
-        further = {"trixel-loader-token": loader_token, "trixel-operator-token": operator_token}
-        if headers := [(name, value) for name, value in further.items() if value]:
+        if operator_token:
+            headers = [("trixel-operator-token", operator_token)]
             header = grpc.metadata_call_credentials(lambda _, send: send(headers, None))
             credentials = grpc.composite_channel_credentials(credentials, header)
         defaults = {

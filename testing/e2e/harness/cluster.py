@@ -15,9 +15,6 @@ REPOSITORY = Path(__file__).resolve().parents[3]
 # Only so that a hang ends. No test depends on how long anything takes.
 PATIENCE_SECONDS = 600
 
-# Without a loader's token, a client streams its cells to a node, rather than cutting them itself.
-STREAMING = {"TRIXEL_LOADER_TOKEN": ""}
-
 
 @dataclass
 class Outcome:

@@ -1,11 +1,9 @@
-"""Jobs, datasets and pieces that cost a node far more memory than their size suggests."""
+"""Jobs and datasets that cost a node far more memory than their size suggests."""
 
 import json
-import struct
 
 import numpy as np
 import yaml
-from numcodecs import Zstd
 
 from . import pieces
 from .bare import client, new_id, tile_map
@@ -74,11 +72,3 @@ def split_request(bucket, levels=0, parts=1):
         shape={"levels": levels, "parts": parts},
         timeout_millis=TIMEOUT_MILLIS,
     )
-
-
-def compressed_block(random):
-    """12 KB of codes with a short period, in 200 bytes. Some of its cells, encoded again, are taken for noise."""
-    frame = bytes([0b0100, 48, 0, 255]) + pieces.signed(1) + (random.bytes(6 * 29) * 71)[: 2048 * 6]
-    content = pieces.varint(len(frame)) + frame
-    body = Zstd(19).encode(content) + struct.pack("<i", len(content))
-    return body + pieces.checksum(body)

@@ -37,7 +37,6 @@ class RawConnection:
         self.socket = tls_socket(address_of(cluster))
         self._tokens = [
             ("authorization", f"Bearer {cluster.env()['TRIXEL_TOKEN']}"),
-            ("trixel-loader-token", cluster.env()["TRIXEL_LOADER_TOKEN"]),
             ("trixel-operator-token", cluster.env()["TRIXEL_OPERATOR_TOKEN"]),
         ]
         self._outcomes = {}

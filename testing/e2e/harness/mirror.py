@@ -2,17 +2,15 @@
 
 import itertools
 import threading
-import zlib
 from collections import Counter
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
 import yaml
 
 from trixel_reference import Archive, Refused, compare
 
-from .cluster import STREAMING, concurrently
+from .cluster import concurrently
 
 # The reference has no tiles, so no halo costs it anything, and it has no use for `force`.
 _CLIENT_OPTIONS = ("site", "node", "env", "timeout", "force")
@@ -42,9 +40,7 @@ class Mirror:
         self.reference.alter(name, **halo)
 
     def ingest(self, name, *files, **options):
-        """Returns the version. Half of all ingests, chosen by their names, are streamed; the client cuts the rest."""
-        if zlib.crc32(f"{name} {Path(files[0]).name}".encode()) % 2:
-            options.setdefault("env", STREAMING)
+        """Returns the version."""
         with self._writing(name) as rivals:
             receipt = self.cluster.json("ingest", name, *files, **options)
             with self._lock:

@@ -1,4 +1,4 @@
-"""Pieces made by hand, as in docs/storage-format.md, and the calls of a `BareClient` that ingest them."""
+"""Pieces made by hand, as in docs/storage-format.md, the retired calls that sent them, and small datasets."""
 
 import struct
 
@@ -12,8 +12,8 @@ T0 = 1_577_836_800_000  # 2020-01-01
 PERIOD = model.TimeRangeProto(start=T0 // BUCKET * BUCKET, end=(T0 // BUCKET + 1) * BUCKET)
 FIRST_STEP = model.TimeRangeProto(start=T0, end=T0 + 1)
 HALO = model.HaloProto(millis=HOUR)
-# The trixel that holds `create`'s grid, and one that does not.
-HOME, FAR = 251, 128
+# The trixel that holds `create`'s grid.
+HOME = 251
 TIMEOUT_MILLIS = 60_000
 
 
@@ -29,24 +29,18 @@ def checksum(data):
     return struct.pack("<I", google_crc32c.value(data))
 
 
-def block(base, width=0, offsets=b"", top=0):
-    """One frame: each cell is `base` plus an offset of `width` bits. `top` claims to bound the offsets."""
-    frame = bytes([0b0100, width, 0, top]) + signed(base) + offsets
+def block(value):
+    """One frame, in which each cell has the value."""
+    frame = bytes([0b0100, 0, 0, 0]) + signed(value)
     body = varint(len(frame)) + frame + struct.pack("<i", 0)
     return body + checksum(body)
 
 
-def piece(values, rows=2, columns=2, time=T0, layers=1, copies=1):
-    """One step, and an owned patch of up to 32 x 64 cells at the grid's corner. Every layer is the block `values`."""
-    shape = struct.pack("<I", 1 | 1 << rows % 32) + bytes([1, 0] if columns == 64 else [2, 0, columns, 0])
-    patch = bytes([1, 0, 0, 0]) + shape + varint(layers) + varint(len(values)) * layers
-    header = bytes([1, 1, 0]) + signed(time) + signed(0) + signed(0) + patch * copies
-    return b"TXPC" + struct.pack("<ii", 3, len(header)) + checksum(header) + header + values * layers * copies
-
-
-def tiles(trixels):
-    runs = [number for trixel in sorted(trixels) for number in (trixel, 1)]
-    return model.TileSetProto(periods=[model.TileSetProto.Period(period=PERIOD, runs=runs)])
+def piece(values, time=T0):
+    """One step, and an owned patch of 2 x 2 cells at the grid's corner. Its layer is the block `values`."""
+    patch = bytes([1, 0, 0, 0]) + struct.pack("<I", 0b101) + bytes([2, 0, 2, 0, 1]) + varint(len(values))
+    header = bytes([1, 1, 0]) + signed(time) + signed(0) + signed(0) + patch
+    return b"TXPC" + struct.pack("<ii", 3, len(header)) + checksum(header) + header + values
 
 
 def parcel(ingest, pieces, batch=0):
@@ -85,23 +79,12 @@ def replicate_request(ingest, dataset, pieces, batch=0, halo=HALO):
 
 
 def replicate(bare, ingest, dataset, pieces, batch=0):
-    """Returns the seal."""
-    return bare.clients.Replicate(replicate_request(ingest, dataset, pieces, batch)).seal
-
-
-def commit_request(ingest, dataset, seals, **fields):
-    """`fields` are the manifest's."""
-    manifest = {"ingest": ingest, "dataset": dataset, "halo": HALO, "steps": [T0]} | fields
-    return client.CommitRequest(manifest=manifest, seals=seals, timeout_millis=TIMEOUT_MILLIS)
+    return bare.clients.Replicate(replicate_request(ingest, dataset, pieces, batch))
 
 
 def commit(bare, ingest, dataset, seals, **fields):
-    """Returns the version."""
-    return bare.clients.Commit(commit_request(ingest, dataset, seals, **fields)).version
-
-
-def store(bare, dataset, pieces):
-    """Creates a dataset and ingests a piece for each trixel. Returns the ingest's id and version."""
-    ingest = new_id()
-    create(bare, dataset)
-    return ingest, commit(bare, ingest, dataset, [replicate(bare, ingest, dataset, pieces)])
+    """As a bulk loader did. The call is gone from the protocol, so this writes its fields by hand."""
+    manifest = model.IngestManifest(**{"ingest": ingest, "dataset": dataset, "halo": HALO, "steps": [T0]} | fields)
+    parts = [(b"\x0a", manifest.SerializeToString()), *((b"\x1a", seal) for seal in seals)]
+    request = b"".join(tag + varint(len(part)) + part for tag, part in parts)
+    return bare.channel.unary_unary("/trixel.v1.Clients/Commit")(request, timeout=TIMEOUT_MILLIS / 1000)

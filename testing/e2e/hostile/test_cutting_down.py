@@ -1,17 +1,18 @@
 """Cutting pieces down to a split tile's leaves stays within a node's memory, however much larger they become."""
 
-from concurrent.futures import ThreadPoolExecutor
-
+import numpy as np
 import pytest
 import xarray as xr
 
-from harness import pieces
-from harness.bare import new_id, refusal, tile_map
-from harness.costly import compressed_block, create, split_request
-from harness.pieces import BUCKET, HOME, PERIOD, T0, TIMEOUT_MILLIS
-from harness.streams import Stream, grid_source, slab
+from harness.bare import BareClient, error_code, grpc, refusal, tile_map
+from harness.cluster import Cluster
+from harness.costly import create, split_request
+from harness.mirror import Mirror
+from harness.pieces import BUCKET, PERIOD, T0, TIMEOUT_MILLIS, create_grid
+from harness.streams import Stream, describe, grid_source, slab
 
 SIDE = 700
+LEVELS, STEPS = 240, 32
 SLAB_CELLS = 200_000
 
 
@@ -35,59 +36,69 @@ def count_and_max(mirror, name):
     return result["cells"].item(), result["most"].item()
 
 
-def test_a_piece_too_large_once_cut_cancels_its_split_and_is_refused_after_one(bare, random, assert_healthy):
-    create(bare, "dense", 32, 64, 20_000, levels=(256, 256))
-    block = compressed_block(random)
+@pytest.fixture(scope="module")
+def roomy(tmp_path_factory):
+    """Only a node with a large heap makes batches of as many values as `stage_dense` sends."""
+    folder = tmp_path_factory.mktemp("roomy")
+    with Cluster(folder / "cluster", sites=1, nodes_per_site=1, heap="8g") as cluster, BareClient(cluster) as bare:
+        latitudes = [degrees * 10**6 + 100 * row for degrees in (10, 12) for row in range(16)]
+        variable = {"name": "v", "dimensions": [{"name": "level", "values": range(LEVELS)}]}
+        for name in ("dense", "overtaken"):
+            create_grid(bare, name, latitudes, range(20_000_000, 20_006_400, 100), [variable])
+        yield Mirror(cluster, folder), bare
+        assert cluster.times_logged("OutOfMemoryError") == 0
 
-    def replicate_request(bucket):
-        piece = pieces.piece(block, rows=32, columns=64, time=T0 + bucket * BUCKET, layers=256 * 256)
-        request = pieces.replicate_request(new_id(), "dense", {HOME: piece})
-        request.parcel.pieces[0].tile.CopyFrom(split_request(bucket).tiles[0])
-        return request
 
-    request = replicate_request(0)
-    pieces.commit(bare, request.parcel.batch.ingest, "dense", [bare.clients.Replicate(request).seal])
+def stage_dense(stream, dataset, bucket, seed):
+    """Half of the rows are constant, and half have a short period, so together they compress a hundredfold.
+
+    The leaf that gets only the second half takes it for noise.
+    """
+    random = np.random.default_rng(seed)
+
+    def step():
+        return slab(*(np.r_[np.ones(1024), np.resize(1 + random.random(61), 1024)] for _ in range(LEVELS)))
+
+    stream.stage(grid_source(dataset, T0 + bucket * BUCKET + np.arange(STEPS)), *(step() for _ in range(STEPS)))
+
+
+def test_a_piece_too_large_once_cut_cancels_its_split_and_is_refused_after_one(roomy, seed):
+    _, bare = roomy
+    dense = describe(bare, "dense")
+    with Stream(bare, dense) as stream:
+        stage_dense(stream, dense, 0, seed)
+        stream.commit()
     code, message = refusal(bare.clients.SplitTiles, split_request(0, levels=4))
     assert code == "DATA_UNAVAILABLE" and "cancelled" in message
 
     list(bare.clients.SplitTiles(split_request(3, levels=4)))
-    with ThreadPoolExecutor(6) as pool:
-        refusals = list(pool.map(lambda _: refusal(bare.clients.Replicate, replicate_request(3)), range(6)))
-    assert all(code == "LIMIT_EXCEEDED" and "fewer --variables" in message for code, message in refusals)
-    assert_healthy()
+    with Stream(bare, dense) as stream, pytest.raises(grpc.RpcError) as refused:
+        stage_dense(stream, dense, 3, seed)
+    assert error_code(refused.value) == "LIMIT_EXCEEDED" and "fewer --variables" in refused.value.details()
 
 
-def test_a_piece_too_large_once_cut_is_read_though_its_split_overtook_its_commit(bare, mirror, random, assert_healthy):
+def test_a_piece_too_large_once_cut_is_read_though_its_split_overtook_its_commit(roomy, seed):
     """The same piece goes to a bucket that is not split, and one that is split before the commit."""
-    create(bare, "overtaken", 32, 64, 20_000, levels=(256, 256))
-    block = compressed_block(random)
+    mirror, bare = roomy
+    dataset = describe(bare, "overtaken")
     for bucket in (5, 7):
-        time = T0 + bucket * BUCKET
-        piece = pieces.piece(block, rows=32, columns=64, time=time, layers=256 * 256)
-        request = pieces.replicate_request(new_id(), "overtaken", {HOME: piece})
-        request.parcel.pieces[0].tile.CopyFrom(split_request(bucket).tiles[0])
-        seal = bare.clients.Replicate(request).seal
-        if bucket == 7:
-            list(bare.clients.SplitTiles(split_request(bucket, levels=4)))
-        pieces.commit(bare, request.parcel.batch.ingest, "overtaken", [seal], steps=[time])
+        with Stream(bare, dataset) as stream:
+            stage_dense(stream, dataset, bucket, seed)
+            if bucket == 7:
+                list(bare.clients.SplitTiles(split_request(bucket, levels=4)))
+            stream.commit()
 
     def totals(*days):
         compute = {"n": "count(overtaken.v)", "sum": "sum(overtaken.v)"}
-        job = {
-            "from": "overtaken",
-            "time": list(days),
-            "select": {"overtaken": {"d0": 3, "d1": 200}},
-            "compute": compute,
-        }
+        job = {"from": "overtaken", "time": list(days), "select": {"overtaken": {"level": 200}}, "compute": compute}
         result = xr.load_dataset(mirror.run(job)["output"])
         return result["n"].item(), result["sum"].item()
 
     whole = totals("2020-01-21", "2020-01-22")
-    assert whole[0] == 32 * 64
+    assert whole[0] == STEPS * 32 * 64
     assert totals("2020-01-29", "2020-01-30") == whole
     mirror.cluster.await_full_replication()
     assert totals("2020-01-29", "2020-01-30") == whole
-    assert_healthy()
 
 
 def test_ingests_that_every_leaf_has_in_its_halo_are_cut_in_parts(bare, mirror, random, assert_healthy):

@@ -1,10 +1,12 @@
 """Every field of every client's request, set to absurd values one at a time. The fields are read from the protocol."""
 
+import numpy as np
 import pytest
 import yaml
 
 from harness import pieces
 from harness.bare import BareClient, client, compaction, error_code, grpc, ingest, model, new_id, refusal, tile_map
+from harness.streams import Stream, describe, grid_source, slab
 
 TIMEOUT = {"timeout_millis": 20_000}
 JOB = yaml.safe_dump({"from": "target", "time": ["2020-01-01", "2020-01-02"], "compute": {"n": "count(target.v)"}})
@@ -43,10 +45,6 @@ SOUND_REQUESTS = {
     "DropDataset": lambda: client.DropRequest(id=new_id(), dataset="absent", **TIMEOUT),
     "Retain": lambda: client.RetainRequest(wanted={"versions_millis": 10**9, "jobs_millis": 10**9}, **TIMEOUT),
     "Replicate": lambda: pieces.replicate_request(new_id(), "target", {pieces.HOME: pieces.piece(pieces.block(5))}),
-    "MergeSeals": lambda: client.SealList(seals=[{"batch": {"ingest": new_id()}}]),
-    "Renew": lambda: client.LeaseRequest(ingest=new_id(), **TIMEOUT),
-    "Abandon": lambda: client.LeaseRequest(ingest=new_id(), **TIMEOUT),
-    "Commit": lambda: pieces.commit_request(new_id(), "target", []),
     "Ingest": lambda: ingest.IngestRequest(start={"dataset": "target", "max_cells": 4, **TIMEOUT}),
     "Delete": lambda: model.DeleteRequest(id=new_id(), dataset="spare", steps=pieces.FIRST_STEP, **TIMEOUT),
     "ShowMap": lambda: tile_map.MapRequest(selection={"times": pieces.PERIOD}, limit=10),
@@ -98,7 +96,11 @@ def submessage(message, field):
 @pytest.fixture(scope="module", autouse=True)
 def datasets(cluster, assert_healthy):
     with BareClient(cluster) as bare:
-        pieces.store(bare, "target", {pieces.HOME: pieces.piece(pieces.block(5))})
+        pieces.create(bare, "target")
+        target = describe(bare, "target")
+        with Stream(bare, target) as stream:
+            stream.stage(grid_source(target, [pieces.T0]), slab(np.full(4, 5.0)))
+            stream.commit()
         pieces.create(bare, "spare")
 
 

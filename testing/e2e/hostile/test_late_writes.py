@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from harness.bare import BareClient, client, error_code, grpc, model, new_id
-from harness.cluster import PATIENCE_SECONDS, STREAMING, concurrently
+from harness.cluster import PATIENCE_SECONDS, concurrently
 from harness.files import write_grid, write_swath
 from harness.streams import Stream, describe, grid_source, slab
 
@@ -45,14 +45,12 @@ def overtake(mirror, name, newer, send):
     return call
 
 
-@pytest.mark.parametrize("kind", ["commit", "delete", "drop"])
+@pytest.mark.parametrize("kind", ["delete", "drop"])
 def test_a_write_held_at_a_frozen_node_is_refused(mirror, bare, kind):
     name = f"held_{kind}"
     fields = {"dataset": name, "seen_version": mirror.load(name, granule(mirror, 1))}
     wait = {"timeout_millis": 1000 * PATIENCE_SECONDS}
-    no_cells = model.IngestManifest(ingest=new_id(), halo=describe(bare, name).halo, granules=["orbit.nc"], **fields)
     method, request = {
-        "commit": (bare.clients.Commit, client.CommitRequest(manifest=no_cells, **wait)),
         "delete": (bare.clients.Delete, model.DeleteRequest(id=new_id(), granule="orbit.nc", **fields, **wait)),
         "drop": (bare.clients.DropDataset, client.DropRequest(id=new_id(), **fields, **wait)),
     }[kind]
@@ -67,7 +65,7 @@ def test_a_write_held_at_a_frozen_node_is_refused(mirror, bare, kind):
 
 def test_a_streamed_commit_held_at_a_frozen_node_waits_for_its_clients_word(mirror, cluster):
     mirror.load("held_stream", step(mirror, 1))
-    with BareClient(cluster, loader_token="") as bare:
+    with BareClient(cluster) as bare:
         dataset = describe(bare, "held_stream")
         with Stream(bare, dataset) as stream:
             stream.stage(grid_source(dataset, [T0]), slab(np.full(len(LAT) * len(LON), 3, np.float32)))
@@ -81,7 +79,7 @@ def test_concurrent_writers_of_one_step_all_succeed_and_say_what_they_replaced(m
     mirror.create("contended", files[0])
 
     def write(number):
-        options = {"node": cluster.names()[number % 3], "env": STREAMING if number % 2 else None}
+        options = {"node": cluster.names()[number % 3]}
         if number < len(files):
             return cluster.json("ingest", "contended", files[number], **options) | {"file": files[number]}
         return cluster.json("delete", "contended", "--time", *FIRST_HOUR, **options)

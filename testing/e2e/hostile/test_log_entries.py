@@ -5,7 +5,7 @@ import pytest
 
 from harness.bare import client, error_code, grpc, model, new_id, refusal
 from harness.files import write_swath
-from harness.streams import describe
+from harness.streams import Stream, describe, slab, swath_source
 
 WAIT = {"timeout_millis": 120_000}
 
@@ -25,20 +25,22 @@ def create(name, like, **changes):
     return client.CreateRequest(id=new_id(), dataset=dataset, **WAIT)
 
 
-def commit(bare, **manifest):
-    manifest = model.IngestManifest(ingest=new_id(), dataset="track", halo=describe(bare, "track").halo, **manifest)
-    return refusal(bare.clients.Commit, client.CommitRequest(manifest=manifest, **WAIT))
-
-
-def test_a_commit_of_two_megabytes_whose_records_would_take_thirty_gigabytes(bare, track, assert_healthy):
-    """Each batch would repeat the name. Only seals may describe batches; `EntryLimitsTest` puts this into the log."""
-    batch = model.BatchManifest(units=[0], times=model.TimeRangeProto(start=0, end=1))
-    assert commit(bare, granules=["g" * 2**20], batches=[batch] * 30_000)[0] == "BAD_MANIFEST"
+def test_a_granule_whose_name_every_batch_would_repeat(bare, track, assert_healthy):
+    """Only nodes describe batches; `EntryLimitsTest` puts a manifest of 30,000 with such a name into the log."""
+    assert refused_granule(bare, "g" * 2**20)[0] == "LIMIT_EXCEEDED"
     assert_healthy()
 
 
+def refused_granule(bare, name):
+    dataset = describe(bare, "track")
+    with Stream(bare, dataset) as stream, pytest.raises(grpc.RpcError) as refused:
+        stream.stage(swath_source(dataset, name, 1), slab(np.ones(1), lat=[0], lon=[0], times=[0]))
+        stream.commit()
+    return error_code(refused.value), refused.value.details()
+
+
 def test_names_have_a_limit(bare, track):
-    code, message = commit(bare, granules=["g" * 256])
+    code, message = refused_granule(bare, "g" * 256)
     assert code == "LIMIT_EXCEEDED" and "255 bytes" in message
     delete = model.DeleteRequest(id=new_id(), dataset="track", granule="g" * 256, **WAIT)
     assert refusal(bare.clients.Delete, delete)[0] == "LIMIT_EXCEEDED"

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from harness.bare import client, new_id, refusal
-from harness.cluster import STREAMING, eventually
+from harness.cluster import Cluster, eventually
 from harness.files import write_grid
 
 DAY_MILLIS = 86_400_000
@@ -67,7 +67,7 @@ def test_the_widest_halo_takes_a_streamed_ingest_however_small(mirror, tmp_path,
     lat, lon = np.linspace(10, 11, 2), np.linspace(-179.5, 179.5, 360)
     file = write_grid(tmp_path / "strip.nc", lat, lon, [0], {"x": random.random((1, 2, 360))})
     mirror.create("widest", file, halo_km=20_100, halo_time="1d", force=True)
-    mirror.ingest("widest", file, env=STREAMING)
+    mirror.ingest("widest", file)
     mirror.check(neighbours("widest", 20_100))
 
 
@@ -124,14 +124,12 @@ def test_an_interrupted_widening_is_shown_and_can_be_cancelled_or_replaced(mirro
     assert "not narrowed" in cluster.call("dataset", "alter", "mended", halo_km=5).failed()
 
 
-def test_a_widening_whose_supplements_no_node_could_hold_is_refused(cluster, tmp_path, random):
-    """The loader makes one batch of these 75 MB, and a tile's halo supplement would be nearly all of it.
-
-    This comes last, since segments as large as it leaves are not rid of every dead byte.
-    """
+def test_a_widening_whose_supplements_no_node_could_hold_is_refused(tmp_path, random):
+    """A node with this heap makes one batch of these 75 MB, and a tile's halo supplement would be nearly all of it."""
     lat, lon = np.arange(-89.875, 90, 0.25), np.arange(-179.875, 180, 0.25)
     file = write_grid(tmp_path / "dense.nc", lat, lon, np.arange(10), {"x": random.random((10, 720, 1440))})
-    cluster.call("dataset", "create", "dense", like=file).succeeded()
-    cluster.call("ingest", "dense", file).succeeded()
-    assert "even with --force" in cluster.call("dataset", "alter", "dense", halo_km=20_100, force=True).failed()
-    assert halos(cluster, "dense") == (0, None)
+    with Cluster(tmp_path / "cluster", sites=1, nodes_per_site=1, heap="8g") as cluster:
+        cluster.call("dataset", "create", "dense", like=file).succeeded()
+        cluster.call("ingest", "dense", file).succeeded()
+        assert "even with --force" in cluster.call("dataset", "alter", "dense", halo_km=20_100, force=True).failed()
+        assert halos(cluster, "dense") == (0, None)

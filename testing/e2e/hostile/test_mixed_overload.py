@@ -1,28 +1,32 @@
 """Every kind of work that has a memory budget, each beyond its own, and then large log entries on top."""
 
 import contextlib
+import functools
+import itertools
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from harness import costly, pieces
-from harness.bare import BareClient, client, error_code, grpc, new_id
+from harness import costly
+from harness.bare import BareClient, error_code, grpc
 from harness.cluster import PATIENCE_SECONDS
 from harness.costly import BY_REGIONS, RAIN, fetch, submission
 from harness.files import write_swath
-from harness.pieces import BUCKET, HOME, T0
-from harness.streams import Stream, describe, grid_source, slab
+from harness.pieces import BUCKET, T0
+from harness.streams import Stream, describe, grid_source, slab, swath_source
 
 MIB = 1 << 20
 # Less than a node should have, so that the floods are smaller and the test shorter.
 HEAP_MIB = 768
 # The old generation is two thirds of the heap. A node that fills it collects garbage for minutes, but seldom dies.
 MAX_LIVE_MIB = 0.6 * HEAP_MIB
-GRANULES = 900_000
+GRANULES = 9_000
+MIN_SAMPLES = 4
 WHOLE_GLOBE = RAIN | {"group": BY_REGIONS["group"], "compute": {"m": "mean(rain.v)"}}
 MANY_SUMS = WHOLE_GLOBE | {"compute": {f"s{n}": f"sum(rain.v * {n + 1})" for n in range(110)}}
 
@@ -88,32 +92,27 @@ def flood_with_jobs(flood):
 
 
 def flood_with_ingests(flood, bare, random):
-    pieces.create(bare, "bulk", rows=32, columns=64, layers=1300)
-    bulk = pieces.piece(pieces.block(1, 48, bytes(2048 * 6), 255), rows=32, columns=64, layers=1300)
-    costly.create(bare, "dense", 32, 64, 20_000, levels=(256, 256))
-    dense = pieces.piece(costly.compressed_block(random), rows=32, columns=64, time=T0 + BUCKET, layers=256 * 256)
-    split = costly.split_request(1, levels=4)
-    list(bare.clients.SplitTiles(split))
     grid, cells = costly.create(bare, "streamed", 2000, 2000, 100), slab(random.random(500_000))
+    small = costly.create(bare, "small", 100, 100, 100)
 
-    def cut(sender):
-        request = pieces.replicate_request(new_id(), "dense", {HOME: dense})
-        request.parcel.pieces[0].tile.CopyFrom(split.tiles[0])
-        sender.clients.Replicate(request)
-
-    def stream(sender):
+    def stream(sender, start):
         with Stream(sender, grid) as ingest:
-            ingest.stage(grid_source(grid, T0 + np.arange(4)), *[cells] * 32)
+            ingest.stage(grid_source(grid, start + np.arange(4)), *[cells] * 32)
 
-    flood.add(3, lambda sender: pieces.replicate(sender, new_id(), "bulk", {HOME: bulk}))
-    flood.add(2, cut)
-    flood.add(1, stream)
+    def stream_little(sender):
+        with Stream(sender, small, max_cells=10_000) as ingest:
+            ingest.stage(grid_source(small, [T0]), slab(np.arange(10_000) / 7))
+
+    flood.add(3, stream_little)
+    flood.add(2, lambda sender: stream(sender, T0 + BUCKET))
+    flood.add(1, lambda sender: stream(sender, T0))
 
 
-def commit_of_granules(bare, prefix):
-    granules = [f"{prefix}{number:021}" for number in range(GRANULES)]
-    manifest = {"ingest": new_id(), "dataset": "track", "halo": describe(bare, "track").halo, "granules": granules}
-    return client.CommitRequest(manifest=manifest, timeout_millis=PATIENCE_SECONDS * 1000)
+def stage_granules(stream, track, prefix):
+    """Nearly the largest manifest that the node allows: granules of one cell, with the longest names."""
+    cell = slab(np.ones(1), lat=[0], lon=[0], times=[T0])
+    sources = (swath_source(track, f"{prefix}{number:0254}", 1) for number in range(GRANULES))
+    stream.stage(*(request for source in sources for request in (source, cell)))
 
 
 def live_mebibytes(cluster):
@@ -129,17 +128,23 @@ def test_all_budgets_at_once_do_not_fill_the_heap(mirror, cluster, bare, random,
     costly.load_rain(mirror, seed)
     points = np.zeros(3)
     mirror.create("track", write_swath(mirror.folder / "track.nc", points, points, points, {"v": points}))
-    for number in range(17):
+    for number in range(15):
         costly.create(bare, f"large{number}", 200_000, 400_000, 1)
-    with Flood(cluster) as flood:
+    track = describe(bare, "track")
+    list(bare.clients.SplitTiles(costly.split_request(1, levels=4)))
+    with Flood(cluster) as flood, ThreadPoolExecutor(1) as pool, Stream(bare, track) as large:
+        # It has the memory of the node's one large ingest until it commits, and then the floods' ingests take turns.
+        stage_granules(large, track, "a")
         flood_with_ingests(flood, bare, random)
         flood_with_jobs(flood)
-        for prefix in "abc":
-            call = bare.clients.Commit.future(commit_of_granules(bare, prefix), timeout=PATIENCE_SECONDS)
-            while not call.done():
+        for entry in [large.commit, *(functools.partial(costly.create, bare, n, 200_000, 400_000, 1) for n in "bc")]:
+            call = pool.submit(entry)
+            for sample in itertools.count():
+                if call.done() and sample >= MIN_SAMPLES:
+                    break
                 assert live_mebibytes(cluster) < MAX_LIVE_MIB
                 time.sleep(1)
-            assert error_code(call) in {"OK", "OVERLOADED"}
+            assert not call.exception() or error_code(call.exception()) == "OVERLOADED"
 
     assert "OVERLOADED" in flood.outcomes and "INTERNAL" not in flood.outcomes
     assert_healthy()

@@ -1,7 +1,5 @@
 """What only an operator may do (B28, B29). With the token that all users share, it is refused, and changes nothing."""
 
-import pytest
-
 from harness.bare import BareClient, client, compaction, refusal, tile_map
 from harness.cluster import concurrently
 
@@ -43,10 +41,9 @@ def test_a_users_commands_exit_2_and_change_nothing(cluster):
     assert settings(cluster) == before
 
 
-@pytest.mark.parametrize("stand_in", ["TRIXEL_TOKEN", "TRIXEL_LOADER_TOKEN"])
-def test_the_nodes_refuse_a_change_whatever_the_client(cluster, stand_in):
+def test_the_nodes_refuse_a_change_whatever_the_client(cluster):
     """A field that is set to its default is a change too."""
-    with BareClient(cluster, operator_token=cluster.env()[stand_in]) as user:
+    with BareClient(cluster, operator_token=cluster.env()["TRIXEL_TOKEN"]) as user:
         for method, request in [
             (user.clients.Retain, client.RetainRequest(wanted={})),
             (user.clients.Compaction, compaction.CompactionRequest(change={"enabled": False})),

@@ -6,12 +6,13 @@ import ssl
 
 import pytest
 
-from harness import pieces
+from harness import costly, pieces
 from harness.bare import BareClient, client, error_code, grpc, model, new_id, refusal, tile_map
 from harness.cluster import PATIENCE_SECONDS
 from harness.frames import RawConnection, prefix
 
 MIB = 1 << 20
+EMPTY_VARIABLE = model.DatasetProto(variables=[{}]).SerializeToString()
 
 
 @contextlib.contextmanager
@@ -29,20 +30,22 @@ def raw(bare, method):
 
 
 @pytest.fixture(scope="module")
-def parcel(cluster):
-    """The bytes of a valid request of 4 MiB."""
-    with BareClient(cluster) as bare:
-        pieces.create(bare, "bulk", rows=32, columns=64, layers=340)
-    values = pieces.block(1, 48, bytes(2048 * 6), 255)
-    big = pieces.piece(values, rows=32, columns=64, layers=340)
-    return pieces.replicate_request(new_id(), "bulk", {pieces.HOME: big}).SerializeToString()
+def large_request(assert_healthy):
+    """The bytes of a valid request of 4 MiB for `Explain`."""
+    job = {
+        "from": "canary",
+        "time": costly.DAY,
+        "group": {"regions": "any.geojson"},
+        "compute": {"n": "count(canary.v)"},
+    }
+    return costly.submission(job, costly.overlapping(1) + " " * (4 * MIB)).SerializeToString()
 
 
 @pytest.mark.parametrize("connection_count", [1, 30])
-def test_240_parcels_at_once_are_all_stored(cluster, parcel, assert_healthy, connection_count):
+def test_240_large_requests_at_once_are_all_answered(cluster, large_request, assert_healthy, connection_count):
     with connections(cluster, connection_count) as senders:
         calls = [
-            raw(senders[number % connection_count], "Replicate").future(parcel, timeout=PATIENCE_SECONDS)
+            raw(senders[number % connection_count], "Explain").future(large_request, timeout=PATIENCE_SECONDS)
             for number in range(240)
         ]
         assert senders[0].clients.Ping(client.Empty()).ready
@@ -64,14 +67,12 @@ def test_large_requests_of_any_kind_take_turns(cluster, assert_healthy):
     ("method", "message", "code"),
     [
         pytest.param("Ping", b"\x08\x00" * MIB, "LIMIT_EXCEEDED", id="a large ping"),
+        pytest.param("Submit", b"\x0a" + pieces.varint(40 * MIB) + bytes(40 * MIB), "LIMIT_EXCEEDED", id="too large"),
         pytest.param(
-            "Replicate", b"\x0a" + pieces.varint(40 * MIB) + bytes(40 * MIB), "LIMIT_EXCEEDED", id="too large"
-        ),
-        pytest.param(
-            "Commit",
-            b"\x0a" + pieces.varint(30 * MIB) + b"\x32\x00" * (15 * MIB),
+            "CreateDataset",
+            b"\x12" + pieces.varint(7 * MIB) + EMPTY_VARIABLE * (7 * MIB // 2),
             "LIMIT_EXCEEDED",
-            id="millions of empty batches",
+            id="millions of empty variables",
         ),
         pytest.param("Submit", b"\x7a\x00" * (15 * MIB), "LIMIT_EXCEEDED", id="millions of unknown fields"),
         pytest.param("Fetch", b"\x12" + pieces.varint(30 * MIB) + bytes(30 * MIB), "LIMIT_EXCEEDED", id="packed zeros"),
@@ -102,14 +103,14 @@ def test_a_call_without_a_request_is_refused(bare):
     assert refusal(bare.channel.stream_unary("/trixel.v1.Clients/Status"), iter([]))[0] == "BAD_ARGUMENT"
 
 
-def test_a_sender_that_stops_in_mid_message_gives_way(cluster, bare, parcel):
+def test_a_sender_that_stops_in_mid_message_gives_way(cluster, bare, large_request):
     with RawConnection(cluster) as stalled:
         # More than there is room for, so that the last of them wait too.
-        streams = [stalled.start("Replicate") for _ in range(20)]
+        streams = [stalled.start("Explain") for _ in range(20)]
         for stream in streams:
-            stalled.send(stream, prefix(len(parcel)))
+            stalled.send(stream, prefix(len(large_request)))
         stalled.ping()
-        honest = [raw(bare, "Replicate").future(parcel, timeout=PATIENCE_SECONDS) for _ in range(8)]
+        honest = [raw(bare, "Explain").future(large_request, timeout=PATIENCE_SECONDS) for _ in range(8)]
         assert outcomes(honest) == {"OK": 8}
 
 

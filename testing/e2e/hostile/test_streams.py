@@ -1,10 +1,9 @@
-"""The streaming ingest call, driven from Python with the plain token: what it stores, refuses and survives."""
+"""The streaming ingest call, driven from Python: what it stores, refuses and survives."""
 
 import numpy as np
-import pytest
 
 from harness.bare import BareClient, ingest
-from harness.cluster import STREAMING, concurrently
+from harness.cluster import concurrently
 from harness.files import write_grid, write_swath
 from harness.streams import Request, Stream, describe, grid_source, slab, swath_source
 
@@ -13,12 +12,6 @@ T0 = 1_451_606_400_000  # 2016-01-01
 LAT, LON = np.arange(-85.0, 90, 10), np.arange(-175.0, 180, 10)
 CELLS = len(LAT) * len(LON)
 END = Request(end=Request.End())
-
-
-@pytest.fixture
-def bare(cluster):
-    with BareClient(cluster, loader_token="") as connection:
-        yield connection
 
 
 def grid_file(mirror, name, values):
@@ -136,7 +129,7 @@ def test_a_curvilinear_grid_must_have_its_datasets_positions_at_every_step(mirro
 def test_an_ingest_that_fails_over_takes_effect_once(mirror, bare, cluster):
     dataset = new_grid(mirror, bare, "once")
     cells = grid_source(dataset, [T0]), slab(constant(1))
-    with BareClient(cluster, cluster.names()[1], loader_token="") as other:
+    with BareClient(cluster, cluster.names()[1]) as other:
         with Stream(bare, dataset) as first:
             attempt = first.stage(*cells).attempt
             version = first.commit().version
@@ -193,7 +186,7 @@ def test_a_stalled_client_gives_way_to_other_ingests(mirror, bare, cluster):
     ]
     with Stream(bare, dataset) as stalled:
         assert stalled.receive().HasField("accepted")
-        mirror.ingest("stalled", *files, node=cluster.names()[0], env=STREAMING, timeout="5m")
+        mirror.ingest("stalled", *files, node=cluster.names()[0], timeout="5m")
         assert stalled.failure()[0] == "OVERLOADED"
     mirror.check(totals("stalled"))
 
@@ -227,9 +220,7 @@ def test_many_large_ingests_at_one_node_take_turns(mirror, cluster, random, asse
     ]
     mirror.create("crowd", files[0])
 
-    concurrently(
-        lambda file: mirror.ingest("crowd", file, node=cluster.names()[0], env=STREAMING, timeout="10m"), files
-    )
+    concurrently(lambda file: mirror.ingest("crowd", file, node=cluster.names()[0], timeout="10m"), files)
 
     mirror.check(totals("crowd", region={"south": -10, "north": 10, "west": 170, "east": -170}))
     assert_healthy()

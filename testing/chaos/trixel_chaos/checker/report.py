@@ -31,9 +31,7 @@ def _changes(events, commands):
 def _counts(commands):
     outcomes = defaultdict(Counter)
     for command in commands:
-        outcomes[command["kind"] + (", streamed" if command.get("streamed") and "files" in command else "")][
-            str(command["status"])
-        ] += 1
+        outcomes[command["kind"]][str(command["status"])] += 1
     yield "commands, by exit status"
     for kind, counts in sorted(outcomes.items()):
         yield f"  {kind:20}" + ", ".join(f"{status}: {count}" for status, count in sorted(counts.items()))

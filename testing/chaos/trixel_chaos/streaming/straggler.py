@@ -23,7 +23,7 @@ class Straggler:
     def keep_straggling(self):
         random = self.client.random
         while not self.stopping.is_set():
-            way, unit = random.choice(["streamed", "streamed", "cut", "delete"]), random.choice(self.dataset.units)
+            way, unit = random.choice(["ingest", "ingest", "ingest", "delete"]), random.choice(self.dataset.units)
             # Some of each way are left whole, to count their turns.
             breaks = way in self._turns and random.random() < 0.85
             turn = self._turns[way] - random.randrange(_LAST_TURNS) if breaks else None
@@ -42,4 +42,4 @@ class Straggler:
     def _write(self, way, unit, **details):
         if way == "delete":
             return self.client.delete(self.dataset, unit, **details)
-        return self.client.ingest(self.dataset, [unit], streamed=way == "streamed", **details)
+        return self.client.ingest(self.dataset, [unit], **details)

@@ -55,7 +55,7 @@ class Streamer:
         # A client spends about a third of its time in starting, and commits at the very end.
         is_a_target = self._seconds and client is self.patient
         aim = {"under_way_after": self._seconds * client.random.uniform(0.4, 0.95)} if is_a_target else {}
-        done = client.ingest(self.dataset, self.dataset.units, streamed=True, **aim, **_APART, **details)
+        done = client.ingest(self.dataset, self.dataset.units, **aim, **_APART, **details)
         if done["status"] == 0:
             seconds = done["ended"] - done["began"]
             self._seconds = min(seconds, 1.2 * (self._seconds or seconds))

@@ -42,8 +42,8 @@ class Widener:
         return client.call("dataset alter", dataset.name, "--cancel")["status"] == 0
 
     def _ingest(self, client, dataset):
-        units, streamed = client.random.sample(dataset.units, 3), client.random.random() < 0.5
-        return client.ingest(dataset, units, transient=True, streamed=streamed)["status"] == 0
+        units = client.random.sample(dataset.units, 3)
+        return client.ingest(dataset, units, transient=True)["status"] == 0
 
 
 def _join(dataset, km):

@@ -33,7 +33,6 @@ class Client:
 
     def __init__(self, shared, name, random, route):
         self.shared, self.name, self.random, self.route = shared, name, random, route
-        self._streams = itertools.cycle([False, True])
 
     def colleague(self):
         return Client(self.shared, f"{self.name}'s colleague", Random(self.random.getrandbits(64)), self.route)
@@ -122,7 +121,6 @@ class Client:
         return self.shared.commands.call(self.route(self.random), kind, *arguments, client=self.name, **details)
 
     def _write(self, kind, dataset, units, *arguments, **details):
-        details.setdefault("streamed", next(self._streams))
         done = self.call(kind, dataset.name, *arguments, dataset=dataset.name, units=list(units), **details)
         if done["status"] == 0:
             self.shared.versions.append(version_of(done))

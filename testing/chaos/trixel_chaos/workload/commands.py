@@ -34,7 +34,6 @@ class Federation:
     token: str
     urls: list[str]
     sites: dict[str, list[str]]
-    loader_token: str = ""
     operator_token: str = ""
 
     def meet(self, nodes):
@@ -61,8 +60,7 @@ class Commands:
         """Returns the record. `kind` is the command's name, and paths are relative to the history's folder.
 
         Details are recorded too. `bad` marks input that must be refused; `kill_after` kills the client; a
-        `local` command takes no timeout; a job may be queued `behind` so many others; a `streamed` write is made
-        without the loader's token.
+        `local` command takes no timeout; a job may be queued `behind` so many others.
         """
         timeout = [] if details.get("local") else ["--timeout", f"{route.timeout}s"]
         arguments = [*kind.split(), *map(str, arguments), *timeout, "--json"]
@@ -72,10 +70,8 @@ class Commands:
 
     def execute(self, command):
         kill_after = command.get("kill_after")
-        loader_token = "" if command.get("streamed") else self.federation.loader_token
         tokens = {
             "TRIXEL_TOKEN": self.federation.token,
-            "TRIXEL_LOADER_TOKEN": loader_token,
             "TRIXEL_OPERATOR_TOKEN": self.federation.operator_token,
         }
         process = subprocess.Popen(

@@ -10,8 +10,6 @@ from .latency import ROUND_TRIPS_MS
 
 NODES_PER_SITE = 3
 LINK_MBIT = 1000
-# Without a loader's token, the client streams plain cells, and its node cuts them.
-WAYS = {"cut": {}, "streamed": {"TRIXEL_LOADER_TOKEN": ""}}
 SMALL_NODES = (
     *("--sites", 3, "--nodes-per-site", NODES_PER_SITE, "--processors", 1, "--no-compaction", "--splitting", "off"),
     *("--round-trip-ms", ",".join(map(str, ROUND_TRIPS_MS)), "--wan-mbit", LINK_MBIT, "--wan-queue-ms", 200),
@@ -19,13 +17,13 @@ SMALL_NODES = (
 
 
 def load(federation, data):
-    """One client at the first site ingests each field both ways, twice. The first round finds the nodes cold."""
+    """One client at the first site ingests each field twice. The first round finds the nodes cold."""
     say("Timing a bulk load")
     _give_nodes_own_cores(federation)
-    cases = itertools.product(("cold", "warm"), (DENSE, RAIN), WAYS)
+    cases = itertools.product(("cold", "warm"), (DENSE, RAIN))
     return {
-        f"{field.name}, {way}, {state}": _ingest(federation, data.files(field), f"{field.name}_{way}_{state}", way)
-        for state, field, way in cases
+        f"{field.name}, streamed, {state}": _ingest(federation, data.files(field), f"{field.name}_{state}")
+        for state, field in cases
     }
 
 
@@ -38,11 +36,11 @@ def _give_nodes_own_cores(federation):
                 os.sched_setaffinity(thread.id, {cpus[index % len(cpus)]})
 
 
-def _ingest(federation, files, name, way):
+def _ingest(federation, files, name):
     federation.command("dataset", "create", name, "--like", files[0])
     nodes = federation.processes()
     before = [processor_time([node]) for node in nodes]
-    seconds, client_seconds = federation.command("ingest", name, *files, **WAYS[way])
+    seconds, client_seconds = federation.command("ingest", name, *files)
     spent = [processor_time([node]) - earlier for node, earlier in zip(nodes, before, strict=True)]
     with federation.client() as client:
         megabytes = client.ask(describe=name)["bytes"] / 1e6

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -65,7 +64,6 @@ final class FailoverNodes implements AutoCloseable {
     private final Map<Integer, NodeConnection> connections = new ConcurrentHashMap<>();
     private final ReentrantLock choosing = new ReentrantLock();
     private final Stopwatch sinceChosen = new Stopwatch();
-    private final ParcelRoundRobin parcelRoundRobin;
     private final AtomicLong seenVersion = new AtomicLong();
     private volatile double currentStretch = 1;
     private int current;
@@ -77,8 +75,6 @@ final class FailoverNodes implements AutoCloseable {
     FailoverNodes(List<String> urls, Dialer dialer) {
         this.urls = urls.stream().map(FailoverNodes::parse).toList();
         this.dialer = dialer;
-        this.parcelRoundRobin =
-                new ParcelRoundRobin(urls.size(), node -> connection(node).ping());
     }
 
     private static URI parse(String text) {
@@ -140,36 +136,6 @@ final class FailoverNodes implements AutoCloseable {
     /** Notes a version that a node has reported, for the {@code seen_version} of later writes. */
     void noteVersion(long version) {
         seenVersion.accumulateAndGet(version, Math::max);
-    }
-
-    /**
-     * As {@link #call}, but the first try may go to another node of the site, chosen by the {@link ParcelRoundRobin}.
-     */
-    <Q, R> R callRoundRobin(MethodDescriptor<Q, R> method, LongFunction<Q> request, Duration timeout) {
-        OptionalInt neighbour = nextNeighbour();
-        if (neighbour.isPresent()) {
-            try {
-                List<R> replies = new ArrayList<>();
-                connection(neighbour.getAsInt()).stream(
-                        method, request.apply(millisForTry(new IdleTimeout(timeout))), replies::add);
-                return replies.getLast();
-            } catch (TrixelException e) {
-                if (!mayDifferElsewhere(e.code())) {
-                    throw e;
-                }
-                parcelRoundRobin.failed(neighbour.getAsInt());
-            }
-        }
-        return call(method, request, timeout);
-    }
-
-    private OptionalInt nextNeighbour() {
-        choosing.lock();
-        try {
-            return currentAnswers ? parcelRoundRobin.next(current, currentSite) : OptionalInt.empty();
-        } finally {
-            choosing.unlock();
-        }
     }
 
     /**

@@ -11,7 +11,7 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.DatasetList;
 
 /**
- * The client's retry loop for one ingest. Each attempt, a {@link StreamedIngest} or a {@link LoaderIngest}, sends all
+ * The client's retry loop for one ingest. Each attempt, a {@link StreamedIngest}, sends all
  * the files and commits; one that the catalog refuses as stale is followed by another.
  *
  * <p>The first attempt is optimistic: it uses the coordinator's possibly stale definition of the dataset, since
@@ -27,7 +27,7 @@ record IngestAttempts(Describer describer, Attempt attempt) {
         DatasetList describe(boolean mayBeStale);
     }
 
-    /** Sends the files and commits them: as a {@link StreamedIngest}, or as a {@link LoaderIngest}. */
+    /** Sends the files and commits them. */
     interface Attempt {
         /** @param checkpoint to be run now and then; it throws if the description has turned out to be stale */
         IngestReport run(DatasetList description, Runnable checkpoint);

@@ -18,7 +18,7 @@ import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.IngestRequest;
 
 /**
- * An ordinary client's attempt at an ingest: it streams plain cells to a coordinator, which cuts them into pieces,
+ * A client's attempt at an ingest: it streams plain cells to a coordinator, which cuts them into pieces,
  * replicates those and commits. If that node fails, all cells are sent again to another, which first settles whether
  * the earlier attempt committed; so the ingest takes effect once.
  */

@@ -62,38 +62,26 @@ public final class TrixelClient implements AutoCloseable {
     private final FailoverNodes nodes;
     private final Duration timeout;
     private final String user;
-    private final boolean isLoader;
 
     /** @param timeout how long any request may wait without progress */
     public TrixelClient(List<String> urls, ClientTokens tokens, Duration timeout) {
-        this(
-                urls,
-                new ClientDialer(TlsContexts.forClient(tokens)),
-                timeout,
-                tokens.loaderToken().isPresent());
+        this(urls, new ClientDialer(TlsContexts.forClient(tokens)), timeout);
     }
 
-    /** For a dialer whose connections may make a loader's calls. */
     public TrixelClient(List<String> urls, Dialer dialer, Duration timeout) {
-        this(urls, dialer, timeout, /* isLoader= */ true);
-    }
-
-    /** @param isLoader whether it cuts its ingests itself, rather than streaming them */
-    public TrixelClient(List<String> urls, Dialer dialer, Duration timeout, boolean isLoader) {
-        this(new FailoverNodes(urls, dialer), timeout, "", isLoader);
+        this(new FailoverNodes(urls, dialer), timeout, "");
         checkArgument(!urls.isEmpty(), "A client needs at least one node");
     }
 
-    private TrixelClient(FailoverNodes nodes, Duration timeout, String user, boolean isLoader) {
+    private TrixelClient(FailoverNodes nodes, Duration timeout, String user) {
         this.nodes = nodes;
         this.timeout = timeout;
         this.user = user;
-        this.isLoader = isLoader;
     }
 
     /** The same connections, for jobs that count against this user's share. Closing either client closes both. */
     public TrixelClient forUser(String name) {
-        return new TrixelClient(nodes, timeout, name, isLoader);
+        return new TrixelClient(nodes, timeout, name);
     }
 
     /** From {@code TRIXEL_URL} and the {@link ClientTokens}, for {@code TRIXEL_USER} or else whoever is logged in. */
@@ -110,11 +98,6 @@ public final class TrixelClient implements AutoCloseable {
         }
         return new TrixelClient(urls, ClientTokens.fromEnvironment(System.getenv()), timeout)
                 .forUser(System.getenv().getOrDefault("TRIXEL_USER", System.getProperty("user.name")));
-    }
-
-    /** Whether it has a loader's token, and so may cut pieces itself. Only the nodes know if the token is right. */
-    public boolean isLoader() {
-        return isLoader;
     }
 
     /** Whether every listed node answers now. Takes a few seconds at most. */
@@ -286,15 +269,12 @@ public final class TrixelClient implements AutoCloseable {
     }
 
     /**
-     * Stores the files' cells as one version, wholly or not at all. A loader cuts them itself; any other client streams
-     * them to a node.
+     * Stores the files' cells as one version, wholly or not at all. They are streamed to a node, which cuts them.
      *
      * @param files each opens one file for the given dataset; they are opened one at a time, and maybe more than once
      */
     public IngestReport ingest(String dataset, List<Function<Dataset, CellSource>> files, ProgressListener progress) {
-        IngestAttempts.Attempt attempt = isLoader
-                ? new LoaderIngest(nodes, timeout, files, progress)
-                : new StreamedIngest(nodes, timeout, user, files, progress);
+        IngestAttempts.Attempt attempt = new StreamedIngest(nodes, timeout, user, files, progress);
         return new IngestAttempts(mayBeStale -> describeOne(dataset, mayBeStale), attempt).run();
     }
 

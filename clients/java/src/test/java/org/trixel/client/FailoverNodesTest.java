@@ -4,14 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -22,8 +17,6 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Pong;
-import org.trixel.protocol.v1.Receipts;
-import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.protocol.v1.SubmitRequest;
 
 class FailoverNodesTest {
@@ -93,37 +86,6 @@ class FailoverNodesTest {
             nodes.withFailover(new IdleTimeout(Duration.ofSeconds(2)), _ -> tries.incrementAndGet());
         }
         assertThat(tries).hasValue(1);
-    }
-
-    @Test
-    void aLongIngestsParcelsGoToNeighboursButNeverFarAndAreNotLostWithOne() {
-        Set<String> dead = ConcurrentHashMap.newKeySet();
-        Dialer dialer = (host, _) -> new ScriptedChannel(request -> {
-            if (dead.contains(host)) {
-                throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
-            }
-            return request instanceof Empty
-                    ? Pong.newBuilder()
-                            .setReady(true)
-                            .setSite(host.substring(0, 1))
-                            .build()
-                    : Receipts.newBuilder().addFullNodes(host).build();
-        });
-        try (FailoverNodes nodes = new FailoverNodes(List.of("a1:1", "a2:1", "b1:1", "b2:1", "a3:1"), dialer)) {
-            Supplier<String> entry = () -> nodes.callRoundRobin(
-                            ClientsGrpc.getReplicateMethod(),
-                            _ -> ReplicateRequest.getDefaultInstance(),
-                            Duration.ofMinutes(1))
-                    .getFullNodes(0);
-            Set<String> used = new HashSet<>();
-            for (IdleTimeout idleTimeout = new IdleTimeout(Duration.ofSeconds(30));
-                    used.size() < 3 && !idleTimeout.isOver(); ) {
-                used.add(entry.get());
-            }
-            assertThat(used).containsExactlyInAnyOrder("a1", "a2", "a3");
-            dead.add("a2");
-            assertThat(Stream.generate(entry).limit(100)).containsOnly("a1", "a3");
-        }
     }
 
     /** On a busy federation a large job waits minutes for its turn, and may outlive several coordinators. */

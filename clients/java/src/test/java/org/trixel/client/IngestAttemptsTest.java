@@ -17,25 +17,23 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.DatasetWire;
-import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.v1.CommitRequest;
-import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.DescribeRequest;
-import org.trixel.protocol.v1.Empty;
-import org.trixel.protocol.v1.IngestManifest;
-import org.trixel.protocol.v1.LeaseRequest;
+import org.trixel.protocol.v1.IngestReply;
+import org.trixel.protocol.v1.IngestRequest;
 import org.trixel.protocol.v1.Pong;
-import org.trixel.protocol.v1.Receipts;
-import org.trixel.protocol.v1.ReplicateRequest;
 
 /** The coordinator's view of the dataset may be behind the catalog's. */
 @Timeout(60)
 class IngestAttemptsTest {
     private static final Dataset FIRST = new Dataset("track", SCHEMA, Halo.NONE, Map.of());
 
-    private final List<IngestManifest> committed = new ArrayList<>();
+    private final List<Dataset> committed = new ArrayList<>();
     private Dataset known = FIRST;
+
+    /** The dataset as the node cuts the cells for it. */
+    private Dataset cutFor = FIRST;
+
     private volatile Dataset current = FIRST;
     private volatile Dataset atCommit = FIRST;
     private volatile CountDownLatch catalogAnswers = new CountDownLatch(0);
@@ -51,16 +49,14 @@ class IngestAttemptsTest {
         Halo wider = new Halo(5_000_000, 0);
         current = atCommit = new Dataset("track", SCHEMA, wider, Map.of());
         ingest();
-        assertThat(committed).extracting(IngestManifest::getHalo).containsExactly(ModelWire.encode(wider));
+        assertThat(committed).extracting(Dataset::ingestHalo).containsExactly(wider);
     }
 
     @Test
     void aDatasetThatWasMadeAnewElsewhereIsUsed() {
         current = atCommit = madeAnew();
         ingest();
-        assertThat(committed)
-                .extracting(IngestManifest::getDataset)
-                .containsExactly(current.id().toString());
+        assertThat(committed).extracting(Dataset::id).containsExactly(current.id());
     }
 
     @Test
@@ -90,9 +86,7 @@ class IngestAttemptsTest {
         return switch (request) {
             case DescribeRequest describe when describe.getMayBeStale() -> describe(known);
             case DescribeRequest _ -> describeCurrent();
-            case ReplicateRequest _ -> Receipts.getDefaultInstance();
-            case CommitRequest commit -> commit(commit.getManifest());
-            case LeaseRequest _ -> Empty.getDefaultInstance();
+            case IngestRequest step -> answerStep(step);
             default -> Pong.newBuilder().setReady(true).build();
         };
     }
@@ -106,14 +100,36 @@ class IngestAttemptsTest {
         return describe(current);
     }
 
-    private Committed commit(IngestManifest manifest) {
-        if (!manifest.getDataset().equals(atCommit.id().toString())) {
+    private Object answerStep(IngestRequest step) {
+        IngestReply.Builder reply = IngestReply.newBuilder();
+        return switch (step.getStepCase()) {
+            case START -> {
+                cutFor = step.getStart().getGeneration() == known.generation() ? known : current;
+                yield reply.setAccepted(IngestReply.Accepted.getDefaultInstance())
+                        .build();
+            }
+            case SOURCE -> {
+                if (!DatasetWire.decodeSchema(step.getSource().getSchema()).equals(cutFor.schema())) {
+                    throw new TrixelException(ErrorCode.SCHEMA_MISMATCH, "It has other units.");
+                }
+                yield ScriptedChannel.NO_REPLY;
+            }
+            case END -> reply.setStaged(IngestReply.Staged.getDefaultInstance()).build();
+            case COMMIT -> reply.setCommitted(commit()).build();
+            case SLAB, STEP_NOT_SET -> ScriptedChannel.NO_REPLY;
+        };
+    }
+
+    /** A commit brings the node's view up to date. */
+    private IngestReply.Committed commit() {
+        known = atCommit;
+        if (!cutFor.id().equals(atCommit.id())) {
             throw new TrixelException(ErrorCode.UNKNOWN_DATASET, "It was dropped.");
         }
-        if (!ModelWire.decode(manifest.getHalo()).covers(atCommit.ingestHalo())) {
+        if (!cutFor.ingestHalo().covers(atCommit.ingestHalo())) {
             throw new TrixelException(ErrorCode.STALE_INGEST, "The halo has grown.");
         }
-        committed.add(manifest);
-        return Committed.newBuilder().setVersion(committed.size()).build();
+        committed.add(cutFor);
+        return IngestReply.Committed.newBuilder().setVersion(committed.size()).build();
     }
 }

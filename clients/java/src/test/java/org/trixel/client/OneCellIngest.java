@@ -19,7 +19,7 @@ import org.trixel.protocol.v1.DatasetDescription;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.testing.fixtures.ArraySource;
 
-/** A loader's ingest of a single cell into the dataset {@code track}, at a node whose answers the test gives. */
+/** An ingest of a single cell into the dataset {@code track}, at a node whose answers the test gives. */
 final class OneCellIngest {
     static final Schema SCHEMA = schemaIn("K");
 
@@ -49,8 +49,6 @@ final class OneCellIngest {
     static DatasetList describe(Dataset dataset) {
         return DatasetList.newBuilder()
                 .addDatasets(DatasetDescription.newBuilder().setDataset(DatasetWire.encode(dataset)))
-                .setBucketMillis(Calendar.DAY_MILLIS)
-                .setRenewalMillis(Calendar.DAY_MILLIS)
                 .build();
     }
 }

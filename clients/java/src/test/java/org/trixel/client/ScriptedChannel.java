@@ -19,6 +19,9 @@ final class ScriptedChannel extends Dialer.CloseableChannel {
     /** An answer after which the call stays open. */
     record NoEnd(Object reply) {}
 
+    /** The answer to a message of a stream that gets none. */
+    static final Object NO_REPLY = new Object();
+
     private final Function<Object, Object> answers;
 
     ScriptedChannel(Function<Object, Object> answers) {
@@ -27,7 +30,7 @@ final class ScriptedChannel extends Dialer.CloseableChannel {
 
     @Override
     public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-        return new ScriptedCall<>();
+        return new ScriptedCall<>(!method.getType().clientSendsOneMessage());
     }
 
     @Override
@@ -39,7 +42,12 @@ final class ScriptedChannel extends Dialer.CloseableChannel {
     public void close() {}
 
     private final class ScriptedCall<Q, R> extends ClientCall<Q, R> {
+        private final boolean isStream;
         private @Nullable Listener<R> listener;
+
+        ScriptedCall(boolean isStream) {
+            this.isStream = isStream;
+        }
 
         @Override
         public void start(Listener<R> listener, Metadata headers) {
@@ -56,8 +64,12 @@ final class ScriptedChannel extends Dialer.CloseableChannel {
                     caller.onMessage((R) reply);
                     return;
                 }
-                caller.onMessage((R) answer);
-                caller.onClose(Status.OK, new Metadata());
+                if (!answer.equals(NO_REPLY)) {
+                    caller.onMessage((R) answer);
+                }
+                if (!isStream) {
+                    caller.onClose(Status.OK, new Metadata());
+                }
             } catch (TrixelException e) {
                 StatusRuntimeException failure = RpcFailures.encode(e);
                 caller.onClose(failure.getStatus(), failure.getTrailers());

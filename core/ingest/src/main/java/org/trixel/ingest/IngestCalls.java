@@ -2,24 +2,28 @@ package org.trixel.ingest;
 
 import java.time.Duration;
 import java.util.UUID;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.piece.cut.Batch;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
 
 /**
- * The calls that an {@link IngestPipeline} makes to the federation. A bulk loader implements them as RPCs of
- * {@code client.proto}; a node that cuts a streamed ingest calls its own services directly. Each is safe to repeat.
+ * The calls that an {@link IngestPipeline} makes to the rest of its node. Each is safe to repeat.
  * Implementations are thread-safe.
  */
 public interface IngestCalls {
+    /** Returns only if the batch's pieces are valid, and are what it says of them. */
+    void verify(Dataset dataset, Batch batch);
+
     /** Stores a parcel of pieces, and returns once the copy rule is met for each. */
     Receipts replicate(ReplicateRequest request);
 
     /** Renews the ingest's lease, so that its uncommitted pieces are not swept. */
     void renew(UUID ingest, Duration timeout);
 
-    /** Aborts the ingest, unless it has committed. The RPC is named {@code Abandon}. */
+    /** Aborts the ingest, unless it has committed. */
     void abort(UUID ingest, Duration timeout);
 
     /**

@@ -43,12 +43,11 @@ import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.protocol.v1.TileSetProto;
 
 /**
- * One attempt at an ingest, from cells to commit. It runs on the coordinator for a streamed ingest, and in the client
- * for a bulk loader. The caller drives it in three steps:
+ * One attempt at an ingest, from cells to commit. It runs on the coordinator. The caller drives it in three steps:
  *
  * <ol>
  *   <li>{@link #add} each source. A {@link PieceCutter} cuts the cells into batches, each with one piece for every tile
- *       that it touches. While the next batch is cut, the previous batch's pieces are packed into parcels of a few
+ *       that it touches. Each batch is verified. While the next batch is cut, the previous batch's pieces are packed into parcels of a few
  *       megabytes and replicated in parallel.
  *   <li>{@link #finish}, which returns when every piece has its copies.
  *   <li>{@link #commit}, which sends the catalog a manifest of the units, tiles and receipts, and so makes all the
@@ -81,7 +80,6 @@ public final class IngestPipeline implements AutoCloseable {
 
     private final IngestLease lease;
     private final PieceCutter cutter;
-    private final Listener listener;
     private final long maxManifestBytes;
     private final AtomicLong manifestBytes = new AtomicLong();
 
@@ -102,20 +100,10 @@ public final class IngestPipeline implements AutoCloseable {
             Duration renewalPeriod,
             Duration timeout) {}
 
-    /** Is told of an attempt's progress. */
-    public interface Listener {
-        /** Called on the thread that cuts, before each batch is sent. It may throw, to end the attempt. */
-        default void beforeBatch() {}
-
-        /** About this many more cells have all their copies. Called on any thread. */
-        void stored(double cells);
-    }
-
-    public IngestPipeline(IngestCalls calls, Dataset dataset, Tiling tiling, Settings settings, Listener listener) {
+    public IngestPipeline(IngestCalls calls, Dataset dataset, Tiling tiling, Settings settings) {
         this.calls = calls;
         this.dataset = dataset;
         this.timeout = settings.timeout();
-        this.listener = listener;
         this.maxManifestBytes = settings.maxManifestBytes();
         this.cutter = new PieceCutter(dataset, tiling, settings.batchBytes(), settings.cutterLimits(), this::send);
         this.senders = new TaskGroup(settings.parcelsInFlight());
@@ -188,20 +176,18 @@ public final class IngestPipeline implements AutoCloseable {
     }
 
     private void send(Batch batch) {
-        listener.beforeBatch();
         checkState(batch.number() == batches.size(), "Batches must come in order");
+        calls.verify(dataset, batch);
         lease.beforeSending();
         SentBatch sent = new SentBatch(batch);
         batches.add(sent);
         Queue<Parcel> parcels = parcelsOf(batch);
         AtomicInteger parcelsLeft = new AtomicInteger(parcels.size());
-        double cellsPerByte = (double) batch.cells() / sent.description.getBytes();
         dispatcher.start(() -> {
             while (!parcels.isEmpty()) {
                 Parcel parcel = parcels.remove();
                 senders.start(() -> {
                     sent.add(replicate(parcel));
-                    listener.stored(cellsPerByte * bytesOf(parcel));
                     if (parcelsLeft.decrementAndGet() == 0) {
                         countInManifest(sent.manifest().getSerializedSize());
                     }
@@ -245,12 +231,6 @@ public final class IngestPipeline implements AutoCloseable {
                         .setHalo(ModelWire.encode(dataset.ingestHalo())))
                 .setTimeoutMillis(timeout.toMillis())
                 .build());
-    }
-
-    private static long bytesOf(Parcel parcel) {
-        return parcel.getPiecesList().stream()
-                .mapToLong(piece -> piece.getPiece().size())
-                .sum();
     }
 
     private IngestManifest manifest(List<IngestUnit> units) {

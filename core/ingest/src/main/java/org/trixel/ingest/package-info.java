@@ -1,5 +1,5 @@
 /**
- * The loop of an ingest, which a node and a bulk loader share: cut the cells into pieces, replicate those, and commit.
+ * The loop of an ingest on its coordinator: cut the cells into pieces, verify and replicate those, and commit.
  * Start with {@link org.trixel.ingest.IngestPipeline}, which reaches the federation only through
  * {@link org.trixel.ingest.IngestCalls}.
  */

@@ -58,11 +58,6 @@ public final class Piece {
                                 || StoredGridPatch.extentOf(cells, grid).overlaps(places)));
     }
 
-    /** The most bytes of header that opening the piece would read, even if it is corrupt. */
-    public static int maxHeaderBytes(PieceBytes bytes) {
-        return PieceHeader.statedLength(bytes);
-    }
-
     /** False if {@link #openWithin} has left patches out. */
     public boolean isWhole() {
         return header.isWhole();

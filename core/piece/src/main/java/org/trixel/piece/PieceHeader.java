@@ -120,15 +120,6 @@ record PieceHeader(
         }
     }
 
-    /** The length that the prefix gives, unchecked, but never more than the piece's. */
-    static int statedLength(PieceBytes bytes) {
-        if (bytes.length() < PREFIX_BYTES) {
-            return 0;
-        }
-        byte[] field = bytes.read(2 * Integer.BYTES, Integer.BYTES);
-        return Math.clamp(new ByteReader(field, 0, field.length).readInt(), 0, bytes.length());
-    }
-
     private static byte[] readBody(PieceBytes bytes, ByteReader prefix, int maxBytes) {
         int version = prefix.readInt();
         if (version != VERSION) {

@@ -70,7 +70,7 @@ class PieceFuzzTest {
                     .verify(as.tile(), PieceBytes.of(bytes));
             return true;
         } catch (TrixelException e) {
-            assertThat(e.code()).isEqualTo(ErrorCode.BAD_PIECE);
+            assertThat(e.code()).isEqualTo(ErrorCode.INTERNAL);
             return false;
         }
     }

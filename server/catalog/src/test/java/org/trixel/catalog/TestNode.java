@@ -148,10 +148,7 @@ final class TestNode implements AutoCloseable {
 
     private static NodeCredentials credentialsIn(Path folder, String name) {
         return new NodeCredentials(
-                folder.resolve("authority.pem"),
-                folder.resolve(name + ".pem"),
-                folder.resolve(name + ".key"),
-                folder.resolve("seal.key"));
+                folder.resolve("authority.pem"), folder.resolve(name + ".pem"), folder.resolve(name + ".key"));
     }
 
     static Dialer.CloseableChannel connect(Member member, NodeCredentials credentials) throws IOException {

@@ -28,7 +28,6 @@ import org.trixel.node.wan.WanScheduler;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.security.PrivateFolders;
-import org.trixel.protocol.security.SealKey;
 import org.trixel.protocol.security.TlsContexts;
 
 /**
@@ -98,7 +97,6 @@ public final class Node implements AutoCloseable {
                 catalog,
                 store,
                 new ChunkResultCache(dir.resolve("results"), store::hasRoom),
-                SealKey.read(config.credentials().sealKey()),
                 guard,
                 heap,
                 routes));

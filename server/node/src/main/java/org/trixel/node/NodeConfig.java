@@ -1,5 +1,6 @@
 package org.trixel.node;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -60,7 +61,8 @@ public record NodeConfig(
             .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
             .build();
 
-    /** The file's own shape. Its paths may be relative to its folder. */
+    /** The file's own shape. Its paths may be relative to its folder. Older files have two keys for bulk loaders. */
+    @JsonIgnoreProperties({"seal_key", "loader_token_sha256"})
     record File(
             String name,
             String dir,
@@ -68,9 +70,7 @@ public record NodeConfig(
             String authority,
             String certificate,
             String key,
-            String sealKey,
             String tokenSha256,
-            String loaderTokenSha256,
             @Nullable String operatorTokenSha256,
             @Nullable Integer tileLevel,
             @Nullable String bucket,
@@ -177,11 +177,9 @@ public record NodeConfig(
                 new NodeCredentials(
                         folder.resolve(required("authority", file.authority())),
                         folder.resolve(required("certificate", file.certificate())),
-                        folder.resolve(required("key", file.key())),
-                        folder.resolve(required("seal_key", file.sealKey()))),
+                        folder.resolve(required("key", file.key()))),
                 new TokenHashes(
                         required("token_sha256", file.tokenSha256()),
-                        required("loader_token_sha256", file.loaderTokenSha256()),
                         Objects.requireNonNullElse(file.operatorTokenSha256(), "")),
                 new JobLimits(
                         Objects.requireNonNullElse(file.maxResultBytes(), JobLimits.DEFAULT.resultBytes()),
@@ -204,9 +202,7 @@ public record NodeConfig(
                         credentials.authority().toString(),
                         credentials.certificate().toString(),
                         credentials.key().toString(),
-                        credentials.sealKey().toString(),
                         tokens.token(),
-                        tokens.loaderToken(),
                         tokens.operatorToken(),
                         members.initialMembers().tiling().level(),
                         Durations.format(members.initialMembers().tiling().bucketMillis()),

@@ -15,7 +15,6 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
-import org.trixel.protocol.security.SealKey;
 
 /**
  * Builds the parts of a node that do its work: data access, maintenance, queries, ingests and administration. Each
@@ -34,7 +33,6 @@ public final class NodeServices implements AutoCloseable {
             Catalog catalog,
             PieceStore store,
             ChunkResultCache results,
-            SealKey sealKey,
             CrashGuard guard,
             ParentBudget heap,
             RpcRoutes routes) {
@@ -45,7 +43,7 @@ public final class NodeServices implements AutoCloseable {
         data.route(routes);
         maintenance.route(routes);
         queries.route(routes, guard);
-        new IngestServices(network, catalog, cpu, heap, data, sealKey, maintenance.leaseRenewalPeriod()).route(routes);
+        new IngestServices(network, catalog, cpu, heap, data, maintenance.leaseRenewalPeriod()).route(routes);
         new AdminServices(network, catalog, cpu, data, maintenance).route(routes);
     }
 

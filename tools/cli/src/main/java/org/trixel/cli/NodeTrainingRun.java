@@ -1,11 +1,8 @@
 package org.trixel.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.trixel.client.JobText;
@@ -18,14 +15,13 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.TaskGroup;
-import org.trixel.protocol.security.ClientTokens;
 import org.trixel.synthetic.ArchiveSpec;
 import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.synthetic.SyntheticProduct;
 
 /**
- * The part of the {@link TrainingRun} that takes the nodes through the rest of their work, on synthetic data: ingests
- * cut by the client and by the coordinator, the common kinds of join, compaction, a halo widening, a tile split and a
+ * The part of the {@link TrainingRun} that takes the nodes through the rest of their work, on synthetic data: ingests,
+ * the common kinds of join, compaction, a halo widening, a tile split and a
  * drain. Without it, every node would load and link that code itself, and first run it with profiling counters (see
  * {@code journal/node-warm-up.md}).
  */
@@ -54,17 +50,16 @@ final class NodeTrainingRun {
     }
 
     void perform() {
-        try (TrixelClient loader = cluster.client(cluster.nodes(), TIMEOUT);
-                TrixelClient streamer = streamingClient()) {
+        try (TrixelClient client = cluster.client(cluster.nodes(), TIMEOUT)) {
             commands.trixel("compaction", "--quiet", "0s");
             TaskGroup.forEach(List.of(archive.cloud(), archive.temperature(), archive.imager()), product -> {
-                loader.createDataset(product.dataset());
-                ingestHour(product, 0, loader);
-                ingestHour(product, 1, streamer);
-                ingestHour(product, 0, streamer);
+                client.createDataset(product.dataset());
+                ingestHour(product, 0, client);
+                ingestHour(product, 1, client);
+                ingestHour(product, 0, client);
             });
-            runJobs(loader);
-            loader.deleteSteps(archive.cloud().name(), hour(archive.cloud(), 1));
+            runJobs(client);
+            client.deleteSteps(archive.cloud().name(), hour(archive.cloud(), 1));
             commands.trixel("split", "--at", "10,10", "--time", "2015-01-01T00:00");
             commands.trixel(
                     "member", "drain", "--no-wait", cluster.nodes().getLast().name());
@@ -78,14 +73,6 @@ final class NodeTrainingRun {
                 .<Function<Dataset, CellSource>>map(file -> _ -> file)
                 .toList();
         client.ingest(product.name(), openers, ProgressListener.NONE);
-    }
-
-    private TrixelClient streamingClient() {
-        Map<String, String> environment = cluster.environment(cluster.nodes());
-        return new TrixelClient(
-                List.of(requireNonNull(environment.get("TRIXEL_URL")).split(",")),
-                ClientTokens.of(ClientTokens.fromEnvironment(environment).token()),
-                TIMEOUT);
     }
 
     private static TimeRange hour(SyntheticProduct product, int index) {

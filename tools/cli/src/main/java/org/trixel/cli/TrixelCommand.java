@@ -60,7 +60,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "  TRIXEL_URL    Nodes, comma-separated. `cluster env` prints this and the tokens.",
             "  TRIXEL_USER   Whose share of the federation jobs use (default: your login name).",
             "  TRIXEL_TOKEN  The federation's token.",
-            "  TRIXEL_LOADER_TOKEN  A bulk loader's second token, to cut pieces in the client.",
             "  TRIXEL_OPERATOR_TOKEN  An operator's, to change members or settings, split or drop.",
             "  TRIXEL_HEAP   This command's heap (default: 1g).",
             "  TRIXEL_LOG    Logs to standard error at this level: warn, info or debug.",

@@ -94,10 +94,6 @@ record ClusterFolder(Path root) {
         return secrets().resolve("token");
     }
 
-    Path loaderTokenFile() {
-        return secrets().resolve("loader-token");
-    }
-
     Path operatorTokenFile() {
         return secrets().resolve("operator-token");
     }
@@ -130,7 +126,6 @@ record ClusterFolder(Path root) {
     ClientTokens tokens() {
         return new ClientTokens(
                 readToken(tokenFile()),
-                Optional.of(readToken(loaderTokenFile())),
                 // A cluster from before there was an operator's token has none.
                 Optional.of(operatorTokenFile()).filter(Files::exists).map(ClusterFolder::readToken));
     }

@@ -38,9 +38,7 @@ final class ClusterSetup {
         var authority = new CertificateAuthority();
         authority.saveTo(folder.secrets());
         TokenHashes tokens = TokenHashes.of(
-                writeNewToken(authority, folder.tokenFile()),
-                writeNewToken(authority, folder.loaderTokenFile()),
-                writeNewToken(authority, folder.operatorTokenFile()));
+                writeNewToken(authority, folder.tokenFile()), writeNewToken(authority, folder.operatorTokenFile()));
 
         // Asking for a small cluster is how its nodes are told that they may start.
         boolean allowSmall = !CopyRule.of(federation).isFullSize();

@@ -39,8 +39,6 @@ import org.trixel.protocol.security.TokenHashes;
  */
 public record Deployment(Federation federation, Path data, RetentionPolicy retention, boolean allowSmall) {
     /** Apart from the sites' files, which every user gets. No site has a dot in its name. */
-    public static final String LOADER_ENVIRONMENT = "loader.token.env";
-
     public static final String OPERATOR_ENVIRONMENT = "operator.token.env";
 
     private static final String CONFIG = "node.yaml";
@@ -92,21 +90,15 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             CertificateAuthority authority = new CertificateAuthority();
             authority.saveTo(folder);
             AccessToken token = authority.newToken();
-            AccessToken loaderToken = authority.newToken();
             AccessToken operatorToken = authority.newToken();
             for (Member member : federation.members()) {
-                writeNode(
-                        member,
-                        authority,
-                        TokenHashes.of(token, loaderToken, operatorToken),
-                        folder.resolve(member.name()));
+                writeNode(member, authority, TokenHashes.of(token, operatorToken), folder.resolve(member.name()));
             }
             BootstrapPermit.beside(folder.resolve(
                                     InitialVoters.bootstrapNode(federation).name())
                             .resolve(CONFIG))
                     .issue();
             writeEnvironments(folder, federation.members(), token);
-            writeExport(folder.resolve(LOADER_ENVIRONMENT), ClientTokens.LOADER_VARIABLE, loaderToken);
             writeExport(folder.resolve(OPERATOR_ENVIRONMENT), ClientTokens.OPERATOR_VARIABLE, operatorToken);
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot write to %s: %s", folder, e).causedBy(e);
@@ -163,8 +155,7 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
         return new NodeCredentials(
                 issued.authority().getFileName(),
                 issued.certificate().getFileName(),
-                issued.key().getFileName(),
-                issued.sealKey().getFileName());
+                issued.key().getFileName());
     }
 
     private static AccessToken readToken(Path environment) throws IOException {

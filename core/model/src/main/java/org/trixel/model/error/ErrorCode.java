@@ -9,10 +9,8 @@ public enum ErrorCode {
     BAD_FILE(ErrorKind.BAD_INPUT),
     BAD_JOB(ErrorKind.BAD_INPUT),
     BAD_TOKEN(ErrorKind.UNAUTHENTICATED),
-    /** A loader sent a piece that is malformed, claims what is not so, or differs from one that it sent before. */
+    /** A holder was sent a piece that differs from the one that has its key, or whose ingest has committed. */
     BAD_PIECE(ErrorKind.BAD_INPUT),
-    /** A loader's commit does not match the pieces that nodes verified and stored for it. */
-    BAD_MANIFEST(ErrorKind.BAD_INPUT),
     UNKNOWN_DATASET(ErrorKind.NOT_FOUND),
     UNKNOWN_JOB(ErrorKind.NOT_FOUND),
     UNKNOWN_SNAPSHOT(ErrorKind.NOT_FOUND),

@@ -8,12 +8,11 @@ import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.GridPatch;
 
 /**
  * A cache of which trixel holds the centre of each cell of a rectilinear grid, computed by the same
- * {@link GridTrixelMapper} that ingests use. A node verifies a loader's pieces against it. Every batch asks about the
+ * {@link GridTrixelMapper} that ingests use. A node verifies its new pieces against it. Every batch asks about the
  * same rectangles again, so answers are cached, within one bound on memory for all grids. Thread-safe.
  */
 public final class CellOwners {
@@ -29,7 +28,6 @@ public final class CellOwners {
     private record SizedMap(GridTrixelMapper map, int bytes) {}
 
     private final int level;
-    private final long maxPrefetchedRectangles;
     /** Extents are compared by identity, which spares hashing a whole grid for each piece. */
     private final Cache<GridExtents, SizedMap> maps;
 
@@ -37,7 +35,6 @@ public final class CellOwners {
 
     public CellOwners(int level, long maxBytes) {
         this.level = level;
-        this.maxPrefetchedRectangles = maxBytes / 8 / BYTES_PER_TRIXEL;
         this.rectangles = CacheBuilder.newBuilder()
                 .maximumWeight(maxBytes / 2)
                 .<Rectangle, Map<Trixel, long[]>>weigher((_, owners) -> owners.size() * BYTES_PER_TRIXEL)
@@ -56,21 +53,6 @@ public final class CellOwners {
         GridTrixelMapper map = mapOf(grid);
         return patch -> ownersIn(new Rectangle(map, patch.firstRow(), patch.firstColumn()))
                 .getOrDefault(trixel, NO_CELLS);
-    }
-
-    /** Fills the cache for a whole grid, unless that would take much of it. Offers a {@link YieldPoint} as it goes. */
-    public void prefetch(RectilinearGrid grid) {
-        long count = (long) Math.ceilDiv(grid.rows(), GridPatch.ROWS) * Math.ceilDiv(grid.columns(), GridPatch.COLUMNS);
-        if (count > maxPrefetchedRectangles) {
-            return;
-        }
-        GridTrixelMapper map = mapOf(grid);
-        for (int row = 0; row < grid.rows(); row += GridPatch.ROWS) {
-            for (int column = 0; column < grid.columns(); column += GridPatch.COLUMNS) {
-                YieldPoint.offer();
-                ownersIn(new Rectangle(map, row, column));
-            }
-        }
     }
 
     private GridTrixelMapper mapOf(RectilinearGrid grid) {

@@ -68,8 +68,8 @@ record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLim
         return new TrixelException(
                 ErrorCode.LIMIT_EXCEEDED,
                 "One row of cells, with its levels and halo, takes more memory than a node gives an ingest. Nothing was"
-                        + " ingested. Use a dataset with fewer --variables or a narrower halo, or ask the operator for"
-                        + " a TRIXEL_LOADER_TOKEN, with which this machine does the work.");
+                        + " ingested. Use a dataset with fewer --variables or a narrower halo, or ask the operator to"
+                        + " give the nodes a larger heap.");
     }
 
     /** The batch's budget goes by float32, which is usual. The {@link CutterLimits} must hold for float64 too. */

@@ -14,8 +14,8 @@ import org.trixel.model.time.TimeRange;
 
 /**
  * Partitions the cells of one ingest by tile, and encodes them as {@link Batch}es of pieces, with the dataset's
- * {@link Dataset#ingestHalo}. This is the first step of an ingest; {@code IngestPipeline} runs it on the coordinator or
- * in a bulk loader, and replicates each batch. Every cell is owned by exactly one piece, and no piece reaches 16 MiB.
+ * {@link Dataset#ingestHalo}. This is the first step of an ingest; {@code IngestPipeline} runs it on the coordinator,
+ * and replicates each batch. Every cell is owned by exactly one piece, and no piece reaches 16 MiB.
  *
  * <p>Not thread-safe, though it works on several cores. Batches are handed over on the calling thread. A source is read
  * by one thread at a time. Once a call has thrown, the ingest must be abandoned.

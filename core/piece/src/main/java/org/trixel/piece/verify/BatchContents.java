@@ -1,5 +1,6 @@
 package org.trixel.piece.verify;
 
+import com.google.common.primitives.Ints;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -20,9 +21,8 @@ import org.trixel.piece.cut.Batch;
 
 /**
  * Adds up the tiles, units, times, cells and bytes that the {@link PieceVerifier} finds in the pieces of one batch.
- * Once it has seen all the pieces, it says the same as their {@link Batch}, so a node need not trust a loader's own
- * description. An addition that contradicts an earlier one, or passes a batch's limits, is refused with
- * {@link ErrorCode#BAD_PIECE}. Not thread-safe.
+ * Once it has seen all the pieces, it says the same as their {@link Batch}. An addition that contradicts an earlier one, or passes a batch's limits, is refused with
+ * {@link ErrorCode#INTERNAL}. Not thread-safe.
  */
 public final class BatchContents {
     private final SortedSet<Tile> tiles = new TreeSet<>();
@@ -101,7 +101,18 @@ public final class BatchContents {
         return largestPiece;
     }
 
+    void checkIsAllOf(Batch batch) {
+        if (cells != batch.cells()) {
+            throw refusal("%d cells in its pieces, of %d that were cut".formatted(cells, batch.cells()));
+        }
+        if (!List.copyOf(units.keySet()).equals(Ints.asList(batch.units()))
+                || !batch.times().equals(times)
+                || !ownedTimes().equals(batch.ownedTimes())) {
+            throw refusal("other units or times in its pieces than were cut");
+        }
+    }
+
     private static TrixelException refusal(String what) {
-        return new TrixelException(ErrorCode.BAD_PIECE, "A batch of the ingest has %s. %s", what, PieceVerifier.REMEDY);
+        return new TrixelException(ErrorCode.INTERNAL, "A batch of the ingest has %s. %s", what, PieceVerifier.REMEDY);
     }
 }

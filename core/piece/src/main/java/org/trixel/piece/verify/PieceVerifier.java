@@ -24,20 +24,19 @@ import org.trixel.piece.cut.CellOwners;
 import org.trixel.piece.cut.PieceCutter;
 
 /**
- * Validates untrusted pieces, which a bulk loader cut outside the federation, against their dataset and their tiles.
- * The node that takes a loader's parcel runs it before any holder stores the pieces, since checksums do not show that a
- * piece is what scans assume.
+ * Validates newly cut pieces against their dataset and their tiles. The coordinator runs it before any holder stores
+ * them, since checksums do not show that a piece is what scans assume.
  *
  * <p>It accepts all that the {@link PieceCutter} makes. It sees one piece at a time, so it cannot know whether a halo
- * is complete, or agrees with the cells that other tiles own. An instance serves one parcel, on one thread. It offers a
+ * is complete, or agrees with the cells that other tiles own. An instance serves one batch, on one thread. It offers a
  * {@link YieldPoint} about every millisecond.
  */
 public final class PieceVerifier {
-    public static final String REMEDY =
-            "Nothing was ingested. Update the loader, or unset TRIXEL_LOADER_TOKEN, so that the node cuts the cells.";
+    static final String REMEDY =
+            "Nothing was ingested. This is a fault of the node that cut the cells: tell the operator.";
 
     /** The most heap that one verifier takes: for a full header, a batch's units, and a window of a file's indexes. */
-    public static final long MAX_HEAP_BYTES = 64 << 20;
+    static final long MAX_HEAP_BYTES = 64 << 20;
 
     /** For the largest blocks, as they are stored and decompressed. */
     private static final long BUFFERS_HEAP_BYTES = 6 << 20;
@@ -48,9 +47,6 @@ public final class PieceVerifier {
     /** For a header's patches, and the units and tiles that are kept of it. */
     private static final int HEAP_BYTES_PER_HEADER_BYTE = 128;
 
-    /** Some ten seconds' work. It is 4,000 times what a loader puts in a parcel. */
-    private static final long MAX_DECODED_BYTES = 16L << 30;
-
     /** What opening a frame costs, however short it is. */
     private static final int FRAME_COST_BYTES = 64;
 
@@ -58,7 +54,7 @@ public final class PieceVerifier {
     private final int layers;
     private final CellOwners owners;
     private final TimeCheck times;
-    private final WorkLimit work;
+    private final WorkMeter work = new WorkMeter();
     private final BatchContents contents = new BatchContents();
     private final BlockBuffer block = new BlockBuffer();
 
@@ -67,25 +63,34 @@ public final class PieceVerifier {
      * @param owners for the tiling's level
      */
     public PieceVerifier(Dataset dataset, Halo halo, Tiling tiling, CellOwners owners) {
-        this(dataset, halo, tiling, owners, new WorkLimit(MAX_DECODED_BYTES));
-    }
-
-    PieceVerifier(Dataset dataset, Halo halo, Tiling tiling, CellOwners owners, WorkLimit work) {
         this.dataset = dataset;
         this.layers = dataset.schema().layerCount();
         this.owners = owners;
-        this.work = work;
         this.times = new TimeCheck(dataset.schema(), halo, tiling, contents);
     }
 
-    /** The most heap that one verifier takes for these pieces, whatever is in them. */
-    public static long maxHeapBytes(Dataset dataset, List<? extends PieceBytes> pieces) {
-        long headerBytes = pieces.stream().mapToLong(Piece::maxHeaderBytes).sum();
+    /** The most heap that one verifier takes for a batch, whose pieces it joins one at a time. */
+    public static long maxHeapBytes(Dataset dataset, Batch batch) {
+        long headerBytes = 0;
+        long largest = 0;
+        for (List<byte[]> parts : batch.parts().values()) {
+            // The first part is the header.
+            headerBytes += parts.getFirst().length;
+            largest = Math.max(
+                    largest, parts.stream().mapToLong(part -> part.length).sum());
+        }
         long window = dataset.schema().geometry() instanceof RectilinearGrid ? 0 : WINDOW_HEAP_BYTES;
-        return Math.min(MAX_HEAP_BYTES, BUFFERS_HEAP_BYTES + window + HEAP_BYTES_PER_HEADER_BYTE * headerBytes);
+        return largest
+                + Math.min(MAX_HEAP_BYTES, BUFFERS_HEAP_BYTES + window + HEAP_BYTES_PER_HEADER_BYTE * headerBytes);
     }
 
-    /** Throws {@link ErrorCode#BAD_PIECE}, after which the verifier is of no more use. */
+    /** Verifies each piece, and that together they hold what the batch will tell the catalog. */
+    public void verify(Batch batch) {
+        batch.pieces().forEach((tile, piece) -> verify(tile, PieceBytes.of(piece)));
+        contents.checkIsAllOf(batch);
+    }
+
+    /** Throws {@link ErrorCode#INTERNAL}, after which the verifier is of no more use. */
     public void verify(Tile tile, PieceBytes bytes) {
         contents.addTile(tile);
         contents.addBytes(bytes.length(), bytes.length());
@@ -98,7 +103,7 @@ public final class PieceVerifier {
                 throw e;
             }
             throw new TrixelException(
-                    ErrorCode.BAD_PIECE,
+                    ErrorCode.INTERNAL,
                     "Dataset '%s' cannot take the piece for %s. %s %s",
                     dataset.name(),
                     tile,

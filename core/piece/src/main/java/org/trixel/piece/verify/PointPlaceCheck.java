@@ -25,7 +25,7 @@ final class PointPlaceCheck implements PlaceCheck {
     private final boolean isSwath;
     private final long cellsInFile;
     private final Tile tile;
-    private final WorkLimit work;
+    private final WorkMeter work;
     private final HtmLocator locator;
     private final PointBuffer points = new PointBuffer();
 
@@ -34,7 +34,7 @@ final class PointPlaceCheck implements PlaceCheck {
 
     private int wordsInUse;
 
-    PointPlaceCheck(Geometry geometry, Tile tile, WorkLimit work) {
+    PointPlaceCheck(Geometry geometry, Tile tile, WorkMeter work) {
         this.isSwath = geometry instanceof Geometry.Swath;
         this.cellsInFile = geometry instanceof Geometry.CurvilinearGrid grid
                 ? (long) grid.rows() * grid.columns()

@@ -1,5 +1,5 @@
 /**
- * Validates the pieces that a bulk loader cut outside the federation, before nodes store them. Read
+ * Validates the pieces that a coordinator has cut, before nodes store them. Read
  * {@link PieceVerifier} first.
  */
 package org.trixel.piece.verify;

@@ -50,7 +50,7 @@ class CutterLimitsTest {
     void aRowThatDoesNotFitIsRefusedWithARemedy() {
         assertThatThrownBy(() -> cut(Scenario.random(1), 16))
                 .isInstanceOf(TrixelException.class)
-                .hasMessageContaining("TRIXEL_LOADER_TOKEN");
+                .hasMessageContaining("larger heap");
     }
 
     private static List<Batch> cutWithMinAllowance(Scenario scenario) {

@@ -31,7 +31,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.testing.fixtures.ArraySource;
 
 /**
- * The widest halos are cut, by a node and by a loader. Each case runs in a JVM of its own, whose heap is smaller than
+ * The widest halos are cut, with a node's limits and without. Each case runs in a JVM of its own, whose heap is smaller than
  * its copies.
  */
 class WideHaloMemoryTest {

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.primitives.Ints;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -68,14 +68,16 @@ class PieceVerifierTest {
     private static final Tile TRACK_TILE = new Tile(Htm.trixelOf(1000, 1000, 2), Tiling.DEFAULT.bucketOf(0));
 
     @Example
-    void theHeapThatIsAskedForFollowsTheStatedHeaders() {
-        ByteBuffer piece = ByteBuffer.allocate(1 << 20).order(ByteOrder.LITTLE_ENDIAN);
-        List<PieceBytes> parcel = List.of(PieceBytes.of(piece.array()), PieceBytes.of(new byte[3]));
+    void theHeapThatIsAskedForFollowsTheHeadersAndTheLargestPiece() {
+        assertThat(heapFor(new byte[1000], new byte[1 << 20])).isLessThan(PieceVerifier.MAX_HEAP_BYTES / 3);
+        assertThat(heapFor(new byte[Batch.MAX_HEADER_BYTES], new byte[7]))
+                .isEqualTo(PieceVerifier.MAX_HEAP_BYTES + Batch.MAX_HEADER_BYTES + 7);
+    }
 
-        piece.putInt(2 * Integer.BYTES, 1000);
-        assertThat(PieceVerifier.maxHeapBytes(TRACK.dataset(), parcel)).isLessThan(PieceVerifier.MAX_HEAP_BYTES / 3);
-        piece.putInt(2 * Integer.BYTES, Batch.MAX_HEADER_BYTES);
-        assertThat(PieceVerifier.maxHeapBytes(TRACK.dataset(), parcel)).isEqualTo(PieceVerifier.MAX_HEAP_BYTES);
+    private static long heapFor(byte[] header, byte[] block) {
+        SortedMap<Tile, List<byte[]>> parts = new TreeMap<>(Map.of(TRACK_TILE, List.of(header, block)));
+        return PieceVerifier.maxHeapBytes(
+                TRACK.dataset(), new Batch(0, parts, new int[0], TimeRange.ALWAYS, List.of(), 0));
     }
 
     @Property(tries = 200)
@@ -216,15 +218,10 @@ class PieceVerifierTest {
     }
 
     @Example
-    void workIsBoundedAndCanBeCancelled() {
+    void workCanBeCancelled() {
         // Each index is in a window of its own, so there is a pass for each.
         Sample sample = track(
                 points("a", LongStream.range(0, 2000).map(cell -> cell << 30).toArray()));
-        WorkLimit limit = new WorkLimit(10 << 20);
-        PieceVerifier verifier = new PieceVerifier(TRACK.dataset(), Halo.NONE, TRACK.tiling(), ownersFor(TRACK), limit);
-        assertThatThrownBy(() -> verifier.verify(TRACK_TILE, PieceBytes.of(sample.bytes())))
-                .hasMessageContaining("decodes to over 10 MiB");
-
         Thread.currentThread().interrupt();
         try {
             assertThatThrownBy(sample::verify)
@@ -239,7 +236,7 @@ class PieceVerifierTest {
         CellOwners owners = ownersFor(scenario);
         for (Batch batch : scenario.cut()) {
             PieceVerifier verifier = verifierFor(scenario, owners);
-            batch.pieces().forEach((tile, piece) -> verifier.verify(tile, PieceBytes.of(piece)));
+            verifier.verify(batch);
             BatchContents found = verifier.contents();
             assertThat(List.copyOf(found.units().keySet())).isEqualTo(Ints.asList(batch.units()));
             assertThat(found.times()).isEqualTo(batch.times());
@@ -251,7 +248,7 @@ class PieceVerifierTest {
     /** Returns the message. */
     private static String assertRefused(Sample sample) {
         TrixelException refusal = catchThrowableOfType(TrixelException.class, sample::verify);
-        assertThat(refusal).isNotNull().extracting(TrixelException::code).isEqualTo(ErrorCode.BAD_PIECE);
+        assertThat(refusal).isNotNull().extracting(TrixelException::code).isEqualTo(ErrorCode.INTERNAL);
         return requireNonNull(refusal.getMessage());
     }
 

@@ -1,11 +1,9 @@
 package org.trixel.protocol.security;
 
-import com.google.common.hash.Hashing;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -15,7 +13,6 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.interfaces.RSAPrivateKey;
 import java.security.spec.AlgorithmParameterSpec;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -123,24 +120,13 @@ public final class CertificateAuthority {
                         .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
 
         NodeCredentials files = new NodeCredentials(
-                folder.resolve("authority.pem"),
-                folder.resolve(node + ".pem"),
-                folder.resolve(node + ".key"),
-                folder.resolve("seal.key"));
+                folder.resolve("authority.pem"), folder.resolve(node + ".pem"), folder.resolve(node + ".key"));
         PrivateFolders.create(folder);
         Files.writeString(files.authority(), pem("CERTIFICATE", certificate));
         Files.writeString(files.certificate(), pem("CERTIFICATE", nodeCertificate) + pem("CERTIFICATE", certificate));
         PrivateFolders.write(
                 files.key(), pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
-        PrivateFolders.write(files.sealKey(), sealKey() + "\n");
         return files;
-    }
-
-    /** Derived from the authority's key, so that nodes which join later get the same, and there is no more to keep. */
-    private String sealKey() {
-        return Hashing.hmacSha256(((RSAPrivateKey) key).getPrivateExponent().toByteArray())
-                .hashString("Trixel seal key", StandardCharsets.UTF_8)
-                .toString();
     }
 
     private interface Extensions {

@@ -10,24 +10,21 @@ import org.trixel.model.error.TrixelException;
  * The bearer tokens that a client sends with each call.
  *
  * @param token every client has it
- * @param loaderToken a bulk loader has this one too, which lets it cut and commit pieces itself
  * @param operatorToken an operator has this one too, which lets it do what cannot be undone, and change settings
  */
-public record ClientTokens(AccessToken token, Optional<AccessToken> loaderToken, Optional<AccessToken> operatorToken) {
+public record ClientTokens(AccessToken token, Optional<AccessToken> operatorToken) {
     public static final String TOKEN_VARIABLE = "TRIXEL_TOKEN";
-    public static final String LOADER_VARIABLE = "TRIXEL_LOADER_TOKEN";
     public static final String OPERATOR_VARIABLE = "TRIXEL_OPERATOR_TOKEN";
 
-    /** Without a loader's or an operator's token. */
+    /** Without an operator's token. */
     public static ClientTokens of(AccessToken token) {
-        return new ClientTokens(token, Optional.empty(), Optional.empty());
+        return new ClientTokens(token, Optional.empty());
     }
 
     /** An empty variable counts as unset. */
     public static ClientTokens fromEnvironment(Map<String, String> environment) {
         return new ClientTokens(
                 AccessToken.parse(environment.getOrDefault(TOKEN_VARIABLE, "")),
-                furtherToken(environment, LOADER_VARIABLE),
                 furtherToken(environment, OPERATOR_VARIABLE));
     }
 
@@ -48,7 +45,6 @@ public record ClientTokens(AccessToken token, Optional<AccessToken> loaderToken,
     public Map<String, String> environment() {
         Map<String, String> variables = new LinkedHashMap<>();
         variables.put(TOKEN_VARIABLE, token.text());
-        loaderToken.ifPresent(loader -> variables.put(LOADER_VARIABLE, loader.text()));
         operatorToken.ifPresent(operator -> variables.put(OPERATOR_VARIABLE, operator.text()));
         return variables;
     }

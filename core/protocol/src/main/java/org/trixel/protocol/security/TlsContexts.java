@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class TlsContexts {
     public static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
-    public static final Metadata.Key<String> LOADER_TOKEN =
-            Metadata.Key.of("trixel-loader-token", Metadata.ASCII_STRING_MARSHALLER);
     public static final Metadata.Key<String> OPERATOR_TOKEN =
             Metadata.Key.of("trixel-operator-token", Metadata.ASCII_STRING_MARSHALLER);
     public static final String BEARER = "Bearer ";
@@ -75,7 +73,6 @@ public final class TlsContexts {
             public void applyRequestMetadata(RequestInfo request, Executor executor, MetadataApplier applier) {
                 Metadata headers = new Metadata();
                 headers.put(AUTHORIZATION, BEARER + token.text());
-                tokens.loaderToken().ifPresent(loader -> headers.put(LOADER_TOKEN, loader.text()));
                 tokens.operatorToken().ifPresent(operator -> headers.put(OPERATOR_TOKEN, operator.text()));
                 applier.apply(headers);
             }

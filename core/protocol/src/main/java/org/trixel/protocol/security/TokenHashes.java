@@ -6,8 +6,8 @@ package org.trixel.protocol.security;
  *
  * @param operatorToken empty in a configuration from before there was one. Then nobody is an operator.
  */
-public record TokenHashes(String token, String loaderToken, String operatorToken) {
-    public static TokenHashes of(AccessToken token, AccessToken loaderToken, AccessToken operatorToken) {
-        return new TokenHashes(token.sha256(), loaderToken.sha256(), operatorToken.sha256());
+public record TokenHashes(String token, String operatorToken) {
+    public static TokenHashes of(AccessToken token, AccessToken operatorToken) {
+        return new TokenHashes(token.sha256(), operatorToken.sha256());
     }
 }

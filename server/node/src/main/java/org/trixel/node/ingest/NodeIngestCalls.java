@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.util.UUID;
 import org.trixel.catalog.Catalog;
 import org.trixel.ingest.IngestCalls;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.piece.cut.Batch;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.Committed;
@@ -14,13 +16,13 @@ import org.trixel.protocol.v1.ReplicateRequest;
 
 /**
  * Connects an {@code IngestPipeline} that runs on this node, for {@link StreamingIngestService}, directly to the
- * {@link ParcelReplicator}, the {@link IngestCommitter} and the catalog. Its pieces and receipts never leave the nodes,
- * so unlike a loader's they need no verifying or sealing. An instance serves one attempt.
+ * {@link BatchVerifier}, the {@link ParcelReplicator}, the {@link IngestCommitter} and the catalog. An instance serves one attempt.
  */
 final class NodeIngestCalls implements IngestCalls {
     private static final Duration MIN_WAIT = Duration.ofSeconds(4);
 
     private final Catalog catalog;
+    private final BatchVerifier verifier;
     private final ParcelReplicator replicator;
     private final IngestCommitter committer;
     private final LocalHealth health;
@@ -30,12 +32,14 @@ final class NodeIngestCalls implements IngestCalls {
 
     NodeIngestCalls(
             Catalog catalog,
+            BatchVerifier verifier,
             ParcelReplicator replicator,
             IngestCommitter committer,
             LocalHealth health,
             Duration timeout) {
         this.health = health;
         this.catalog = catalog;
+        this.verifier = verifier;
         this.replicator = replicator;
         this.committer = committer;
         this.timeout = timeout;
@@ -53,6 +57,11 @@ final class NodeIngestCalls implements IngestCalls {
     /** The next commit may replace only what was written up to this version. */
     void commitAsOf(long version) {
         seenVersion = version;
+    }
+
+    @Override
+    public void verify(Dataset dataset, Batch batch) {
+        verifier.verify(dataset, batch);
     }
 
     @Override

@@ -5,8 +5,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.limits.CommandLimits;
 import org.trixel.ingest.IngestPipeline;
 import org.trixel.ingest.slab.SlabSource;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
@@ -24,7 +26,7 @@ import org.trixel.protocol.v1.IngestRequest;
 import org.trixel.protocol.v1.IngestRequest.StepCase;
 
 /**
- * The coordinator of an ordinary ingest, which serves the {@code Clients.Ingest} stream. It reserves memory, receives
+ * The coordinator of an ingest, which serves the {@code Clients.Ingest} stream. It reserves memory, receives
  * plain cells from the client in slabs, and runs an {@link IngestPipeline} on this node to cut and replicate them. It
  * commits only after asking the client once more, so that an ingest whose client has given up cannot overwrite a newer
  * one. {@code docs/streaming-ingest.md} describes the exchange.
@@ -38,6 +40,7 @@ final class StreamingIngestService {
 
     private final Catalog catalog;
     private final DatasetLookup datasets;
+    private final BatchVerifier verifier;
     private final ParcelReplicator replicator;
     private final IngestCommitter committer;
     private final CpuScheduler cpu;
@@ -48,6 +51,7 @@ final class StreamingIngestService {
     StreamingIngestService(
             Catalog catalog,
             DatasetLookup datasets,
+            BatchVerifier verifier,
             ParcelReplicator replicator,
             IngestCommitter committer,
             CpuScheduler cpu,
@@ -57,6 +61,7 @@ final class StreamingIngestService {
         this.health = health;
         this.catalog = catalog;
         this.datasets = datasets;
+        this.verifier = verifier;
         this.replicator = replicator;
         this.committer = committer;
         this.cpu = cpu;
@@ -69,7 +74,7 @@ final class StreamingIngestService {
                 .orElseThrow(() -> new TrixelException(ErrorCode.NODE_UNREACHABLE, "An ingest did not start in time."));
         IngestRequest.Start start = expect(first, StepCase.START).getStart();
         NodeIngestCalls calls = new NodeIngestCalls(
-                catalog, replicator, committer, health, Duration.ofMillis(start.getTimeoutMillis()));
+                catalog, verifier, replicator, committer, health, Duration.ofMillis(start.getTimeoutMillis()));
         Committed outcome = settleEarlierAttempt(start, calls).orElseGet(() -> attempt(start, call, calls));
         call.reply(IngestReply.newBuilder()
                 .setCommitted(IngestReply.Committed.newBuilder()
@@ -142,7 +147,7 @@ final class StreamingIngestService {
                 PARCELS_IN_FLIGHT,
                 renewalPeriod,
                 calls.maxWait());
-        return new IngestPipeline(calls, dataset, catalog.view().federation().tiling(), settings, _ -> {});
+        return new IngestPipeline(calls, dataset, catalog.view().federation().tiling(), settings);
     }
 
     private static void receiveCells(SlowClientGuard requests, IngestPipeline pipeline, long maxCells) {
@@ -150,6 +155,12 @@ final class StreamingIngestService {
             SlabSource source = new SlabSource(
                     expect(next, StepCase.SOURCE).getSource(),
                     () -> expect(requests.next(), StepCase.SLAB).getSlab());
+            // The catalog would refuse it too, but only after every piece had repeated it.
+            source.units().forEach(unit -> {
+                if (unit instanceof IngestUnit.Granule(String name)) {
+                    CommandLimits.checkGranule(name);
+                }
+            });
             double cells =
                     (double) source.rows() * source.columns() * source.units().size();
             if (maxCells > 0 && pipeline.cells() + pipeline.dropped() + cells > maxCells) {

@@ -15,7 +15,6 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.node.data.LocalPieces;
-import org.trixel.piece.verify.PieceVerifier;
 
 /**
  * Makes the writes of an ingest idempotent and write-once on a holder. Storing the same piece again is harmless, so
@@ -49,7 +48,7 @@ final class WriteOnceStore {
         this.hasCommitted = hasCommitted;
     }
 
-    static TrixelException committedAlready(BatchId batch) {
+    private static TrixelException committedAlready(BatchId batch) {
         return new TrixelException(
                 ErrorCode.BAD_PIECE,
                 "Ingest %s has committed, and takes no more pieces. Begin another, with a new id.",
@@ -110,10 +109,9 @@ final class WriteOnceStore {
         if (!Arrays.equals(bytes, earlier)) {
             throw new TrixelException(
                     ErrorCode.BAD_PIECE,
-                    "Pieces are write-once, and another was sent before for %s in batch %d of this ingest. %s",
+                    "Pieces are write-once, and another was sent before for %s in batch %d of this ingest. Nothing was ingested.",
                     key.tile(),
-                    key.batch().number(),
-                    PieceVerifier.REMEDY);
+                    key.batch().number());
         }
     }
 }

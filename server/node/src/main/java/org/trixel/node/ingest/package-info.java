@@ -3,8 +3,8 @@
  *
  * <ol>
  *   <li>The coordinator receives plain cells and cuts them into pieces
- *       ({@link org.trixel.node.ingest.StreamingIngestService}: read it first), or verifies the pieces that a bulk
- *       loader has cut ({@link org.trixel.node.ingest.LoaderService}).
+ *       ({@link org.trixel.node.ingest.StreamingIngestService}: read it first), which it verifies
+ *       ({@link org.trixel.node.ingest.BatchVerifier}).
  *   <li>{@link org.trixel.node.ingest.ParcelReplicator} sends each parcel (a few megabytes of pieces) once to every
  *       site.
  *   <li>There a {@link org.trixel.node.ingest.SiteRelay} passes each piece to its holders, which sync it to disk and

@@ -10,19 +10,19 @@ import org.trixel.model.error.TrixelException;
 public enum AccessRole {
     /** Anyone who has the federation's access token, and the federation's own nodes. */
     CLIENT,
-    /** A client that also has the loader's token. */
-    BULK_LOADER,
     /** A client that also has the operator's token. No node's certificate stands in for that. */
     OPERATOR,
     /** The federation's own nodes. */
-    PEER;
+    PEER,
+    /** For the retired call with which clients sent pieces that they had cut themselves. */
+    NOBODY;
 
     boolean admits(Principal caller) {
         return switch (this) {
             case CLIENT -> true;
-            case BULK_LOADER -> caller instanceof Principal.Client client && client.isLoader();
             case OPERATOR -> caller instanceof Principal.Client client && client.isOperator();
             case PEER -> caller instanceof Principal.Peer;
+            case NOBODY -> false;
         };
     }
 
@@ -38,13 +38,13 @@ public enum AccessRole {
         return switch (this) {
             case CLIENT ->
                 "The federation does not know this token. Check TRIXEL_TOKEN, or ask the operator for a new one.";
-            case BULK_LOADER ->
-                "Only a bulk loader may send pieces that it has cut itself, and the federation does not know this"
-                        + " client as one. Check TRIXEL_LOADER_TOKEN, or ask the operator for the loader's token.";
             case OPERATOR ->
                 "Only an operator may do this, and the federation does not know this client as one. Nothing was"
                         + " changed. Check TRIXEL_OPERATOR_TOKEN, or ask the operator to do it.";
             case PEER -> "Only the federation's own nodes may make this call.";
+            case NOBODY ->
+                "Nodes no longer take pieces that a client has cut. Nothing was ingested. Update the client, or unset"
+                        + " TRIXEL_LOADER_TOKEN, so that it streams its cells.";
         };
     }
 }

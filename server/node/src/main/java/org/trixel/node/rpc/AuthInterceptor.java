@@ -26,7 +26,7 @@ import org.trixel.protocol.security.TokenHashes;
 
 /**
  * Authenticates each incoming call and authorises it, before its request is read. A node is known by its TLS
- * certificate, a client by the access token, and a bulk loader or an operator by its own token as well. The resulting {@link
+ * certificate, a client by the access token, and an operator by its own token as well. The resulting {@link
  * Principal} must be admitted by the {@link AccessRole} that the method was registered with in {@link RpcRoutes}.
  */
 public final class AuthInterceptor implements ServerInterceptor {
@@ -104,9 +104,8 @@ public final class AuthInterceptor implements ServerInterceptor {
         if (!hasToken(headers)) {
             return Optional.empty();
         }
-        return Optional.of(new Principal.Client(
-                matches(headers.get(TlsContexts.LOADER_TOKEN), tokens.loaderToken()),
-                matches(headers.get(TlsContexts.OPERATOR_TOKEN), tokens.operatorToken())));
+        return Optional.of(
+                new Principal.Client(matches(headers.get(TlsContexts.OPERATOR_TOKEN), tokens.operatorToken())));
     }
 
     /** A newcomer needs the catalog in order to join. A node that is doubted may only ask, as all do at their start. */

@@ -14,8 +14,7 @@ public sealed interface Principal {
     /**
      * A program that showed the federation's access token. All clients share that token, so they have no names.
      *
-     * @param isLoader it also showed the loader's token, which lets it send pieces that it has cut itself
      * @param isOperator it also showed the operator's token
      */
-    record Client(boolean isLoader, boolean isOperator) implements Principal {}
+    record Client(boolean isOperator) implements Principal {}
 }

@@ -10,8 +10,6 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.AlterRequest;
-import org.trixel.protocol.v1.BatchIdProto;
-import org.trixel.protocol.v1.CommitRequest;
 import org.trixel.protocol.v1.CompactionRequest;
 import org.trixel.protocol.v1.CreateRequest;
 import org.trixel.protocol.v1.DeleteRequest;
@@ -19,13 +17,10 @@ import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.DropRequest;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.IngestRequest;
-import org.trixel.protocol.v1.LeaseRequest;
 import org.trixel.protocol.v1.MapRequest;
 import org.trixel.protocol.v1.MembersRequest;
 import org.trixel.protocol.v1.RecoverRequest;
-import org.trixel.protocol.v1.ReplicateRequest;
 import org.trixel.protocol.v1.RetainRequest;
-import org.trixel.protocol.v1.SealList;
 import org.trixel.protocol.v1.SplitRequest;
 import org.trixel.protocol.v1.SplittingRequest;
 import org.trixel.protocol.v1.SubmitRequest;
@@ -34,8 +29,8 @@ import org.trixel.protocol.v1.TimeRangeProto;
 
 /**
  * Validates the form of a client's request before its handler sees it: ids, durations, names and the lengths of lists.
- * The handlers and the catalog check whatever depends on the federation's state, and the meaning of a dataset, a job, a
- * piece or a manifest.
+ * The handlers and the catalog check whatever depends on the federation's state, and the meaning of a dataset, a job or
+ * cells.
  */
 final class RequestChecks {
     /** One spelling only, since ids are also compared as text. */
@@ -103,19 +98,6 @@ final class RequestChecks {
                 checkDuration("versions_millis", request.getWanted().getVersionsMillis());
                 checkDuration("jobs_millis", request.getWanted().getJobsMillis());
             }
-            case ReplicateRequest request -> checkParcel(request);
-            case LeaseRequest request -> {
-                checkTimeout(request.getTimeoutMillis());
-                checkId("ingest", request.getIngest());
-            }
-            case CommitRequest request -> {
-                checkTimeout(request.getTimeoutMillis());
-                checkId("ingest", request.getManifest().getIngest());
-                checkName("dataset", request.getManifest().getDataset());
-                ModelWire.decode(request.getManifest().getHalo());
-                request.getSealsList().forEach(seal -> checkBatch(seal.getBatch()));
-            }
-            case SealList request -> request.getSealsList().forEach(seal -> checkBatch(seal.getBatch()));
             case DeleteRequest request -> checkDelete(request);
             case MapRequest request -> checkTimes(request.getSelection().getTimes());
             case SplitRequest request -> {
@@ -133,19 +115,6 @@ final class RequestChecks {
             case IngestRequest request -> checkIngest(request.getStart());
             default -> {}
         }
-    }
-
-    private static void checkParcel(ReplicateRequest request) {
-        checkTimeout(request.getTimeoutMillis());
-        checkBatch(request.getParcel().getBatch());
-        checkName("dataset", request.getCut().getDataset());
-        ModelWire.decode(request.getCut().getHalo());
-        request.getParcel().getPiecesList().forEach(piece -> checkTile(piece.getTile()));
-    }
-
-    private static void checkBatch(BatchIdProto batch) {
-        checkId("ingest", batch.getIngest());
-        checkArgument(batch.getNumber() >= 0, "A batch's number cannot be negative");
     }
 
     private static void checkIngest(IngestRequest.Start start) {

@@ -93,7 +93,7 @@ public final class CpuScheduler implements AutoCloseable {
     }
 
     /**
-     * For checking a loader's parcels, which would take three times as long beside large jobs if it were maintenance.
+     * For checking an ingest's batches, which would take three times as long beside large jobs if it were maintenance.
      */
     public JobShare verification() {
         return verification;

@@ -8,7 +8,7 @@ import java.time.Duration;
  */
 enum WorkClass {
     SMALL(17, Duration.ofMillis(2)),
-    /** Checks of a loader's parcels. They are brief, and an acknowledgement waits for them. */
+    /** Checks of an ingest's batches. They are brief, and an acknowledgement waits for them. */
     VERIFICATION(8, Duration.ofMillis(2)),
     /** Streamed ingests, repairs and halo supplements. */
     MAINTENANCE(1, Duration.ofMillis(10)),

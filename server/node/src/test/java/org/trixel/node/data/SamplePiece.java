@@ -32,12 +32,16 @@ public final class SamplePiece {
     }
 
     public static byte[] bytes() {
+        return batch().pieces().firstEntry().getValue();
+    }
+
+    public static Batch batch() {
         Dataset dataset = dataset();
         LayerValues values = new LayerValues.Floats(new float[] {0, 5, Float.NaN, 7}, Packing.NONE);
         List<Batch> batches = new ArrayList<>();
         PieceCutter cutter = new PieceCutter(dataset, Tiling.DEFAULT, 1 << 20, batches::add);
         cutter.add(ArraySource.ofGrid(dataset.schema(), List.of(IngestUnit.Step.at(1000)), List.of(List.of(values))));
         cutter.finish();
-        return batches.getFirst().pieces().firstEntry().getValue();
+        return batches.getFirst();
     }
 }

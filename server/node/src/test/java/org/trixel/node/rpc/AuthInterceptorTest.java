@@ -2,8 +2,8 @@ package org.trixel.node.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.trixel.node.rpc.AccessRole.BULK_LOADER;
 import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.NOBODY;
 import static org.trixel.node.rpc.AccessRole.OPERATOR;
 import static org.trixel.node.rpc.AccessRole.PEER;
 
@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -65,21 +64,17 @@ import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.ClientTokens;
 import org.trixel.protocol.security.NodeCredentials;
-import org.trixel.protocol.security.SealKey;
 import org.trixel.protocol.security.TlsContexts;
 import org.trixel.protocol.security.TokenHashes;
 import org.trixel.protocol.v1.ClientsGrpc;
-import org.trixel.protocol.v1.CommitRequest;
 import org.trixel.protocol.v1.DropRequest;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.HealthRequest;
-import org.trixel.protocol.v1.LeaseRequest;
 import org.trixel.protocol.v1.LinksGrpc;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.ReplicateRequest;
-import org.trixel.protocol.v1.SealList;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** Who may call what, over real sockets and TLS. */
@@ -91,7 +86,7 @@ class AuthInterceptorTest {
 
     private final CertificateAuthority authority = new CertificateAuthority();
     private final AccessToken token = authority.newToken();
-    private final AccessToken loaderToken = authority.newToken();
+    private final AccessToken otherToken = authority.newToken();
     private final AccessToken operatorToken = authority.newToken();
     private final RpcRoutes routes = new RpcRoutes();
     private final List<DescribePeerRequest> questions = new CopyOnWriteArrayList<>();
@@ -111,7 +106,6 @@ class AuthInterceptorTest {
         // The roles stay those of a real node. The handlers become stubs.
         routedMethods().forEach(method -> stub(method, (_, _, _) -> {}));
         stub(ClientsGrpc.getPingMethod(), (_, _, replies) -> replies.accept(Pong.getDefaultInstance()));
-        stub(ClientsGrpc.getAbandonMethod(), (_, _, replies) -> replies.accept(Empty.getDefaultInstance()));
         stub(
                 PeersGrpc.getHealthMethod(),
                 RpcRoutes.forPeers((caller, _, replies) -> replies.accept(
@@ -134,7 +128,7 @@ class AuthInterceptorTest {
                     return name.equals("doubted");
                 },
                 credentials,
-                TokenHashes.of(token, loaderToken, operatorToken),
+                TokenHashes.of(token, operatorToken),
                 routes,
                 wanScheduler,
                 ParentBudget.ofThisHeap(() -> 0),
@@ -172,7 +166,6 @@ class AuthInterceptorTest {
                             catalog,
                             store,
                             new ChunkResultCache(folder.resolve("results"), () -> true),
-                            new SealKey(new byte[32]),
                             guard,
                             ParentBudget.ofThisHeap(() -> 0),
                             routes)
@@ -249,9 +242,7 @@ class AuthInterceptorTest {
         if (Set.of("ChangeMembers", "DropDataset", "Recover", "SplitTiles").contains(method.getBareMethodName())) {
             return OPERATOR;
         }
-        return Set.of("Replicate", "MergeSeals", "Renew", "Abandon", "Commit").contains(method.getBareMethodName())
-                ? BULK_LOADER
-                : CLIENT;
+        return "Replicate".equals(method.getBareMethodName()) ? NOBODY : CLIENT;
     }
 
     private static List<MethodDescriptor<?, ?>> methodsFor(AccessRole... roles) {
@@ -270,25 +261,22 @@ class AuthInterceptorTest {
 
     @Test
     void everyMethodRefusesEachLesserCaller() {
-        assertThat(methodsThatAdmit(TlsContexts.forClient(new AccessToken(token.authority(), loaderToken.secret()))))
+        assertThat(methodsThatAdmit(TlsContexts.forClient(new AccessToken(token.authority(), otherToken.secret()))))
                 .isEmpty();
         assertThat(methodsThatAdmit(TlsContexts.forClient(token))).isEqualTo(methodsFor(CLIENT));
-        assertThat(methodsThatAdmit(
-                        TlsContexts.forClient(new ClientTokens(token, Optional.of(loaderToken), Optional.empty()))))
-                .isEqualTo(methodsFor(CLIENT, BULK_LOADER));
     }
 
     @Test
     void anOperatorsCallsNeedBothTokens() {
         assertThat(methodsThatAdmit(withOperatorToken(token, operatorToken))).isEqualTo(methodsFor(CLIENT, OPERATOR));
         assertThat(methodsThatAdmit(withOperatorToken(token, token))).isEqualTo(methodsFor(CLIENT));
-        assertThat(methodsThatAdmit(withOperatorToken(token, loaderToken))).isEqualTo(methodsFor(CLIENT));
+        assertThat(methodsThatAdmit(withOperatorToken(token, otherToken))).isEqualTo(methodsFor(CLIENT));
         assertThat(methodsThatAdmit(withOperatorToken(operatorToken, operatorToken)))
                 .isEmpty();
     }
 
     private static ChannelCredentials withOperatorToken(AccessToken token, AccessToken operatorToken) {
-        return TlsContexts.forClient(new ClientTokens(token, Optional.empty(), Optional.of(operatorToken)));
+        return TlsContexts.forClient(new ClientTokens(token, Optional.of(operatorToken)));
     }
 
     @Test
@@ -306,31 +294,15 @@ class AuthInterceptorTest {
     }
 
     @Test
-    void aLoadersCallsNeedBothTokens() {
-        LeaseRequest lease = LeaseRequest.newBuilder()
-                .setIngest(UUID.randomUUID().toString())
-                .build();
-        for (ClientTokens tokens : List.of(
-                ClientTokens.of(token),
-                new ClientTokens(token, Optional.of(token), Optional.empty()),
-                new ClientTokens(loaderToken, Optional.of(loaderToken), Optional.empty()))) {
-            ChannelCredentials who = TlsContexts.forClient(tokens);
+    void nobodyMaySendPiecesAsAClient() throws IOException {
+        for (ChannelCredentials who : List.of(
+                TlsContexts.forClient(token),
+                withOperatorToken(token, operatorToken),
+                TlsContexts.forPeer(authority.issue("peer", List.of(HOST), folder)))) {
             assertFails(
                     () -> call(who, ClientsGrpc.getReplicateMethod(), ReplicateRequest.getDefaultInstance()),
                     ErrorCode.BAD_TOKEN);
-            assertFails(
-                    () -> call(who, ClientsGrpc.getCommitMethod(), CommitRequest.getDefaultInstance()),
-                    ErrorCode.BAD_TOKEN);
-            assertFails(
-                    () -> call(who, ClientsGrpc.getMergeSealsMethod(), SealList.getDefaultInstance()),
-                    ErrorCode.BAD_TOKEN);
-            assertFails(() -> call(who, ClientsGrpc.getRenewMethod(), lease), ErrorCode.BAD_TOKEN);
-            assertFails(() -> call(who, ClientsGrpc.getAbandonMethod(), lease), ErrorCode.BAD_TOKEN);
         }
-        ChannelCredentials loader =
-                TlsContexts.forClient(new ClientTokens(token, Optional.of(loaderToken), Optional.empty()));
-        assertThat(call(loader, ClientsGrpc.getAbandonMethod(), lease)).isNotNull();
-        assertFails(() -> health(loader), ErrorCode.BAD_TOKEN);
     }
 
     @Test
@@ -437,8 +409,8 @@ class AuthInterceptorTest {
     @Test
     void aCertificateFromAnotherAuthorityIsNoPeer() throws IOException {
         NodeCredentials forged = new CertificateAuthority().issue("peer", List.of(HOST), folder.resolve("forged"));
-        ChannelCredentials who = TlsContexts.forPeer(
-                new NodeCredentials(credentials.authority(), forged.certificate(), forged.key(), forged.sealKey()));
+        ChannelCredentials who =
+                TlsContexts.forPeer(new NodeCredentials(credentials.authority(), forged.certificate(), forged.key()));
         assertThatThrownBy(() -> health(who)).isInstanceOf(TrixelException.class);
     }
 }

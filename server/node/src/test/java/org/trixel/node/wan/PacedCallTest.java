@@ -80,7 +80,7 @@ class PacedCallTest {
                 () -> federation,
                 _ -> false,
                 farCredentials,
-                TokenHashes.of(authority.newToken(), authority.newToken(), authority.newToken()),
+                TokenHashes.of(authority.newToken(), authority.newToken()),
                 routes,
                 own(new WanScheduler(() -> federation, far, dialer)),
                 ParentBudget.ofThisHeap(() -> 0),

@@ -18,7 +18,7 @@ import org.trixel.synthetic.SyntheticArchive;
 import org.trixel.synthetic.SyntheticProduct;
 
 /**
- * Measures the processor time that a coordinator spends on verifying a bulk loader's pieces, against that of checking
+ * Measures the processor time that a coordinator spends on verifying the pieces that it has cut, against that of checking
  * only their checksums and bounds. It uses one day of each synthetic dataset.
  */
 public final class VerifyBenchmark {

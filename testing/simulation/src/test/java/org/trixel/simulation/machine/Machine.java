@@ -19,7 +19,6 @@ import org.trixel.node.query.merge.ChunkResultCache;
 import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.memory.ParentBudget;
-import org.trixel.protocol.security.SealKey;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
@@ -170,7 +169,6 @@ public final class Machine {
                     opened,
                     disk.openedBy(process),
                     new ChunkResultCache(cluster.folder().resolve(member.name()), () -> true),
-                    new SealKey(new byte[32]),
                     new CrashGuard(ActiveJobTable.inMemory()),
                     ParentBudget.ofThisHeap(opened.view()::heapBytes),
                     routes);

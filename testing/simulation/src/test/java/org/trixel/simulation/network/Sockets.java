@@ -53,9 +53,7 @@ public final class Sockets {
     /** A host that does not listen is a user's, and simulated users have every token. */
     Principal callerOf(Host client) {
         Listener node = listeners.get(client.name());
-        return node == null
-                ? new Principal.Client(/* isLoader= */ true, /* isOperator= */ true)
-                : new Principal.Peer(node.member());
+        return node == null ? new Principal.Client(/* isOperator= */ true) : new Principal.Peer(node.member());
     }
 
     /** Returns what removes it. */

@@ -74,10 +74,9 @@ final class Requests {
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
         running.put(host, ended);
         world.note(host, "at", host.site(), "begins", kind, what);
-        boolean isLoader = dice.chance(0.5);
         host.start(() -> {
             try (TrixelClient client =
-                    new TrixelClient(urlsFrom(host.site()), cluster.sockets().dialerOf(host), TIMEOUT, isLoader)) {
+                    new TrixelClient(urlsFrom(host.site()), cluster.sockets().dialerOf(host), TIMEOUT)) {
                 action.accept(client);
                 world.note(host, "is done");
                 world.count(kind + " done");

@@ -68,16 +68,12 @@ public final class ConfigureCommand extends AnsweringCommand {
                         retention.applyTo(RetentionPolicy.DEFAULT),
                         allowSmall)
                 .writeTo(output);
-        terminal().answer(Map.of("nodes", members), () -> """
+        terminal().answer(Map.of("nodes", members), () ->
+                """
                 Wrote a folder for each of %s to %s. Copy each to its host, and run there:
                   ./trixel node --config NAME/node.yaml
-                Clients use SITE.env, which holds the token. Give %s to bulk loaders only,
-                and %s to operators only.\
-                """.formatted(
-                        HumanFormat.count(members.size(), "node"),
-                        output,
-                        Deployment.LOADER_ENVIRONMENT,
-                        Deployment.OPERATOR_ENVIRONMENT));
+                Clients use SITE.env, which holds the token. Give %s to operators only.\
+                """.formatted(HumanFormat.count(members.size(), "node"), output, Deployment.OPERATOR_ENVIRONMENT));
     }
 
     private List<String> readHosts() {

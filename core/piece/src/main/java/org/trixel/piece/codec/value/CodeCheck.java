@@ -4,7 +4,7 @@ import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.LittleEndian;
 
 /**
- * Validates the {@link PackedCodes} of a frame from a bulk loader. Scans assume, without looking, that no offset is
+ * Validates the {@link PackedCodes} of a newly made frame. Scans assume, without looking, that no offset is
  * above the frame's <i>top</i> (its stated maximum), that each code stands for a finite number, and that no zero is
  * among the non-zeros. This checks all three. It compares a word of packed offsets at a time (SWAR), and decodes none.
  */

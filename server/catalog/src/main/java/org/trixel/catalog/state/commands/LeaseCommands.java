@@ -14,7 +14,7 @@ import org.trixel.model.error.TrixelException;
 
 /**
  * Applies the renewal of an ingest's lease, and its abort. An ingest ends in a commit or in an abort, whichever the log
- * has first, and for good. Until then its writer (the coordinator, or a bulk loader) renews a lease. A node that sees
+ * has first, and for good. Until then its writer, the coordinator, renews a lease. A node that sees
  * no renewal for long proposes an abort that names the lease it saw, and the abort is ignored if the lease was renewed
  * meanwhile. So no clock decides anything here.
  */

@@ -68,7 +68,7 @@ public final class CommandLimits {
         }
     }
 
-    private static void checkGranule(String name) {
+    public static void checkGranule(String name) {
         if (Utf8.encodedLength(name) > MAX_GRANULE_BYTES) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,

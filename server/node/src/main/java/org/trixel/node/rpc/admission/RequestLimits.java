@@ -12,7 +12,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 /**
  * The table of each RPC method's largest request, and of the {@link RequestPool} that its requests are counted in.
  *
- * <p>A request waits only for requests in later pools (Replicate for Relay, and Relay for Store), so full pools cannot
+ * <p>A request waits only for requests in later pools (Ingest for Relay, and Relay for Store), so full pools cannot
  * deadlock across nodes. Requests that have crossed a link, and the nodes' calls for jobs and maintenance, which nest
  * more freely, are refused rather than kept waiting. The catalog's calls are in no pool, so nothing here can keep them
  * out.
@@ -63,7 +63,6 @@ public final class RequestLimits {
                 entry(ClientsGrpc.getShowMapMethod(), new Limit(MIB, 4 * MIB, surveys)),
                 entry(ClientsGrpc.getAlterDatasetMethod(), reshaping),
                 entry(ClientsGrpc.getSplitTilesMethod(), reshaping),
-                entry(ClientsGrpc.getReplicateMethod(), parcels(32 * MIB, clientsPool("parcels", heapBytes / 16))),
                 entry(
                         PeersGrpc.getRelayMethod(),
                         parcels(NodeConnection.MAX_MESSAGE_BYTES, peersPool("parcels", heapBytes / 8))),
@@ -85,8 +84,6 @@ public final class RequestLimits {
                 entry(PeersGrpc.getBackfillMethod(), maintenance),
                 entry(PeersGrpc.getBuildCompactedMethod(), maintenance),
                 entry(ClientsGrpc.getIngestMethod(), new Limit(8 * MIB, 0, clientsPool("cells", heapBytes / 16))),
-                entry(ClientsGrpc.getCommitMethod(), new Limit(MAX_COMMAND_BYTES, 0, commands)),
-                entry(ClientsGrpc.getMergeSealsMethod(), new Limit(MAX_COMMAND_BYTES, 0, commands)),
                 entry(ClientsGrpc.getCreateDatasetMethod(), new Limit(8 * MIB, 0, commands)),
                 entry(ClientsGrpc.getExplainMethod(), job),
                 entry(ClientsGrpc.getSubmitMethod(), job),

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -19,7 +18,6 @@ import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.Threads;
 import org.trixel.node.scheduler.memory.ParentBudget.Lease;
 import org.trixel.node.scheduler.memory.ParentBudget.Role;
-import org.trixel.piece.PieceBytes;
 import org.trixel.piece.verify.PieceVerifier;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
@@ -57,9 +55,9 @@ class ParentBudgetTest {
     }
 
     @Test
-    void aSmallParcelIsVerifiedBesideFullHoldersAndTheLargestScan() {
+    void aSmallBatchIsVerifiedBesideFullHoldersAndTheLargestScan() {
         fill(Role.HOLDER);
-        long bytes = PieceVerifier.maxHeapBytes(SamplePiece.dataset(), List.of(PieceBytes.of(SamplePiece.bytes())));
+        long bytes = PieceVerifier.maxHeapBytes(SamplePiece.dataset(), SamplePiece.batch());
         Lease verifier = parent.newChild(Role.WORKER, 0).newLease();
 
         jobs.scans().with(LARGE, HEAP, () -> assertThat(verifier.tryGrow(bytes)).isTrue());

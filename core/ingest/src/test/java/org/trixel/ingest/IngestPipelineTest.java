@@ -1,0 +1,164 @@
+package org.trixel.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Calendar;
+import org.trixel.piece.cut.Batch;
+import org.trixel.piece.cut.CellOwners;
+import org.trixel.piece.cut.CutterLimits;
+import org.trixel.piece.verify.PieceVerifier;
+import org.trixel.protocol.v1.Committed;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.Receipts;
+import org.trixel.protocol.v1.ReplicateRequest;
+import org.trixel.testing.fixtures.ArraySource;
+
+/** An ingest of two cells, which lie in two tiles. */
+class IngestPipelineTest {
+    private static final Schema SCHEMA = new Schema(
+            new Geometry.Swath(),
+            Schema.Timing.INSTANTS,
+            Calendar.STANDARD,
+            List.of(new Variable("v", "K", List.of())));
+
+    private final List<ReplicateRequest> sent = new CopyOnWriteArrayList<>();
+    private final List<String> committed = new ArrayList<>();
+    private Consumer<Batch> faultOfTheCutter = _ -> {};
+    private boolean refusesCommits;
+    private boolean earlierTryBeatsTheAbort;
+    private boolean canAbort = true;
+    private boolean isAborted;
+
+    @Test
+    void aSoundBatchIsCommitted() {
+        assertThat(ingest().getVersion()).isEqualTo(1);
+        assertThat(sent).hasSize(1);
+    }
+
+    @Test
+    void aMalformedPieceIsNeitherSentNorCommitted() {
+        faultOfTheCutter = batch -> batch.parts().lastEntry().getValue().getLast()[0] ^= 1;
+        assertNothingLeavesTheNode("cannot take the piece");
+    }
+
+    @Test
+    void aPieceUnderTheWrongTileIsNeitherSentNorCommitted() {
+        faultOfTheCutter = batch -> batch.parts()
+                .put(batch.parts().firstKey(), batch.parts().lastEntry().getValue());
+        assertNothingLeavesTheNode("outside its tile");
+    }
+
+    @Test
+    void aBatchThatHasLostCellsIsNeitherSentNorCommitted() {
+        faultOfTheCutter = batch -> batch.parts().pollLastEntry();
+        assertNothingLeavesTheNode("1 cells in its pieces, of 2");
+    }
+
+    @Test
+    void aRefusedAttemptIsAbortedBeforeAnotherMayBegin() {
+        refusesCommits = true;
+        assertThatThrownBy(this::ingest).hasMessageContaining("Too few receipts");
+        assertThat(isAborted).isTrue();
+        assertThat(committed).isEmpty();
+    }
+
+    @Test
+    void anAttemptThatCommitsAfterItsRefusalIsNotRepeated() {
+        refusesCommits = true;
+        earlierTryBeatsTheAbort = true;
+        assertThat(ingest().getVersion()).isEqualTo(1);
+        assertThat(committed).hasSize(1);
+    }
+
+    @Test
+    void noRefusalIsFinalWhileTheAttemptMayStillCommit() {
+        refusesCommits = true;
+        canAbort = false;
+        assertThatThrownBy(this::ingest).hasMessageContaining("No catalog");
+        assertThat(committed).isEmpty();
+    }
+
+    private void assertNothingLeavesTheNode(String why) {
+        assertThatThrownBy(this::ingest).hasMessageContaining(why);
+        assertThat(sent).isEmpty();
+        assertThat(committed).isEmpty();
+    }
+
+    private Committed ingest() {
+        Duration day = Duration.ofDays(1);
+        IngestPipeline.Settings settings =
+                new IngestPipeline.Settings(1 << 20, CutterLimits.NONE, 1 << 20, 1, day, day);
+        Dataset dataset = new Dataset("track", SCHEMA, Halo.NONE, Map.of());
+        int[] places = {-41_000_000, 41_000_000};
+        try (IngestPipeline pipeline = new IngestPipeline(new Calls(), dataset, Tiling.DEFAULT, settings)) {
+            pipeline.add(ArraySource.ofPoints(
+                    SCHEMA,
+                    List.of(new IngestUnit.Granule("g")),
+                    new CellPositions(places, places, new long[2]),
+                    List.of(List.of(new LayerValues.Doubles(new double[] {1, 2}, Packing.NONE)))));
+            pipeline.finish();
+            return pipeline.commit();
+        }
+    }
+
+    private final class Calls implements IngestCalls {
+        @Override
+        public void verify(Dataset dataset, Batch batch) {
+            faultOfTheCutter.accept(batch);
+            CellOwners owners = new CellOwners(Tiling.DEFAULT.level(), 1 << 20);
+            new PieceVerifier(dataset, dataset.halo(), Tiling.DEFAULT, owners).verify(batch);
+        }
+
+        @Override
+        public Receipts replicate(ReplicateRequest request) {
+            sent.add(request);
+            return Receipts.getDefaultInstance();
+        }
+
+        @Override
+        public void renew(UUID ingest, Duration timeout) {}
+
+        @Override
+        public void abort(UUID ingest, Duration timeout) {
+            if (!canAbort) {
+                throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No catalog.");
+            }
+            isAborted = !earlierTryBeatsTheAbort;
+            if (earlierTryBeatsTheAbort) {
+                committed.add(ingest.toString());
+            }
+        }
+
+        @Override
+        public Committed commit(IngestManifest manifest) {
+            if (!committed.contains(manifest.getIngest())) {
+                if (refusesCommits) {
+                    throw new TrixelException(ErrorCode.STALE_INGEST, "Too few receipts.");
+                }
+                committed.add(manifest.getIngest());
+            }
+            return Committed.newBuilder().setVersion(committed.size()).build();
+        }
+    }
+}

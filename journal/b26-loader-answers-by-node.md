@@ -1,0 +1,30 @@
+# B26: a bulk loader could give one version two answers
+
+**How it showed.** A loader's piece reached one holder, which went down. The loader sent other values under the same key, and committed: that version summed to 3,996 or to 20,
+by which nodes were up. A loader that left out a halo copy made a join miss its partners, with exit status 0. Cells that it doubled counted twice.
+
+**Found by** the independent search for bugs at `1cf62f64`.
+
+**Cause.** A loader cut its own pieces, and chose their keys. A holder compared a piece only with its own copy, and the node that verified a parcel saw no other.
+[We had left both as trust](verifying-loaders.md).
+
+**Fix.** Clients no longer cut. Every ingest is [streamed](../docs/streaming-ingest.md), so a node cuts each cell and its halo copies once, under an id that it draws for that attempt.
+A retry with other cells, another halo or another tile map has another id, and so other keys. A step or granule that comes twice is refused, as it is in files.
+
+| option | verdict |
+|---|---|
+| Digests of the pieces in the commit, and a multiset hash of the halo copies in each seal | It changes the catalog's format, and the hash costs a node most of what cutting does. |
+| Nodes throw a loader's halos away, and gather them | It leaves keys with two contents, and doubled cells. |
+| **Retire the loader's cutting** | Chosen. It removes the case, and with it seals, their key and the loader's token. |
+
+`Replicate` stays in the protocol, and is always refused with the remedy for an old client. `MergeSeals`, `Renew`, `Abandon` and `Commit` are gone. `TRIXEL_LOADER_TOKEN` is ignored,
+as are `seal_key` and `loader_token_sha256` in an older `node.yaml`.
+
+**Tests.** `hostile/test_retired_loader.py` and `AuthInterceptorTest`. The tests that used a loader's calls to overload a node now do so with streams and job texts.
+
+**Cost.**
+- A bulk load took [1.15 to 1.5 times as long](streaming-ingest.md) when streamed, and two to four times the entry node's processor time. Its cutting gives way to jobs. The figures for loads and
+  ingests in [performance.md](../docs/performance.md) are of loaders, and were not measured again.
+- [The stream's limits](../docs/streaming-ingest.md#limits) hold for everyone. A node of 1 GiB takes one large ingest at a time, in batches of 16 MiB, and others wait or go to another node.
+  A row that does not fit in a batch needs nodes with a larger heap. An ingest that fails over sends all its cells again.
+- The clients' protocol lost four calls. No stored format changed.
