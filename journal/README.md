@@ -154,3 +154,4 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b37-result-overruns-timeout](b37-result-overruns-timeout.md) | Frozen nodes stretched a job's timeout. |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
 | [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |
+| [s8-pieces-not-verified](s8-pieces-not-verified.md) | The pieces that nodes made were committed, and their sources released, unverified. |

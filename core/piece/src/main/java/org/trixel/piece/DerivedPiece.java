@@ -10,8 +10,8 @@ import org.trixel.model.work.YieldPoint;
  * Builds a piece out of other pieces, within a limit on its size, for a split, a compaction or a halo supplement.
  *
  * <p>The size of the sources says little about the result's, since a block that is encoded again may not compress as it
- * did. So each block is counted as it is made, against {@link #MAX_BYTES} and the current {@link MemoryAccount}. Not
- * thread-safe.
+ * did. So each block is counted as it is made, against {@link #MAX_BYTES} and the current {@link MemoryAccount}. The result is
+ * read back, and given out only if it has the cells that were {@link #expect}ed of its sources. Not thread-safe.
  */
 public final class DerivedPiece {
     /** Twice what an ingest may make, and half of what a message may carry. */
@@ -27,6 +27,7 @@ public final class DerivedPiece {
     private final PieceWriter writer = new PieceWriter();
     private long length;
     private long heapBytes;
+    private long expectedDigest;
 
     /**
      * Counts a block of the next patch against the limit, and returns it. Fails with {@link ErrorCode#LIMIT_EXCEEDED}.
@@ -45,6 +46,11 @@ public final class DerivedPiece {
         grow(entry, (long) entry * HEAP_BYTES_PER_HEADER_BYTE);
     }
 
+    /** Adds some of its sources' cells, by their digest of {@link CellHashes}, to those that the piece must have. */
+    void expect(long digest) {
+        expectedDigest += digest;
+    }
+
     public boolean isEmpty() {
         return writer.isEmpty();
     }
@@ -53,12 +59,12 @@ public final class DerivedPiece {
         return heapBytes;
     }
 
-    /** Finishes the piece. Only the result stays charged to the memory account. */
+    /** Finishes and verifies the piece. Only the result stays charged to the memory account. */
     public byte[] toBytes() {
         account.add(MemoryUse.PIECES, writer.size());
         byte[] bytes = writer.toBytes();
         discard();
-        return bytes;
+        return CellHashes.verified(bytes, expectedDigest);
     }
 
     /** Abandons the piece, and releases its charges to the memory account. */

@@ -15,7 +15,7 @@ import org.trixel.piece.codec.value.FrameReader;
 import org.trixel.piece.codec.value.FrameSlicer;
 
 /**
- * Copies a subset of a stored patch's cells and steps into a new patch, without decoding any value. Tile splits and
+ * Copies a subset of a stored patch's cells and steps into a new patch, without encoding any value anew. Tile splits and
  * halo supplements are made of such slices.
  *
  * <p>It reads and verifies each block when it is first needed. It keeps the block for the next slice only if there is
@@ -33,6 +33,7 @@ public final class PatchSlicer {
     private final byte[] @Nullable [] blocks;
     private final @Nullable FrameReader[] frames;
     private long keptBytes;
+    private @Nullable CellHashes hashes;
 
     /** The patch must be one of {@link Piece#patches}. */
     public PatchSlicer(Patch patch, FrameSlicer slicer) {
@@ -52,9 +53,10 @@ public final class PatchSlicer {
      *
      * @param cells at least one of the patch's, laid out as the bitmaps of a {@link Layer} are
      * @param steps at least one, ascending
-     * @param target counts the blocks
+     * @param target counts the blocks, and comes to expect the cells
      */
     public EncodedPatch slice(boolean isOwned, long[] cells, int[] steps, DerivedPiece target) {
+        expect(isOwned, cells, steps, target);
         int count = countOf(cells);
         PatchShape shape = patch.entry.shape();
         List<byte[]> sliced = new ArrayList<>(blocks.length);
@@ -80,6 +82,11 @@ public final class PatchSlicer {
 
     /** Returns all its cells at all its steps, as halo. None of the steps may be hidden. */
     public EncodedPatch wholeAsHalo(DerivedPiece target) {
+        expect(
+                false,
+                patch.entry.shape().cells().words(),
+                IntStream.range(0, patch.stepCount()).toArray(),
+                target);
         List<byte[]> all = IntStream.range(0, blocks.length)
                 .mapToObj(this::verified)
                 .map(target::count)
@@ -120,6 +127,19 @@ public final class PatchSlicer {
 
     private static int countOf(long[] cells) {
         return Arrays.stream(cells).mapToInt(Long::bitCount).sum();
+    }
+
+    private void expect(boolean isOwned, long[] cells, int[] steps, DerivedPiece target) {
+        if (hashes == null) {
+            hashes = CellHashes.of(patch.bytes, patch.entry, patch.steps.frameCount());
+        }
+        for (int step : steps) {
+            target.expect(hashes.digest(
+                    isOwned,
+                    cells,
+                    patch.steps.frames()[step],
+                    patch.steps.entries().get(step)));
+        }
     }
 
     private PointWriter.Encoded somePoints(long[] cells) {

@@ -64,6 +64,7 @@ public final class PieceCompactor {
                     kept.add(new StepStack.Step(new PatchSteps.Entry(index, old.unit()), source, frame));
                 }
             }
+            expect(source, kept);
             if (!kept.isEmpty() && steps.isGranule()) {
                 compacted.add(
                         copy(source, new PatchSteps(List.of(kept.getFirst().entry()))));
@@ -79,6 +80,18 @@ public final class PieceCompactor {
     public byte[] toBytes() {
         stacks.values().forEach(stack -> stack.writeTo(compacted));
         return compacted.toBytes();
+    }
+
+    private void expect(StepStack.Source source, List<StepStack.Step> kept) {
+        if (kept.isEmpty()) {
+            return;
+        }
+        PatchEntry patch = source.patch();
+        CellHashes hashes = CellHashes.of(source.piece(), patch, source.frameCount());
+        for (StepStack.Step step : kept) {
+            compacted.expect(
+                    hashes.digest(patch.isOwned(), patch.shape().cells().words(), step.frame(), step.entry()));
+        }
     }
 
     private static StepStack newStack(Cells cells) {

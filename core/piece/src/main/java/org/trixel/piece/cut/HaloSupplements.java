@@ -17,8 +17,10 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.piece.CellHashes;
 import org.trixel.piece.DerivedPiece;
 import org.trixel.piece.Piece;
+import org.trixel.piece.PieceBytes;
 
 /**
  * Makes halo supplements: pieces of halo cells that are gathered after the ingest, from the neighbouring pieces that
@@ -133,6 +135,9 @@ public final class HaloSupplements {
 
     /** Makes one piece out of any number of halo supplements from one ingest. It may be of any size. */
     public static byte[] join(List<byte[]> supplements) {
-        return Piece.concatenate(supplements);
+        long digest = supplements.stream()
+                .mapToLong(part -> CellHashes.digestOf(PieceBytes.of(part)))
+                .sum();
+        return CellHashes.verified(Piece.concatenate(supplements), digest);
     }
 }

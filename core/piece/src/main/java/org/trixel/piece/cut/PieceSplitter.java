@@ -1,12 +1,17 @@
 package org.trixel.piece.cut;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.trixel.mesh.HtmLocator;
+import org.trixel.mesh.Trixel;
+import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
@@ -14,6 +19,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.piece.DerivedPiece;
 import org.trixel.piece.LazySlices;
+import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 
 /**
@@ -49,8 +55,10 @@ public final class PieceSplitter {
         List<DerivedPiece> cuts = new ArrayList<>();
         targets.forEach(_ -> cuts.add(new DerivedPiece()));
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
-        PatchCutter.forEachPatch(
-                source.unmarked(), dataset, patch -> addToThoseThatFit(cutter.partsOf(patch), targets, cuts));
+        PatchCutter.forEachPatch(source.unmarked(), dataset, patch -> {
+            Function<Tile, List<PatchCutter.Part>> parts = cutter.partsOf(patch);
+            addToThoseThatFit(target -> checkOwned(parts.apply(target), patch, target), targets, cuts);
+        });
         Map<Tile, byte[]> pieces = new LinkedHashMap<>();
         while (!cuts.isEmpty()) {
             pieces.put(targets.get(pieces.size()), cuts.removeFirst().toBytes());
@@ -75,6 +83,41 @@ public final class PieceSplitter {
                         .apply(tile)
                         .forEach(part -> slices.add(part.isOwned(), part.cells(), part.steps(), part.slicer())));
         return slices.toPiece();
+    }
+
+    /**
+     * A {@link DerivedPiece} verifies that it has the cells that were chosen for it. This verifies the choice of those
+     * that it owns, since they will be stored nowhere else: it counts them again, from their positions and times alone.
+     */
+    static List<PatchCutter.Part> checkOwned(List<PatchCutter.Part> parts, Patch patch, Tile target) {
+        long chosen = parts.stream()
+                .filter(PatchCutter.Part::isOwned)
+                .mapToLong(
+                        part -> Arrays.stream(part.cells()).map(Long::bitCount).sum() * part.steps().length)
+                .sum();
+        long owned = countOwned(patch, target);
+        checkState(chosen == owned, "A cut gave %s of a patch's cells to %s, which owns %s", chosen, target, owned);
+        return parts;
+    }
+
+    private static long countOwned(Patch patch, Tile tile) {
+        Trixel trixel = tile.trixel();
+        if (!patch.isOwned()
+                || !tile.period().overlaps(patch.times())
+                || !TrixelCover.mayTouch(trixel, patch.extent())) {
+            return 0;
+        }
+        boolean holdsAll = TrixelCover.surelyHolds(trixel, patch.extent());
+        HtmLocator locator = new HtmLocator(trixel.level());
+        long count = 0;
+        for (int cell = 0; cell < patch.cellCount(); cell++) {
+            if (holdsAll || locator.idOf(patch.latitude(cell), patch.longitude(cell)) == trixel.id()) {
+                for (int step = 0; step < patch.stepCount(); step++) {
+                    count += tile.period().contains(patch.time(step, cell)) ? 1 : 0;
+                }
+            }
+        }
+        return count;
     }
 
     /** Gives up the last cuts whenever all together outgrow the allowance. */
