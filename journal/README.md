@@ -146,6 +146,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b30-removed-node-keeps-raft](b30-removed-node-keeps-raft.md) | A removed node's certificate could write to the catalog, or delete its logs. |
 | [b31-keys-of-jobs-kept](b31-keys-of-jobs-kept.md) | The keys of every job's regions were kept. |
 | [b32-unknown-fields-kept](b32-unknown-fields-kept.md) | An ingest stream kept its unknown fields. |
+| [padded-slabs-kept](padded-slabs-kept.md) | A small ingest stream held more than it had reserved. |
 | [b33-totals-held-at-once](b33-totals-held-at-once.md) | A join within bounds held thousands of totals at once. |
 | [b34-debug-log-has-tokens](b34-debug-log-has-tokens.md) | Tokens reached debug logs and readable files; other users' escapes reached the terminal. |
 | [b38-limit-between-sites](b38-limit-between-sites.md) | A submitted job that failed over ignored the limit on bytes between sites. |

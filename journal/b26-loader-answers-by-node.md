@@ -20,6 +20,8 @@ A retry with other cells, another halo or another tile map has another id, and s
 `Replicate` stays in the protocol, and is always refused with the remedy for an old client. `MergeSeals`, `Renew`, `Abandon` and `Commit` are gone. `TRIXEL_LOADER_TOKEN` is ignored,
 as are `seal_key` and `loader_token_sha256` in an older `node.yaml`.
 
+The seals of a commit could add 0.2 GiB to the budgets of a node of 1 GiB, which [otherwise come to its heap](../docs/guarantees.md). That known issue went with them.
+
 **Tests.** `hostile/test_retired_loader.py` and `AuthInterceptorTest`. The tests that used a loader's calls to overload a node now do so with streams and job texts.
 
 **Cost.**

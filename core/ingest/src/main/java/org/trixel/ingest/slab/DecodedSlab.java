@@ -20,15 +20,21 @@ import org.trixel.protocol.v1.Slab;
 final class DecodedSlab {
     private record Layer(ByteBuffer numbers, boolean isFloat64, Packing packing) {}
 
-    private final Slab slab;
+    /** The message is not kept: its compressed arrays may be padded to any length. */
+    private final int cells;
+
+    private final boolean isCompressed;
     private final List<Layer> layers;
     private final ByteBuffer latitudes;
     private final ByteBuffer longitudes;
     private final ByteBuffer times;
     private int next;
 
-    DecodedSlab(Slab slab, Schema schema, int layerCount) {
-        this.slab = slab;
+    /** @param cellsLeft in its source. The ingest's memory was reserved for no more. */
+    DecodedSlab(Slab slab, Schema schema, int layerCount, double cellsLeft) {
+        cells = slab.getCells();
+        isCompressed = slab.getIsCompressed();
+        checkArgument(cells <= cellsLeft, "a slab runs past the source's last cell");
         checkArgument(slab.getCells() > 0, "a slab has %s cells", slab.getCells());
         checkArgument(
                 slab.getLayersCount() == layerCount,
@@ -49,7 +55,7 @@ final class DecodedSlab {
     }
 
     int remaining() {
-        return slab.getCells() - next;
+        return cells - next;
     }
 
     /** Allocates an array for some cells of a layer, with the type and packing that the layer has in this slab. */
@@ -98,7 +104,7 @@ final class DecodedSlab {
     }
 
     private ByteBuffer decode(ByteString array, int cellBytes) {
-        return SlabArrays.decode(array, cellBytes * slab.getCells(), slab.getIsCompressed() && cellBytes > 0);
+        return SlabArrays.decode(array, cellBytes * cells, isCompressed && cellBytes > 0);
     }
 
     private static int width(Slab.Layer layer) {

@@ -1,6 +1,5 @@
 package org.trixel.ingest.slab;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
@@ -82,12 +81,8 @@ public final class SlabSource implements CellSource {
             fill(cells);
             cellsFetched += cells;
             SourceCheck.checkPositions(bandPositions);
-            boolean isLastOfUnit = firstRow + rowCount == rows;
-            checkArgument(
-                    !isLastOfUnit || unit + 1 < units.size() || slab == null || slab.remaining() == 0,
-                    "a slab runs past the source's last cell");
             if (schema.geometry() instanceof Geometry.CurvilinearGrid grid) {
-                checkGrid(grid, isLastOfUnit);
+                checkGrid(grid, /* isLastOfUnit= */ firstRow + rowCount == rows);
             }
         } catch (IllegalArgumentException e) {
             throw malformed(e);
@@ -98,7 +93,8 @@ public final class SlabSource implements CellSource {
         int layers = schema.layerCount();
         for (int filled = 0; filled < cells; ) {
             if (slab == null || slab.remaining() == 0) {
-                slab = new DecodedSlab(slabs.get(), schema, layers);
+                double cellsLeft = (double) rows * columns * units.size() - cellsFetched - filled;
+                slab = new DecodedSlab(slabs.get(), schema, layers, cellsLeft);
             }
             DecodedSlab from = slab;
             if (filled == 0) {
