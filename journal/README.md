@@ -153,6 +153,8 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b40-counters-missed-cancelled-calls](b40-counters-missed-cancelled-calls.md) | The byte counters left out cancelled calls. |
 | [b36-merge-memory-no-timeout](b36-merge-memory-no-timeout.md) | A job that waited for merge memory neither ended nor timed out. |
 | [b37-result-overruns-timeout](b37-result-overruns-timeout.md) | Frozen nodes stretched a job's timeout. |
+| [b41-long-tracks-unreadable](b41-long-tracks-unreadable.md) | Long tracks made a dataset unreadable. |
+| [b42-replaced-cells-still-needed](b42-replaced-cells-still-needed.md) | A job needed a lost piece of which it could see no cell. |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
 | [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |
 | [s8-pieces-not-verified](s8-pieces-not-verified.md) | The pieces that nodes made were committed, and their sources released, unverified. |

@@ -3,6 +3,8 @@
 **How it showed.** On 3 x 1, B's disk was backed up, an ingest was acknowledged by A and B, and B was restored. With A down, B and C elected a
 leader and gave the ingest's version to another. One snapshot then read differently from node to node. An independent check lost ingests in the same way on 3 x 5.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** A voter trusted its disk once half the voters had answered and none remembered more of it. But those may be behind, or restored too.
 And a replica skipped any entry whose index it had passed, so the two histories were never noticed.
 

@@ -3,6 +3,8 @@
 **How it showed.** A federation of one node was backed up with its `node.yaml`, and grew to three sites. Restored, the node elected itself with both peers up, missed an
 ingest, gave its version to another, and said `fully_replicated`.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** It knew of no other node, so it needed no witness, and it ignored the real leader's calls.
 
 **Fix.** Beside [B1's](b01-restored-disk-votes.md):

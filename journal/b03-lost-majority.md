@@ -3,6 +3,8 @@
 **How it showed.** On 3 x 5, one machine was lost, an ingest was acknowledged, and then a site and two nodes were lost. With all 15 nodes running again, nothing
 could ever be read. Just before, `status` had said that the data survived that loss. It also called wiped nodes voters (S4).
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** Eight of the 15 seats were on lost disks, so Raft could never elect again, although a survivor had every acknowledged entry. `status` printed the copy rule,
 whatever was alive, and took a seat to belong to a node's name instead of its disk.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Two sites each had a draining voter and a spare, and one spare was down. The seats ended at 6, 5 and 4. `status` still promised a site and two nodes, and that loss ended the catalog.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** `ReconfigurationPlanner` kept the number of seats right, and nothing else: it retired any draining voter for any newcomer. It also grew a group a few seats at a time, as Ratis
 demands, and so passed through weaker seats such as 2, 1 and 1.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A voter was down while another node got a new seat. After the promised loss a majority of seats was intact, but only the new one had the newest log. Nobody was ever elected.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** In Raft a vote depends on terms and logs alone. Ratis also wants the candidate in the voter's configuration, which only a leader can bring up to date. Its source showed five more ways
 to end up with no leader, or with two:
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A federation of one node was growing. Its first new voter was killed just as the joint configuration was logged, and started again with its disk. The catalog never came back.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** A node ran Ratis if its replica listed its seat, or if it had an offer, which is kept in memory. But a seat counts from the moment that it is in the leader's log, and the replica
 lists it only once that is committed. Without this vote there was no leader, who alone could offer the seat again. And had Ratis run, it would have given no vote ([B5](b05-new-seat-cannot-be-elected.md)).
 

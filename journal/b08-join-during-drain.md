@@ -2,6 +2,8 @@
 
 **How it showed.** Three sites of one node were moving a seat to a fourth site when a node joined the first. With every node up, the seats ended at 2, 1 and 1, which do not survive a site.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** A drain is checked against the plan that would follow, but a join is not. Once the old plan no longer fitted, `SeatPlan.next` gave each site all the seats that it had room for, however weak
 that was, and the log entry that adopts a plan did not look at its rule.
 

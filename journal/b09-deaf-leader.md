@@ -2,6 +2,8 @@
 
 **How it showed.** The leader's site was made deaf while its clients kept writing. Its heartbeats still arrived, so nobody else stood, and the other sites stood still for up to 25 s.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** Ratis looks whether it still hears a majority only when its queue of events has been empty for 2 s, and never while a new voter catches up. Each write that the leader syncs is an event.
 So a write every second or two kept it leading, until its queue of proposals was full.
 

@@ -3,6 +3,8 @@
 **How it showed.** Reads of a segment failed with `EIO` for 30 s. The scrub took each piece for corrupt and discarded it, and the segment, now all dead, was deleted
 within a second. Where that was the last copy, the data was gone.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** Three places freed bytes that they could not read or understand. `LocalPieces` discarded a piece on any `CORRUPT_DATA`, which covers read errors and
 other format versions. `SegmentRewriter` deleted a segment with live records that had failed their checks. And what `IndexRecovery` could not parse was not indexed, and so looked dead.
 

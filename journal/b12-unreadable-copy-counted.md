@@ -2,6 +2,8 @@
 
 **How it showed.** A segment with mode 000, or one deleted under a running node, left `status` at `fully_replicated` for good. The scrub failed at that piece in every pass, and never found the rot behind it.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** A file that could not be opened gave `IO_FAILURE`, so that a lack of descriptors would not get a piece discarded. That error ended the pass. A deleted file went on being read through its open descriptor.
 
 **Fix.** Since [doubt loses nothing](b10-read-errors-erased-pieces.md), every failure to read a piece now puts it in doubt, and the special case is gone. Each pass of `SegmentRewriter` also looks whether the

@@ -3,6 +3,8 @@
 **How it showed.** With exit 0, bitshuffle with LZ4 gave 2.96e38 for 291.8 K unless a chunk was a whole number of 8 KiB blocks. An LZF chunk that
 compressed to its own size was taken for a plain one. Edge chunks that HDF5 had left unfiltered were unshuffled all the same.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** The first two were faults of jHDF's filters, which no test had compared with another writer over more than one shape. For the third,
 the option is a flag of the layout message, not of each chunk's mask, and jHDF drops it.
 

@@ -3,6 +3,8 @@
 **How it showed.** All with exit 0. Records that a NetCDF-4 variable never got, without pre-filling, became 0 K. `scale_factor` beside `Add_Offset` was half applied.
 Bytes with the `valid_range` [0, 255] lost every value.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** Whatever was not in the file got the header's fill value or zero. Other packings were sought only if CF's two attributes were both absent,
 and then by a list of names. Bounds were cast to the stored type by their bits, to [0, -1].
 

@@ -3,6 +3,8 @@
 **How it showed.** A file that gave its date as `SDATE`, `datadate`, "15.01.2020", a text variable `reftime` or a variable's own attribute `time` became a
 timeless dataset. It matched in every year, and the next day's file replaced it. Eleven files of Debian's `libncarg-data` were read so.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** A date was recognised only by a list of whole words in its name, together with a year at the start of a number.
 
 **Fix.** The rule is turned round. `DateSigns` suspects any attribute or array whose value has the shape of a date (`DateShapes`), or whose names or units hint at time,

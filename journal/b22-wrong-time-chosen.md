@@ -2,6 +2,8 @@
 
 **How it showed.** A swath's lines went to its reference time, a forecast to its start, and an instant to the middle of an interval. A `noleap` forecast landed on 29 February.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** `CoordinateFinder` ranked the candidates and took the first, and doubt was raised only by a few names. A lead time was added after the start had been
 moved to the standard calendar.
 

@@ -3,6 +3,8 @@
 **How it showed.** With pressures in an auxiliary coordinate `plev(z)`, a file with other levels, or the same ones top down, was accepted. One `select` then read
 1000 hPa on one day and 100 hPa on the next.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** Only a dimension's own coordinate was kept in the schema, and without one the indices were compared.
 
 **Fix.** `OtherLevels` keeps whatever else may give the levels among the variable's scalar coordinates, which every file must share: arrays along the dimension,

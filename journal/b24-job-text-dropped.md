@@ -2,6 +2,8 @@
 
 **How it showed.** `where: ! rain.v > 1` counted the cells above 1, and an empty `where:` filtered nothing. Both exited 0.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** YAML takes a leading `!` for a tag and a leading `&` for an anchor, and `JobTextParser` looked at neither. It also treated a key without a value as an absent key.
 
 **Fix.** Tags and anchors are refused on values, keys, lists and maps, and so is a key whose value is empty or `null`. A GeoJSON object that gives its type or shape twice is refused too,

@@ -2,6 +2,8 @@
 
 **How it showed.** A disk that filled during the last chunk gave exit 0 and a chunk that could not be decoded, and the good result before it was deleted.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** zarr-java's `FilesystemStore` makes one call to write a file, and ignores its count. A disk that fills takes part of the bytes without an error.
 
 **Fix.** `ZarrWriter` gives the library a store that writes until all bytes are taken, so that the next call fails. The other writes of results, segments and caches go through streams or loops, and were right.

@@ -3,6 +3,8 @@
 **How it showed.** Three kinds of file that the documents list were refused: strings with the shuffle filter; a fixed array of over 1,024 chunks, some
 never written; and a GRIB2 field in JPEG 2000 whose bitmap leaves no point.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** Strings went through jHDF's own pipeline, which applies filters that a chunk skipped. Its fixed array reads pages that were never written.
 The empty field has no image, and its size was checked all the same.
 

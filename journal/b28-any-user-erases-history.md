@@ -3,6 +3,8 @@
 **How it showed.** With only the token that all users share, `retention --keep-versions 1s --keep-jobs 1s` erased every old version and
 confirmed job for good. `member drain` and `member remove` ended a node, and `dataset drop` hid every version of a dataset at once.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** These calls had the role `CLIENT`. There was no credential for an operator.
 
 **Fix.** A third token, built like the loader's: a header of its own, of which nodes keep only the hash. `ChangeMembers`, `DropDataset` and `SplitTiles`

@@ -3,6 +3,8 @@
 **How it showed.** With only the key and certificate of a removed node, a caller appended a `drop` to the log through a voter's Raft port.
 Or it had every voter delete its log, after which the catalog stayed down.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** Ratis serves its client and admin services beside Raft's own, to every certificate that the authority ever signed. It does not
 compare a message's sender with the certificate either. And on the main port, a removed node's `Describe` was served in full: it could offer
 or withdraw seats, its request was of any size, and its connections were under no limit.

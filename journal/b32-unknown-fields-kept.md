@@ -2,6 +2,8 @@
 
 **How it showed.** Nine open streams, 47 MB in all, stopped a node of 1 GiB. Each message was padded with 400,000 protobuf fields of unknown numbers.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** Protobuf keeps unknown fields, at some hundred bytes each. A message's memory is reserved only until the next is asked for, but the handler keeps the first ones until the ingest ends.
 A request that is passed on to other nodes took its unknown fields along, too.
 

@@ -3,6 +3,8 @@
 **How it showed.** With `TRIXEL_LOG=debug`, a node's log and a client's standard error had every token in full. Beside that, `configure` wrote `SITE.env` and
 `loader.token.env` with mode 0644, and `dataset list` printed the terminal escapes that another user had put into a dataset.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** `Logging` passed the level to gRPC's Netty, whose frame logger writes the headers of every call. The files were written with the
 default mode, and relied on their folder, which a copy leaves behind. Nothing escaped what commands print.
 

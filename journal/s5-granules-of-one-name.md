@@ -2,6 +2,8 @@
 
 **How it showed.** Two files with one base name, from two folders, were refused with the advice to ingest them in turn. The second then replaced the first.
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 **Cause.** `UnitList` gave one remedy for every unit that came twice.
 
 **Fix.** For granules it says that the base name identifies them, and to rename one. For steps it no longer advises replacing.

@@ -21,11 +21,14 @@ import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Experiment;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.tile.UnitExtent;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.PieceCutter;
@@ -179,7 +182,7 @@ public final class IngestPipeline implements AutoCloseable {
         checkState(batch.number() == batches.size(), "Batches must come in order");
         calls.verify(dataset, batch);
         lease.beforeSending();
-        SentBatch sent = new SentBatch(batch);
+        SentBatch sent = new SentBatch(batch, extentsToRecord(batch));
         batches.add(sent);
         Queue<Parcel> parcels = parcelsOf(batch);
         AtomicInteger parcelsLeft = new AtomicInteger(parcels.size());
@@ -194,6 +197,15 @@ public final class IngestPipeline implements AutoCloseable {
                 });
             }
         });
+    }
+
+    /** The catalog knows where a lone unit is by its batch, and a step without bounds by its time. */
+    private List<UnitExtent> extentsToRecord(Batch batch) {
+        Schema schema = dataset.schema();
+        return batch.units().length > 1
+                        && (schema.geometry() instanceof Geometry.Swath || schema.timing() == Schema.Timing.BOUNDED)
+                ? batch.unitExtents()
+                : List.of();
     }
 
     private void countInManifest(long bytes) {
@@ -264,7 +276,7 @@ public final class IngestPipeline implements AutoCloseable {
         /** One receipt for each node and disk, keyed by itself without tiles. */
         private final Map<Receipt, TileSetProto> receipts = new LinkedHashMap<>();
 
-        SentBatch(Batch batch) {
+        SentBatch(Batch batch, List<UnitExtent> unitExtents) {
             LongSummaryStatistics sizes = batch.parts().values().stream()
                     .mapToLong(parts ->
                             parts.stream().mapToLong(part -> part.length).sum())
@@ -272,6 +284,8 @@ public final class IngestPipeline implements AutoCloseable {
             description = BatchManifest.newBuilder()
                     .setFootprint(TileSetWire.encode(batch.parts().keySet()))
                     .addAllUnits(Ints.asList(batch.units()))
+                    .addAllUnitExtents(
+                            unitExtents.stream().map(ModelWire::encode).toList())
                     .setTimes(ModelWire.encode(batch.times()))
                     .addAllOwnedTimes(
                             batch.ownedTimes().stream().map(ModelWire::encode).toList())

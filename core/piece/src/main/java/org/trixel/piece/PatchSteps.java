@@ -19,7 +19,7 @@ public record PatchSteps(List<Entry> entries) {
     /** A unit, and its index among the units of its ingest. */
     public record Entry(int index, IngestUnit unit) {}
 
-    boolean isGranule() {
+    public boolean isGranule() {
         return entries.getFirst().unit() instanceof IngestUnit.Granule;
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trixel.piece.codec.ByteWriter;
 
@@ -37,6 +38,11 @@ public final class PieceWriter {
 
     public boolean isEmpty() {
         return stepListNumbers.isEmpty();
+    }
+
+    /** The distinct lists of steps that its patches have. */
+    public Set<PatchSteps> stepLists() {
+        return stepListNumbers.keySet();
     }
 
     /** The length of the piece so far, or a few bytes more. */

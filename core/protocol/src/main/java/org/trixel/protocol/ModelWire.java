@@ -7,6 +7,7 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.UnitExtent;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.BatchIdProto;
 import org.trixel.protocol.v1.HaloProto;
@@ -14,6 +15,7 @@ import org.trixel.protocol.v1.OwnedTimesProto;
 import org.trixel.protocol.v1.PieceKeyProto;
 import org.trixel.protocol.v1.TileProto;
 import org.trixel.protocol.v1.TimeRangeProto;
+import org.trixel.protocol.v1.UnitExtentProto;
 
 /** Converts the model's small values, such as tiles, halos and piece keys, to protobuf messages and back. */
 public final class ModelWire {
@@ -39,6 +41,19 @@ public final class ModelWire {
 
     public static OwnedTimes decode(OwnedTimesProto owned) {
         return new OwnedTimes(decode(owned.getPeriod()), decode(owned.getTimes()));
+    }
+
+    public static UnitExtentProto encode(UnitExtent extent) {
+        return UnitExtentProto.newBuilder()
+                .setTimes(encode(extent.times()))
+                .addAllTrixels(extent.trixels().stream().map(Trixel::id).toList())
+                .build();
+    }
+
+    public static UnitExtent decode(UnitExtentProto extent) {
+        return new UnitExtent(
+                decode(extent.getTimes()),
+                extent.getTrixelsList().stream().map(Trixel::new).toList());
     }
 
     public static HaloProto encode(Halo halo) {

@@ -27,7 +27,7 @@ public enum MemoryUse {
 
     private static final class Remedy {
         static final String FEWER_BATCHES =
-                "Narrow the job's 'time' or its joins' 'within', or wait until the federation has combined the small ingests.";
+                "Narrow the job's 'time' or its joins' 'within', or wait until the federation has combined the small ingests. It combines only those of a few days each, so cut longer tracks by time.";
         static final String SMALLER_REGION = "Narrow the job's 'region' or 'time', or use fewer joins.";
         static final String SHORTER_TEXT = "Split the job, or its regions file, into several shorter ones.";
         static final String FEWER_STATES = "Split the job into several with fewer aggregates, or fewer regions.";

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SortedMap;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.UnitExtent;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.PieceWriter;
 
@@ -15,6 +16,7 @@ import org.trixel.piece.PieceWriter;
  * @param number counts the batches of an ingest from 0
  * @param parts each tile's piece, as arrays that can be sent without being joined
  * @param units the indexes in {@link PieceCutter#units} of the units that have cells here, ascending
+ * @param unitExtents one for each of those
  * @param times holds the time of every cell and the bounds of every step; {@link TimeRange#ALWAYS} if timeless
  * @param ownedTimes one for each period in which the batch owns cells, earliest first
  * @param cells the number that the pieces own, which leaves out halo copies and the second copy of long steps
@@ -23,6 +25,7 @@ public record Batch(
         int number,
         SortedMap<Tile, List<byte[]>> parts,
         int[] units,
+        List<UnitExtent> unitExtents,
         TimeRange times,
         List<OwnedTimes> ownedTimes,
         long cells) {
@@ -31,6 +34,12 @@ public record Batch(
 
     /** Nodes walk a batch's footprint, and a coarse grid over decades has a great many tiny pieces. */
     public static final int MAX_PIECES = 1 << 13;
+
+    /**
+     * A job loads the whole record of every batch at its times, and a record grows with its periods. So a track of
+     * decades is many batches, of which a job of a day loads one.
+     */
+    public static final int MAX_PERIODS = 64;
 
     /**
      * The limit for each piece's header. With {@link #MAX_UNITS}, this bounds the heap that a node needs to verify a

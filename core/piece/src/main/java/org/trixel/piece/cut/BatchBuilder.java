@@ -1,29 +1,25 @@
 package org.trixel.piece.cut;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.trixel.model.cells.IngestUnit;
-import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.EncodedPatch;
-import org.trixel.piece.GridShape;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PatchSteps;
 import org.trixel.piece.PieceWriter;
-import org.trixel.piece.PointShape;
 import org.trixel.piece.codec.ChecksummedBlock;
 
 /**
- * The last stage of the {@link PieceCutter}. It adds each encoded patch to its tile's piece, and emits a {@link Batch}
- * whenever the batch, or one of its pieces, is full. Not thread-safe.
+ * The last stage of the {@link PieceCutter}. It adds each encoded patch to its tile's piece, and emits what it has
+ * whenever that, or one of the pieces, is full: as one {@link Batch}, or as several if it has many periods. Not
+ * thread-safe.
  */
 final class BatchBuilder {
     /** What a piece costs in memory beyond its bytes; it bounds the number of tiny pieces in a batch. */
@@ -35,17 +31,14 @@ final class BatchBuilder {
     private final long budgetBytes;
     private final boolean isTimeless;
     private final Consumer<Batch> sink;
-    private final Map<Tile, PieceWriter> writers = new HashMap<>();
-    private final Map<TimeRange, TimeRange> ownedTimes = new TreeMap<>(Comparator.comparingLong(TimeRange::start));
+    private final NavigableMap<TimeRange, PeriodPieces> periods =
+            new TreeMap<>(Comparator.comparingLong(TimeRange::start));
     private final BitSet units = new BitSet();
 
-    private @Nullable TimeRange times;
-    private @Nullable PatchSteps lastNoted;
-    private @Nullable PatchSteps lastOwned;
-    private @Nullable TimeRange lastOwnedPeriod;
+    private @Nullable PatchSteps lastCounted;
     private int unitCount;
+    private int pieceCount;
     private long bytes;
-    private long cells;
     private int number;
 
     BatchBuilder(long budgetBytes, boolean isTimeless, Consumer<Batch> sink) {
@@ -55,20 +48,20 @@ final class BatchBuilder {
     }
 
     void add(Tile tile, EncodedPatch patch) {
-        PieceWriter existing = writers.get(tile);
+        PeriodPieces ofPeriod = periods.get(tile.period());
+        PieceWriter existing = ofPeriod == null ? null : ofPeriod.writerOf(tile.trixel());
         if (bytes + patch.size() > budgetBytes
                 || unitCount + Patch.MAX_STEPS > Batch.MAX_UNITS
-                || (existing == null ? writers.size() == Batch.MAX_PIECES : !hasRoom(existing, patch))) {
+                || (existing == null ? pieceCount == Batch.MAX_PIECES : !hasRoom(existing, patch))) {
             flush();
+            existing = null;
         }
-        PieceWriter writer = writers.computeIfAbsent(tile, _ -> new PieceWriter());
-        bytes += writer.isEmpty() ? PIECE_OVERHEAD_BYTES : -writer.size();
-        writer.add(patch);
-        bytes += writer.size();
-        note(patch);
-        if (patch.isOwned() && tile.isTimeless() == isTimeless) {
-            noteOwned(tile.period(), patch);
-        }
+        pieceCount += existing == null ? 1 : 0;
+        bytes += existing == null ? PIECE_OVERHEAD_BYTES : -existing.size();
+        bytes += periods.computeIfAbsent(tile.period(), period -> new PeriodPieces(period, isTimeless))
+                .add(tile.trixel(), patch)
+                .size();
+        countUnits(patch.steps());
     }
 
     private static boolean hasRoom(PieceWriter piece, EncodedPatch patch) {
@@ -85,69 +78,32 @@ final class BatchBuilder {
     }
 
     void flush() {
-        if (times == null) {
-            return;
-        }
-        SortedMap<Tile, List<byte[]>> pieces = new TreeMap<>();
-        writers.forEach((tile, writer) -> pieces.put(tile, writer.toParts()));
-        writers.clear();
-        List<OwnedTimes> owned = ownedTimes.entrySet().stream()
-                .map(entry -> new OwnedTimes(entry.getKey(), entry.getValue()))
-                .toList();
-        Batch batch = new Batch(
-                number++, pieces, units.stream().toArray(), isTimeless ? TimeRange.ALWAYS : times, owned, cells);
-        ownedTimes.clear();
         units.clear();
+        lastCounted = null;
         unitCount = 0;
-        times = null;
-        lastNoted = null;
-        lastOwned = null;
+        pieceCount = 0;
         bytes = 0;
-        cells = 0;
-        sink.accept(batch);
+        while (!periods.isEmpty()) {
+            sink.accept(takeEarliest());
+        }
     }
 
-    private void noteOwned(TimeRange period, EncodedPatch patch) {
-        cells += (long) patch.shape().cellCount() * patch.steps().entries().size();
-        if (patch.shape() instanceof GridShape && patch.steps().equals(lastOwned) && period.equals(lastOwnedPeriod)) {
+    private Batch takeEarliest() {
+        List<PeriodPieces> earliest = new ArrayList<>();
+        while (earliest.size() < Batch.MAX_PERIODS && !periods.isEmpty()) {
+            earliest.add(periods.pollFirstEntry().getValue());
+        }
+        return PeriodPieces.toBatch(number++, earliest);
+    }
+
+    private void countUnits(PatchSteps steps) {
+        if (steps.equals(lastCounted)) {
             return;
         }
-        lastOwned = patch.steps();
-        lastOwnedPeriod = period;
-        for (PatchSteps.Entry entry : patch.steps().entries()) {
-            TimeRange reached = switch (entry.unit()) {
-                case IngestUnit.Granule _ -> ((PointShape) patch.shape()).times();
-                case IngestUnit.Step _ when isTimeless -> TimeRange.ALWAYS;
-                case IngestUnit.Step step
-                when step.isLong(period.length()) ->
-                    IngestUnit.Step.at(step.time()).span();
-                case IngestUnit.Step step -> step.span();
-            };
-            ownedTimes.merge(period, reached, TimeRange::span);
-        }
-    }
-
-    private void note(EncodedPatch patch) {
-        if (patch.shape() instanceof PointShape points) {
-            include(points.times());
-        }
-        if (!patch.steps().equals(lastNoted)) {
-            lastNoted = patch.steps();
-            lastNoted.entries().forEach(this::note);
-        }
-    }
-
-    private void note(PatchSteps.Entry entry) {
-        unitCount += units.get(entry.index()) ? 0 : 1;
-        units.set(entry.index());
-        if (entry.unit() instanceof IngestUnit.Step step) {
-            include(step.span());
-        }
-    }
-
-    private void include(TimeRange range) {
-        if (range.start() < range.end()) {
-            times = times == null ? range : times.span(range);
+        lastCounted = steps;
+        for (PatchSteps.Entry entry : steps.entries()) {
+            unitCount += units.get(entry.index()) ? 0 : 1;
+            units.set(entry.index());
         }
     }
 }

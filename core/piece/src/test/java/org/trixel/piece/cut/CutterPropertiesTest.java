@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import net.jqwik.api.ForAll;
@@ -18,6 +19,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.UnitExtent;
 import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
@@ -107,7 +109,10 @@ class CutterPropertiesTest {
 
     private static void checkBatch(Batch batch, Dataset dataset, List<IngestUnit> units) {
         Set<Integer> seen = new TreeSet<>();
-        for (byte[] piece : batch.pieces().values()) {
+        assertThat(batch.parts().keySet().stream().map(Tile::period).distinct())
+                .hasSizeLessThanOrEqualTo(Batch.MAX_PERIODS);
+        for (Map.Entry<Tile, byte[]> entry : batch.pieces().entrySet()) {
+            byte[] piece = entry.getValue();
             Piece.verify(piece);
             for (Patch patch : Piece.open(PieceBytes.of(piece)).patches(dataset, _ -> true)) {
                 assertThat(Cell.of(patch, 0))
@@ -116,6 +121,15 @@ class CutterPropertiesTest {
                                 && batch.times().contains(cell.time()));
                 for (int step = 0; step < patch.stepCount(); step++) {
                     assertThat(units.get(patch.unitIndex(step))).isEqualTo(patch.unit(step));
+                    UnitExtent extent =
+                            batch.unitExtents().get(Arrays.binarySearch(batch.units(), patch.unitIndex(step)));
+                    assertThat(extent.mayBeIn(entry.getKey().trixel())).isTrue();
+                    assertThat(extent.times()
+                                    .contains(
+                                            patch.unit(step) instanceof IngestUnit.Step unit
+                                                    ? unit.span()
+                                                    : patch.times()))
+                            .isTrue();
                     if (patch.unit(step) instanceof IngestUnit.Step unit) {
                         assertThat(batch.times().span(unit.bounds())).isEqualTo(batch.times());
                     }

@@ -68,6 +68,15 @@ public interface StoredBatch {
     boolean isVisible(int unit, long snapshot);
 
     /**
+     * Whether its piece of a tile may have a cell at these times that is visible at a snapshot. It reads the whole
+     * record again, so it is for the rare case that the piece cannot be had.
+     */
+    boolean mayShowCells(Tile tile, TimeRange times, long snapshot);
+
+    /** As {@link #mayShowCells}, but a step counts if its bounds overlap the times. */
+    boolean mayShowBounds(Tile tile, TimeRange times, long snapshot);
+
+    /**
      * The nodes that keep the piece of a tile, or of a tile around it, as a hinted copy. One may have handed it off
      * since.
      */

@@ -138,14 +138,21 @@ public final class HaloExchange {
      * As {@link #gatherAll}, for a job. If the supplements are too large to hold together but lie within the dataset's
      * halo, it fails with {@link ErrorCode#DATA_UNAVAILABLE}, so that the scan is retried: repair is storing them here,
      * and another holder may have them already.
+     *
+     * @param isNeeded whether the job needs a batch's piece of a tile. It is asked only of those that no node has.
      */
     public Map<Tile, GatheredSupplements> gather(
-            Dataset dataset, List<Target> targets, Halo halo, JobTrafficCounter jobTrafficCounter) {
+            Dataset dataset,
+            List<Target> targets,
+            Halo halo,
+            BiPredicate<StoredBatch, Tile> isNeeded,
+            JobTrafficCounter jobTrafficCounter) {
         try {
             return gatherAll(
                     dataset,
                     targets,
                     halo,
+isNeeded,
                     jobTrafficCounter,
                     (batch, tile) ->
                             dataset.halo().covers(halo) && isOversized(new PieceKey(batch, tile, dataset.halo())));
@@ -177,13 +184,14 @@ public final class HaloExchange {
      */
     public Map<Tile, GatheredSupplements> gatherAll(
             Dataset dataset, List<Target> targets, Halo halo, JobTrafficCounter jobTrafficCounter) {
-        return gatherAll(dataset, targets, halo, jobTrafficCounter, (_, _) -> false);
+        return gatherAll(dataset, targets, halo, (_, _) -> true, jobTrafficCounter, (_, _) -> false);
     }
 
     private Map<Tile, GatheredSupplements> gatherAll(
             Dataset dataset,
             List<Target> targets,
             Halo halo,
+BiPredicate<StoredBatch, Tile> isNeeded,
             JobTrafficCounter jobTrafficCounter,
             BiPredicate<BatchId, Tile> isUnlimited) {
         Map<Tile, GatheredSupplements> supplements = new HashMap<>();
@@ -212,7 +220,8 @@ public final class HaloExchange {
         Iterator<Source> needed =
                 Iterators.filter(sources, source -> gatheredFor.apply(source).isComplete());
         Iterators.partition(needed, MAX_SOURCES_AT_ONCE)
-                .forEachRemaining(page -> askForAll(page, task, dataset, halo, jobTrafficCounter)
+                .forEachRemaining(page -> askForAll(page, task, dataset, halo, jobTrafficCounter).stream()
+                        .filter(missing -> isNeeded.test(missing.batch(), missing.tile()))
                         .forEach(missing -> gatheredFor.apply(missing).noteMissing(missing.tile())));
         return supplements;
     }

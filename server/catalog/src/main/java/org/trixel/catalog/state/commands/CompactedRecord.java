@@ -12,9 +12,11 @@ import org.trixel.catalog.state.limits.MeteredTiles;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.UnitExtent;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.v1.UnitExtentProto;
 
 /**
  * Builds the record of a compacted batch from the records of its sources, for {@link CompactionCommands}. Each unit
@@ -37,7 +39,7 @@ final class CompactedRecord {
                         && source.getHalo().equals(compacted.getHalo()),
                 "its batches differ in dataset or halo");
         checkArgument(!places.isEmpty(), "it keeps nothing of a batch");
-        places.forEach(place -> addUnit(source, place));
+        places.forEach(place -> addUnit(source, place, itsFootprint));
         footprint.addAll(itsFootprint);
         MeteredTiles.checkFitsBatch(footprint.size());
         source.getOwnedTimesList().stream()
@@ -75,16 +77,29 @@ final class CompactedRecord {
                         .toList());
     }
 
-    private void addUnit(BatchRecord source, int place) {
+    private void addUnit(BatchRecord source, int place, List<Tile> itsFootprint) {
         compacted
                 .addUnits(compacted.getUnitsCount())
                 .addHiddenAt(source.getHiddenAt(place))
-                .addOrigins(originOf(source, place));
+                .addOrigins(originOf(source, place))
+                .addUnitExtents(extentOf(source, place, itsFootprint));
         if (source.getGranulesCount() > 0) {
             compacted.addGranules(source.getGranules(place));
         } else {
             compacted.addSteps(source.getSteps(place));
         }
+    }
+
+    private static UnitExtentProto extentOf(BatchRecord source, int place, List<Tile> itsFootprint) {
+        if (source.getUnitExtentsCount() > 0) {
+            return source.getUnitExtents(place);
+        }
+        boolean isLoneGranule = source.getGranulesCount() == 1;
+        return ModelWire.encode(new UnitExtent(
+                ModelWire.decode(originOf(source, place).getTimes()),
+                isLoneGranule
+                        ? itsFootprint.stream().map(Tile::trixel).distinct().toList()
+                        : List.of()));
     }
 
     private static BatchRecord.Origin originOf(BatchRecord source, int place) {

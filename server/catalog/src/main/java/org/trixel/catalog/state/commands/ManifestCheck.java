@@ -2,8 +2,10 @@ package org.trixel.catalog.state.commands;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -24,6 +26,7 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.OwnedTimesProto;
+import org.trixel.protocol.v1.UnitExtentProto;
 
 /**
  * Validates an ingest's manifest, the list of its units, batches and receipts, as {@link CommitCommands} applies its
@@ -116,7 +119,16 @@ final class ManifestCheck {
         checkArgument(
                 units.length > 0 && units[0] >= 0 && units[units.length - 1] < unitCount,
                 "a batch must have units, and only those of its ingest");
+        checkArgument(
+                batch.getUnitExtentsCount() == 0
+                        || (batch.getUnitExtentsCount() == units.length
+                                && Comparators.isInStrictOrder(batch.getUnitsList(), Comparator.naturalOrder())),
+                "a batch with extents must have one for each unit, and its units in order");
+        for (UnitExtentProto extent : batch.getUnitExtentsList()) {
+            checkArgument(times.contains(ModelWire.decode(extent).times()), "a unit lies outside its batch's times");
+        }
         BatchRecord.Builder record = BatchRecord.newBuilder()
+                .addAllUnitExtents(batch.getUnitExtentsList())
                 .setTimes(batch.getTimes())
                 .addAllOwnedTimes(batch.getOwnedTimesList())
                 .setCells(batch.getCells())

@@ -15,6 +15,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.UnitExtent;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 
@@ -153,6 +154,41 @@ public final class LoadedBatch implements StoredBatch {
         }
         long hiddenAt = hidingsThrough(snapshot).hiddenAt()[place];
         return hiddenAt == 0 || hiddenAt > snapshot;
+    }
+
+    @Override
+    public boolean mayShowCells(Tile tile, TimeRange wanted, long snapshot) {
+        BatchRecord record = view.record(serial, id.number());
+        boolean hasSteps = record.getStepsCount() > 0 && !times.equals(TimeRange.ALWAYS);
+        return visiblePlaces(record, tile, snapshot)
+                .anyMatch(place -> hasSteps
+                        ? wanted.contains(record.getSteps(place))
+                        : wanted.overlaps(extentOf(record, place).times()));
+    }
+
+    @Override
+    public boolean mayShowBounds(Tile tile, TimeRange wanted, long snapshot) {
+        BatchRecord record = view.record(serial, id.number());
+        return visiblePlaces(record, tile, snapshot)
+                .anyMatch(place -> wanted.overlaps(extentOf(record, place).times()));
+    }
+
+    /** The places, among the batch's units, of the visible ones that may have cells in a tile or its halo. */
+    private IntStream visiblePlaces(BatchRecord record, Tile tile, long snapshot) {
+        Tile base = view.tileMap().tiling().baseOf(tile);
+        TimeRange reached = base.period().widenedBy(halo.millis());
+        return IntStream.range(0, units.length).filter(place -> {
+            UnitExtent extent = extentOf(record, place);
+            return isVisible(units[place], snapshot)
+                    && extent.mayBeIn(base.trixel())
+                    && extent.times().overlaps(reached);
+        });
+    }
+
+    private UnitExtent extentOf(BatchRecord record, int place) {
+        return record.getUnitExtentsCount() > 0
+                ? ModelWire.decode(record.getUnitExtents(place))
+                : new UnitExtent(times, List.of());
     }
 
     @Override

@@ -36,6 +36,7 @@ import org.trixel.catalog.state.TestLog;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.tile.BatchId;
@@ -96,6 +97,32 @@ class CompactionCommandsTest {
             }
         }
         assertThat(compactions.state().getBatchesReplaced()).isGreaterThan(50);
+    }
+
+    @Test
+    void aCompactedPieceIsNeededOnlyWhereAndWhenAVisibleGranuleLies() {
+        Tile here = Samples.tile(0);
+        Tile elsewhere = new Tile(new Trixel(here.trixel().id() + 1), here.period());
+        TimeRange early = new TimeRange(0, HOUR);
+        TimeRange late = new TimeRange(HOUR, 2 * HOUR);
+        commitGranule("early", here, early);
+        commitGranule("late", here, late);
+        long before = commitGranule("elsewhere", elsewhere, early);
+        commit(plan(allBatches(), 0));
+        long after =
+                log.delete(Samples.delete(Samples.SWATH).setGranule("early").build());
+
+        StoredBatch compacted = allBatches().getFirst();
+        assertThat(compacted.mayShowCells(here, early, before)).isTrue();
+        assertThat(compacted.mayShowCells(here, early, after)).isFalse();
+        assertThat(compacted.mayShowCells(here, late, after)).isTrue();
+        assertThat(compacted.mayShowCells(elsewhere, early, after)).isTrue();
+    }
+
+    private long commitGranule(String name, Tile tile, TimeRange times) {
+        return log.commit(Samples.manifest(Samples.SWATH)
+                .addGranules(name)
+                .addBatches(Samples.batch(log.view, times, List.of(tile), IntStream.of(0))));
     }
 
     /** Sources and compacted batch are in different span classes, so a search reads their rows at different moments. */

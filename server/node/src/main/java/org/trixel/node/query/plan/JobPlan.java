@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -17,6 +18,7 @@ import org.trixel.catalog.view.StoredBatch;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
+import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Dataset;
@@ -143,6 +145,23 @@ public final class JobPlan {
     public List<StoredBatch> batches(Dataset dataset, TimeRange times) {
         return MemoryAccount.currentOrLimitedTo(MAX_UNBUDGETED_BATCH_BYTES)
                 .call(() -> catalog.batches(dataset.id(), times, snapshot()));
+    }
+
+    /**
+     * The batches in which a tile may own a join's partners at these times. A step's bounds may reach beyond the period
+     * that owns it.
+     */
+    public List<StoredBatch> partnerBatches(Join join, Tile tile, TimeRange times) {
+        return batches(
+                join.dataset(),
+                join.eligibility() instanceof TimeEligibility.Bounds ? times : times.intersection(tile.period()));
+    }
+
+    /** Says whether a batch's piece of a tile may have a partner that a join needs at these times. It is slow. */
+    public BiPredicate<StoredBatch, Tile> piecesNeeded(Join join, TimeRange times) {
+        return join.eligibility() instanceof TimeEligibility.Bounds
+                ? (batch, tile) -> batch.mayShowBounds(tile, times, snapshot())
+                : (batch, tile) -> batch.mayShowCells(tile, times, snapshot());
     }
 
     /** Every leaf that may own a driving cell of a chunk. */

@@ -16,9 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.ChunkScan;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TileInput;
@@ -333,16 +335,19 @@ public final class ScanService {
                             item -> new TileInputLoader(plan, tiles.get(item), pieces)
                                     .supplementsToFetch(join, dataset, chunk.times()));
                     return prefetches
-                            .computeIfAbsent(join.alias(), _ -> newPrefetch(dataset, plan.reach(join)))
+                            .computeIfAbsent(join.alias(), _ -> newPrefetch(join, dataset))
                             .take(wanted, upcoming)
                             .parts();
                 });
             }
 
-            private HaloPrefetch newPrefetch(Dataset dataset, Halo reach) {
+            private HaloPrefetch newPrefetch(Join join, Dataset dataset) {
+                Halo reach = plan.reach(join);
+                BiPredicate<StoredBatch, Tile> isNeeded =
+                        plan.piecesNeeded(join, chunk.times().widenedBy(reach.millis()));
                 return new HaloPrefetch(
                         target -> supplements.maxHeapBytes(dataset, target, reach),
-                        targets -> supplements.gather(dataset, targets, reach, traffic));
+                        targets -> supplements.gather(dataset, targets, reach, isNeeded, traffic));
             }
 
             /**

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,7 +46,8 @@ import org.trixel.piece.cut.PieceSplitter;
  * supplements, or else from supplements that {@link HaloExchange} fetches for this job.
  *
  * <p>The catalog says which pieces the tile has at the job's snapshot. If one of them is not on this node, loading
- * fails with {@link ErrorCode#DATA_UNAVAILABLE}, so a node never answers from part of a tile. Not thread-safe.
+ * fails with {@link ErrorCode#DATA_UNAVAILABLE}, so a node never answers from part of a tile. The exception is a piece
+ * of which the catalog shows that the job can see no cell. Not thread-safe.
  */
 final class TileInputLoader {
     private static final Predicate<IngestUnit> EVERY_UNIT = Predicates.alwaysTrue();
@@ -62,7 +64,7 @@ final class TileInputLoader {
     private final Set<PieceKey> opened = new HashSet<>();
     private final MemoryAccount account = MemoryAccount.current();
 
-    private record Wanted(Predicate<IngestUnit> units, Box places) {}
+    private record Wanted(Predicate<IngestUnit> units, Box places, BiPredicate<StoredBatch, Tile> pieces) {}
 
     /** Fetches the cells that other tiles own within a halo of a target: see {@link HaloExchange}. */
     interface SupplementSource {
@@ -78,12 +80,19 @@ final class TileInputLoader {
 
     /** The driver's patches that the tile owns, of those that may have cells of a chunk. */
     List<Patch> driving(Chunk chunk) {
-        return owned(plan.job().driver(), chunk.times(), new Wanted(EVERY_UNIT, chunk.box()));
+        TimeRange times = chunk.times().intersection(tile.period());
+        return owned(
+                plan.job().driver(),
+                plan.batches(plan.job().driver(), times),
+                new Wanted(EVERY_UNIT, chunk.box(), (batch, home) -> batch.mayShowCells(home, times, plan.snapshot())));
     }
 
     /** The partners that the tile owns at these times. No other tile gives the same ones. */
     List<Patch> ownedPartners(Join join, TimeRange times) {
-        return owned(join.dataset(), times, new Wanted(served(join, tile, times), Box.WORLD));
+        return owned(
+                join.dataset(),
+                plan.partnerBatches(join, tile, times),
+                new Wanted(served(join, tile, times), Box.WORLD, plan.piecesNeeded(join, times)));
     }
 
     /**
@@ -95,7 +104,7 @@ final class TileInputLoader {
         Halo reach = plan.reach(join);
         Tile home = homeIn(dataset);
         TimeRange reached = timesReached(dataset, times, reach);
-        Wanted wanted = new Wanted(served(join, home, reached), placesOf(join));
+        Wanted wanted = new Wanted(served(join, home, reached), placesOf(join), plan.piecesNeeded(join, reached));
         List<Patch> patches = new ArrayList<>();
         List<StoredBatch> withoutSupplement = new ArrayList<>();
         for (StoredBatch batch : plan.batches(dataset, reached)) {
@@ -180,7 +189,7 @@ final class TileInputLoader {
      * supplement.
      */
     private Stream<Patch> longSteps(Join join, StoredBatch batch, TimeRange times) {
-        Wanted wanted = new Wanted(served(join, timeless, times), placesOf(join));
+        Wanted wanted = new Wanted(served(join, timeless, times), placesOf(join), plan.piecesNeeded(join, times));
         Halo reach = plan.reach(join);
         if (batch.halo().covers(reach)) {
             return stored(join.dataset(), batch, timeless, wanted);
@@ -191,8 +200,8 @@ final class TileInputLoader {
                         patch.isOwned() && TrixelCover.mayBeWithin(tile.trixel(), patch.extent(), reach.millimetres()));
     }
 
-    private List<Patch> owned(Dataset dataset, TimeRange times, Wanted wanted) {
-        return plan.batches(dataset, times.intersection(tile.period())).stream()
+    private List<Patch> owned(Dataset dataset, List<StoredBatch> batches, Wanted wanted) {
+        return batches.stream()
                 .flatMap(batch -> stored(dataset, batch, tile, wanted))
                 .filter(Patch::isOwned)
                 .toList();
@@ -207,19 +216,19 @@ final class TileInputLoader {
     }
 
     private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile home, Wanted wanted) {
-        return batch.has(home)
-                ? visible(
-                        PieceSplitter.lazily(
-                                home,
-                                open(new PieceKey(batch.id(), home), dataset, wanted),
-                                dataset,
-                                batch.halo(),
-                                plan.tiling()),
-                        dataset,
-                        batch,
-                        wanted)
-                        .stream()
-                : Stream.empty();
+        if (!batch.has(home)) {
+            return Stream.empty();
+        }
+        try {
+            Piece piece = open(new PieceKey(batch.id(), home), dataset, wanted);
+return visible(PieceSplitter.lazily(home, piece, dataset, batch.halo(), plan.tiling()), dataset, batch, wanted).stream();
+        } catch (TrixelException e) {
+            boolean isLost = e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CORRUPT_DATA;
+            if (isLost && !wanted.pieces().test(batch, home)) {
+                return Stream.empty();
+            }
+            throw e;
+        }
     }
 
     /** Swaths are not narrowed, since the maps of their nearest partners serve jobs of any region. */

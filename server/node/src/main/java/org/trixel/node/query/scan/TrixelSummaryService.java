@@ -116,8 +116,9 @@ public final class TrixelSummaryService {
 
     /** One summary from each tile that has partners for driving cells in this trixel at these times. */
     List<byte[]> gather(JobPlan plan, Join join, Trixel trixel, TimeRange drivingTimes, JobTrafficCounter traffic) {
-        TimeRange times =
-                join.dataset().schema().isTimeless() ? TimeRange.ALWAYS : partnerTimes(plan, join, drivingTimes);
+        TimeRange times = join.dataset().schema().isTimeless()
+                ? TimeRange.ALWAYS
+                : drivingTimes.widenedBy(plan.reach(join).millis());
         Key key = new Key(plan.reference(), join.alias(), trixel, times);
         List<byte[]> summaries = recent.getIfPresent(key);
         if (summaries == null) {
@@ -139,10 +140,7 @@ public final class TrixelSummaryService {
      * Unless it is long, a step whose bounds hold a driving time is owned in its batch's times, a few buckets away at
      * most.
      */
-    private static TimeRange partnerTimes(JobPlan plan, Join join, TimeRange drivingTimes) {
-        if (!(join.eligibility() instanceof TimeEligibility.Bounds)) {
-            return drivingTimes.widenedBy(plan.reach(join).millis());
-        }
+    private static TimeRange timesOfStepsAround(JobPlan plan, Join join, TimeRange drivingTimes) {
         return plan.batches(join.dataset(), drivingTimes).stream()
                 .map(StoredBatch::times)
                 .reduce(drivingTimes, TimeRange::span)
@@ -154,11 +152,13 @@ public final class TrixelSummaryService {
         List<Trixel> trixels =
                 Trixel.all(plan.tiling().level()).stream().filter(key::overlaps).toList();
         List<Tile> tiles = new ArrayList<>();
-        for (Tile tile : plan.baseTiles(join.dataset(), trixels, key.times(), _ -> true)) {
+        boolean isByBounds = join.eligibility() instanceof TimeEligibility.Bounds;
+        TimeRange times = isByBounds ? timesOfStepsAround(plan, join, key.times()) : key.times();
+        for (Tile tile : plan.baseTiles(join.dataset(), trixels, times, _ -> true)) {
             MemoryAccount.current().add(MemoryUse.HALOS, BYTES_PER_SOURCE);
             tiles.add(tile);
         }
-        if (join.eligibility() instanceof TimeEligibility.Bounds) {
+        if (isByBounds) {
             List<StoredBatch> batches = plan.batches(join.dataset(), key.times());
             trixels.stream()
                     .map(Tile::timeless)
@@ -191,10 +191,8 @@ public final class TrixelSummaryService {
                         summaries.add(frame.getPartial().getContent().toByteArray());
                     }));
         };
-        TileReplicaLocator<Tile> replicas = new TileReplicaLocator<>(
-                catalog,
-                tile -> tile,
-                tile -> plan.batches(join.dataset(), key.times().intersection(tile.period())));
+        TileReplicaLocator<Tile> replicas =
+                new TileReplicaLocator<>(catalog, tile -> tile, tile -> plan.partnerBatches(join, tile, key.times()));
         List<Tile> lacking = new ScatterGather<>(
                         network, replicas, task, new IdleTimeout(Duration.ZERO), traffic::countRetry)
                 .dividedBy(tile -> catalog.tileMap().leaves(tile, key::overlaps))

@@ -240,6 +240,7 @@ class RepairProgressTest {
                                 DATASET,
                                 List.of(new HaloExchange.Target(tile(128), List.of(batchOf(1)))),
                                 reach,
+                                (_, _) -> true,
                                 new JobTrafficCounter(network)))
                 .code();
     }

@@ -1,0 +1,122 @@
+package org.trixel.piece.cut;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.tile.OwnedTimes;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.UnitExtent;
+import org.trixel.model.time.TimeRange;
+import org.trixel.piece.EncodedPatch;
+import org.trixel.piece.PatchSteps;
+import org.trixel.piece.PieceWriter;
+import org.trixel.piece.PointShape;
+
+/** The pieces that a {@link BatchBuilder} has in hand for one period, and what a batch must say of them. */
+final class PeriodPieces {
+    private final TimeRange period;
+    private final boolean isTimeless;
+    private final Map<Trixel, PieceWriter> writers = new HashMap<>();
+    private final Map<PatchSteps, TimeRange> granuleTimes = new HashMap<>();
+
+    private @Nullable TimeRange ownedTimes;
+    private @Nullable PatchSteps lastOwned;
+    private long cells;
+
+    /** @param isTimeless whether the dataset is */
+    PeriodPieces(TimeRange period, boolean isTimeless) {
+        this.period = period;
+        this.isTimeless = isTimeless;
+    }
+
+    @Nullable
+    PieceWriter writerOf(Trixel trixel) {
+        return writers.get(trixel);
+    }
+
+    PieceWriter add(Trixel trixel, EncodedPatch patch) {
+        PieceWriter writer = writers.computeIfAbsent(trixel, _ -> new PieceWriter());
+        writer.add(patch);
+        if (patch.steps().isGranule()) {
+            granuleTimes.merge(patch.steps(), ((PointShape) patch.shape()).times(), TimeRange::span);
+        }
+        if (patch.isOwned() && period.equals(TimeRange.ALWAYS) == isTimeless) {
+            noteOwned(patch);
+        }
+        return writer;
+    }
+
+    private void noteOwned(EncodedPatch patch) {
+        cells += (long) patch.shape().cellCount() * patch.steps().entries().size();
+        if (!patch.steps().isGranule() && patch.steps().equals(lastOwned)) {
+            return;
+        }
+        lastOwned = patch.steps();
+        for (PatchSteps.Entry entry : patch.steps().entries()) {
+            TimeRange reached = switch (entry.unit()) {
+                case IngestUnit.Granule _ -> ((PointShape) patch.shape()).times();
+                case IngestUnit.Step _ when isTimeless -> TimeRange.ALWAYS;
+                case IngestUnit.Step step
+                when step.isLong(period.length()) ->
+                    IngestUnit.Step.at(step.time()).span();
+                case IngestUnit.Step step -> step.span();
+            };
+            ownedTimes = ownedTimes == null ? reached : ownedTimes.span(reached);
+        }
+    }
+
+    /** @param periods in order of time */
+    static Batch toBatch(int number, List<PeriodPieces> periods) {
+        SortedMap<Tile, List<byte[]>> pieces = new TreeMap<>();
+        SortedMap<Integer, TimeRange> unitTimes = new TreeMap<>();
+        Map<Integer, SortedSet<Trixel>> granuleTrixels = new HashMap<>();
+        for (PeriodPieces ofPeriod : periods) {
+            ofPeriod.writers.forEach((trixel, writer) -> {
+                pieces.put(new Tile(trixel, ofPeriod.period), writer.toParts());
+                writer.stepLists().stream()
+                        .filter(PatchSteps::isGranule)
+                        .forEach(granule -> granuleTrixels
+                                .computeIfAbsent(granule.entries().getFirst().index(), _ -> new TreeSet<>())
+                                .add(trixel));
+            });
+            ofPeriod.addUnitTimesTo(unitTimes);
+        }
+        return new Batch(
+                number,
+                pieces,
+                unitTimes.keySet().stream().mapToInt(Integer::intValue).toArray(),
+                unitTimes.entrySet().stream()
+                        .map(unit -> new UnitExtent(
+                                unit.getValue(),
+                                List.copyOf(granuleTrixels.getOrDefault(unit.getKey(), new TreeSet<>()))))
+                        .toList(),
+                periods.getFirst().isTimeless
+                        ? TimeRange.ALWAYS
+                        : unitTimes.values().stream().reduce(TimeRange::span).orElseThrow(),
+                periods.stream().flatMap(ofPeriod -> ofPeriod.owned().stream()).toList(),
+                periods.stream().mapToLong(ofPeriod -> ofPeriod.cells).sum());
+    }
+
+    private void addUnitTimesTo(Map<Integer, TimeRange> unitTimes) {
+        writers.values().stream()
+                .flatMap(writer -> writer.stepLists().stream())
+                .distinct()
+                .forEach(steps -> steps.entries()
+                        .forEach(entry -> unitTimes.merge(
+                                entry.index(),
+                                entry.unit() instanceof IngestUnit.Step step ? step.span() : granuleTimes.get(steps),
+                                TimeRange::span)));
+    }
+
+    private Optional<OwnedTimes> owned() {
+        return Optional.ofNullable(ownedTimes).map(times -> new OwnedTimes(period, times));
+    }
+}
