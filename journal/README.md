@@ -155,6 +155,10 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b37-result-overruns-timeout](b37-result-overruns-timeout.md) | Frozen nodes stretched a job's timeout. |
 | [b41-long-tracks-unreadable](b41-long-tracks-unreadable.md) | Long tracks made a dataset unreadable. |
 | [b42-replaced-cells-still-needed](b42-replaced-cells-still-needed.md) | A job needed a lost piece of which it could see no cell. |
+| [b46-zarr-store-moved](b46-zarr-store-moved.md) | A Zarr store that was moved during its ingest was stored as missing. |
+| [b47-constant-grib-field](b47-constant-grib-field.md) | A constant GRIB2 field was read a hundred times too small. |
+| [b48-grid-mappings](b48-grid-mappings.md) | A grid mapping's scale was ignored, and a sinusoidal one dropped cells. |
+| [b49-marks-in-text](b49-marks-in-text.md) | Missing values that were listed in text counted as values. |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
 | [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |
 | [s8-pieces-not-verified](s8-pieces-not-verified.md) | The pieces that nodes made were committed, and their sources released, unverified. |

@@ -1,5 +1,7 @@
 # S6: four small faults of the commands
 
+**Found by** the independent search for bugs at `1cf62f64`.
+
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | `cluster start-node` ignored `--no-compaction` and `--compact-after`. | They were copied from `cluster up`, but are settings of the federation. | It refuses them. `trixel compaction` changes those settings. | `TrixelCommandTest` |

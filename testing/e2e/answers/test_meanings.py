@@ -1,5 +1,6 @@
 """A file's values, units and positions mean what its producer meant, or the file is refused with a remedy."""
 
+import base64
 import shutil
 
 import eccodes
@@ -68,10 +69,31 @@ def save(data, path, **options):
     return path
 
 
+@pytest.mark.parametrize("mark", ["-9999 over land", "-99,9"])
+def test_a_mark_for_missing_values_that_is_not_understood_is_refused(mirror, tmp_path, mark):
+    file = write_grid(tmp_path / "a.nc", LAT, LON, [0], {"v": stored("f4", [5, -9999], missing_value=mark)})
+    assert "not plain numbers" in refused_at_creation(mirror, file)
+
+
+def test_a_constant_field_in_complex_packing_is_not_scaled(mirror, tmp_path):
+    """Twelve times 273.5, from NCEP's g2c 1.7.0: template 5.3 with no groups, and a decimal scale of 2."""
+    message = base64.b64decode(
+        "R1JJQgAAAAIAAAAAAAAAzwAAABUBAAcAAAIBAQfkAQUMAAAAAQAAAEgDAAAAAAwAAAAABgAAAAAAAAAAAAAAAAAAAAAAAAQAAAADAAAA"
+        "AAAAAAAAtxsAATEtADAAmJaAAV7zwAAPQkAAD0JAAAAAACIEAAAAAAAAAgBgAAAAAQAAAAABAAAAAAD/AAAAAAAAAAAxBQAAAAwAA0OI"
+        "wAAAAAACAAABAAAAAAAAAAAAAAAAAAAAAAAAAAEAAAAAAAIAAAAABgb/AAAABQc3Nzc3"
+    )
+    mirror.load("constant", grib.write(tmp_path / "constant.grib2", message))
+    assert check_cells(mirror, "constant", ["2020-01-01", "2021-01-01"])["sum_temperature"] == 12 * 273.5
+
+
 def test_values_are_those_that_the_producer_meant(mirror, tmp_path):
     # Each variable, with the sum and the count of its values, worked by hand.
     cases = {
         "float_range": (stored("i2", [0, 26, 100, -1, 101], scale_factor=0.25, valid_range=[0.0, 25.0]), 31.5, 3),
+        "listed_marks": (stored("f4", [5, -9999, -8888], missing_value="-9999, -8888"), 5, 1),
+        "fortran_mark": (stored("f4", [5, 1e20], missing_value="1.0D+20"), 5, 1),
+        "listed_range": (stored("f4", [5, -1, 101], valid_range="0 100"), 5, 1),
+        "worded_range": (stored("i2", [20, -4, 101], scale_factor=0.25, valid_range="0.0 to 25.0"), 5, 1),
         "integer_range": (stored("i2", [0, 25, 26], scale_factor=0.25, valid_range=np.int16([0, 25])), 6.25, 2),
         "mixed_ends": (stored("i4", [3, 4, 9, 10], add_offset=100.0, valid_min=104.0, valid_max=np.int32(9)), 213, 2),
         "negative_scale": (stored("i1", [-4, -9, 1], scale_factor=-0.5, valid_range=np.float32([0, 4])), 2, 1),
@@ -355,6 +377,7 @@ CONE = {
 POLE = {"latitude_of_projection_origin": -90.0, "straight_vertical_longitude_from_pole": 20.0}
 VIEW = {"longitude_of_projection_origin": -75.0, "perspective_point_height": 35786023.0}
 ROTATED = {"grid_north_pole_latitude": 39.25, "grid_north_pole_longitude": -162.0}
+SCALED = {"scale_factor_at_projection_origin": 0.997}
 MAPPINGS = [
     ("geostationary", VIEW | ELLIPSOID | {"sweep_angle_axis": "x"}, "rad"),
     ("geostationary", VIEW | ELLIPSOID | {"sweep_angle_axis": "y"}, "m"),
@@ -368,6 +391,7 @@ MAPPINGS = [
     ("lambert_azimuthal_equal_area", ORIGIN | SPHERE, "m"),
     ("mercator", {"longitude_of_projection_origin": 175.0, "standard_parallel": 20.0} | SPHERE, "m"),
     ("sinusoidal", {"longitude_of_projection_origin": 10.0} | SPHERE, "m"),
+    ("sinusoidal", {"longitude_of_projection_origin": 180.0} | SPHERE, "m"),
     ("rotated_latitude_longitude", ROTATED, "degrees"),
 ]
 
@@ -422,6 +446,7 @@ def test_what_is_not_the_cells_position_is_refused(mirror, tmp_path):
         "image": (image(), {}, "platform's position"),
         "ground_track": (xr.Dataset({"v": (("y", "x"), X)} | scans), {}, "platform's position"),
         "no_earth": (projected("lambert_conformal_conic", CONE, "m"), {}, "has no earth_radius"),
+        "scaled": (projected("lambert_conformal_conic", CONE | SPHERE | SCALED, "m"), {}, "has a scale_factor"),
         "ellipsoid": (projected("lambert_azimuthal_equal_area", ORIGIN | ELLIPSOID, "m"), {}, "pyproj"),
         "named_axes": (projected(*MAPPINGS[-1]), {"latitude": "y", "longitude": "x"}, "axis of a map"),
         "maybe_rotated": (step(0, None, {"grid_mapping": "pole"}).assign(pole=pole), {}, "may be rotated"),

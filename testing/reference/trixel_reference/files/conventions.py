@@ -12,6 +12,7 @@ from .packings import numbers
 _MISSING = ("fillvalue", "missingvalue", "codemissingvalue", "nodata", "nodatavalue", "badvalue", "badvaluescaled")
 _SPELLINGS = {"units": "units", "unit": "units", "validrange": "valid_range"}
 _SPELLINGS |= {"validmin": "valid_min", "validmax": "valid_max", "unsigned": "_Unsigned"}
+_BOUNDS = ("valid_range", "valid_min", "valid_max")
 _MODIS_ATMOSPHERE = {"slopeandoffsetusage", "geolocationpointer", "cellalongswathsampling", "derivedfromleveldataset"}
 _GPM_NO_RAIN = -1111.1
 _HDF4 = {"calibratednt", "scalefactorerr", "hdfeosversion"}
@@ -48,6 +49,7 @@ def _restated(variable, groups, others, packing):
     foreign = {_letters(name): value for name, value in variable.attributes.items()}
     attributes = {name: foreign[spelling] for spelling, name in _SPELLINGS.items() if spelling in foreign}
     attributes |= variable.attributes
+    attributes |= {name: _listed(attributes[name]) for name in _BOUNDS if name in attributes}
     visible = packings.visible_attributes(variable, groups)
     names = [] if packing in (None, "usual") else packing.split(",")
     chosen = {own: name for own, name in zip(("scale_factor", "add_offset"), names, strict=False) if name}
@@ -58,7 +60,7 @@ def _restated(variable, groups, others, packing):
         packings.require_no_rival(variable, visible, attributes, chosen.values(), others)
     _settle_range(variable, attributes, packing)
 
-    missing = [numbers(value) for name, value in variable.attributes.items() if _letters(name) in _MISSING]
+    missing = [numbers(_listed(value)) for name, value in variable.attributes.items() if _letters(name) in _MISSING]
     no_echo = _number(foreign, "undetect", None)
     if no_echo is not None and no_echo * attributes.get("scale_factor", 1) + attributes.get("add_offset", 0):
         missing.append(np.array([no_echo]))
@@ -67,6 +69,17 @@ def _restated(variable, groups, others, packing):
     if variable.text("GRIB_stepType") == "accum":
         attributes["units"] = integrated(variable.text("units"))
     return replace(variable, attributes=attributes, missing=tuple(missing), subtracted=subtracted)
+
+
+def _listed(value):
+    """Text that lists numbers, as one text for each."""
+    if not isinstance(value, str) or not re.search(r"\d", value):
+        return value
+    require(not re.search(r"\d,\d", value), "that comma may be a decimal one")
+    words = [word for word in re.findall(r"[^\s,;()\[\]]+", value.lower()) if word not in ("to", "-")]
+    words = [word.rstrip("fd").replace("d", "e") if word[-2:] != "nf" else word for word in words]
+    require(len(numbers(words)) == len(words), f"{value} is not plain numbers")
+    return np.array(words)
 
 
 def _settle_range(variable, attributes, packing):

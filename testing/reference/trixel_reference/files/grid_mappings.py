@@ -78,6 +78,8 @@ def _inverse(attributes, x, y):
         require(abs(attributes["grid_north_pole_latitude"]) < 90, "programs differ on such a pole")
     else:
         require({"earth_radius", "semi_major_axis"} & set(attributes), "the mapping gives no figure of the Earth")
+        is_scaled = attributes.get("scale_factor_at_projection_origin", 1) != 1
+        require(not is_scaled or name.endswith(("stereographic", "geostationary")), f"{name} is not computed to scale")
         is_sphere = crs.ellipsoid.semi_minor_metre == crs.ellipsoid.semi_major_metre
         is_polar = name == "stereographic" and abs(attributes["latitude_of_projection_origin"]) == 90
         require(name in _ON_ANY_EARTH or is_polar or (is_sphere and name in _ON_A_SPHERE), f"{name} is not computed")

@@ -1,11 +1,14 @@
 package org.trixel.formats.read.array;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,13 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
      * {@link UnreadableFile}: taken for absent, a fill value or a scale factor would silently change every value.
      */
     public static final List<Object> UNREADABLE = List.of(new Object());
+
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+    private static final Pattern FORTRAN_EXPONENT = Pattern.compile("(?<=[\\d.])[dD](?=[-+]?\\d)");
+
+    /** A comma between two digits may be a decimal one, so it separates nothing. */
+    private static final Splitter LIST_ITEMS = Splitter.onPattern("\\s+(to|-)\\s+|[\\s;\\[\\]()]|(?<!\\d),|,(?!\\d)")
+            .omitEmptyStrings();
 
     /** The names of those that can be asked for, in order. */
     public List<String> readableNames() {
@@ -48,6 +58,30 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
             }
         }
         return numbers;
+    }
+
+    /**
+     * With any text that lists numbers, such as "-9999, -8888" or "0 to 1.0D+2", taken apart. For attributes that would
+     * change values if they were overlooked: other text with a digit throws {@link UnreadableFile}.
+     */
+    public ArrayAttributes withListSplit(String name) {
+        var split = new ArrayList<Object>();
+        for (Object value : parts(name)) {
+            if (value instanceof String text && DIGITS.matchesAnyOf(text)) {
+                List<String> items =
+                        LIST_ITEMS.splitToList(FORTRAN_EXPONENT.matcher(text).replaceAll("e"));
+                if (items.stream().anyMatch(item -> parse(item) == null)) {
+                    throw new UnreadableFile(
+                            "its attribute %s = \"%s\" is not plain numbers. Rewrite it as those", name, text);
+                }
+                split.addAll(items);
+            } else {
+                split.add(value);
+            }
+        }
+        var all = new HashMap<>(values);
+        all.computeIfPresent(name, (_, _) -> split);
+        return new ArrayAttributes(all);
     }
 
     /** Empty if it has too few {@link #numbers}. */

@@ -81,6 +81,7 @@ final class ProductAttributes {
             for (String name : namesAmong(CF_NAMES.keySet()).toList()) {
                 restated.putIfAbsent(CF_NAMES.get(letters(name)), given.values().get(name));
             }
+            restateValidRange();
             restatePacking();
             restateSign();
             restateMissingMarks();
@@ -91,6 +92,12 @@ final class ProductAttributes {
             return array.with(new ArrayAttributes(restated));
         } catch (UnreadableFile e) {
             return array.refused(e.getMessage());
+        }
+    }
+
+    private void restateValidRange() {
+        for (String name : List.of("valid_range", "valid_min", "valid_max")) {
+            restated.putAll(new ArrayAttributes(restated).withListSplit(name).values());
         }
     }
 
@@ -165,7 +172,8 @@ final class ProductAttributes {
 
     private void restateMissingMarks() {
         var marks = new ArrayList<Object>();
-        namesAmong(MISSING_MARKS).forEach(name -> marks.addAll(given.numbers(name)));
+        namesAmong(MISSING_MARKS)
+                .forEach(name -> marks.addAll(given.withListSplit(name).numbers(name)));
         // ODIM's mark for "no echo" is a flag and no measurement, except that no rain is 0.
         var packing = new ArrayAttributes(restated);
         double scale = first(packing, "scale_factor").orElse(1.0);

@@ -52,8 +52,9 @@ record GribPackedValues(
         Grib2Drs.Type0 scaling = scaling(input);
         int template = packing.getDataTemplate();
         // A field whose bitmap leaves no point has nothing packed, whatever number of bits it states.
-        boolean isConstant = isEmpty() || (scaling.numberOfBits == 0 && !(scaling instanceof Grib2Drs.Type2));
-        if (isEmpty()) {
+        boolean isConstant = isEmpty()
+                || (scaling instanceof Grib2Drs.Type2 groups ? groups.numberOfGroups == 0 : scaling.numberOfBits == 0);
+        if (isConstant) {
             scaling.numberOfBits = 0;
         }
         if (template == SIMPLE

@@ -32,6 +32,8 @@ public final class GridMapping {
     private static final double MIN_RADIUS_METRES = 6e6;
     private static final String GEOSTATIONARY = "geostationary";
     private static final String ROTATED_POLE = "rotated_latitude_longitude";
+    private static final String SINUSOIDAL = "sinusoidal";
+    private static final String SCALE = "scale_factor_at_projection_origin";
 
     private final ArrayAttributes attributes;
     private final String name;
@@ -49,10 +51,13 @@ public final class GridMapping {
             return geostationary();
         }
         ProjectionImpl projection = name.equals(ROTATED_POLE) ? rotatedPole() : planar();
+        // The library would put the edge of a sinusoidal map at 180 degrees, wherever its middle is.
+        double turn = name.equals(SINUSOIDAL) ? centralMeridian() : 0;
         return (easting, northing) -> {
             LatLonPoint point =
                     projection.projToLatLon(new ProjectionPointImpl(easting, northing), new LatLonPointImpl());
-            return new InverseProjection.Position(point.getLatitude(), point.getLongitude());
+            return new InverseProjection.Position(
+                    point.getLatitude(), LatLonPointImpl.lonNormal(point.getLongitude() + turn));
         };
     }
 
@@ -111,6 +116,9 @@ public final class GridMapping {
     }
 
     private ProjectionImpl planar() {
+        if (!name.endsWith("stereographic") && attributes.has(SCALE) && required(SCALE) != 1) {
+            throw unsupported("has a " + SCALE);
+        }
         return switch (name) {
             case "lambert_conformal_conic" ->
                 isSphere()
@@ -128,7 +136,7 @@ public final class GridMapping {
             case "lambert_azimuthal_equal_area" ->
                 new LambertAzimuthalEqualArea(originLatitude(), centralMeridian(), 0, 0, radiusKm());
             case "mercator" -> new Mercator(centralMeridian(), parallel(0), 0, 0, radiusKm());
-            case "sinusoidal" -> new Sinusoidal(centralMeridian(), 0, 0, radiusKm());
+            case SINUSOIDAL -> new Sinusoidal(0, 0, 0, radiusKm());
             default -> throw unsupported("is not one that Trixel can compute exactly");
         };
     }
@@ -150,7 +158,7 @@ public final class GridMapping {
             }
             return new StereographicAzimuthalProjection(origin, centralMeridian(), 1, parallel(0), 0, 0, earth());
         }
-        double scale = required("scale_factor_at_projection_origin");
+        double scale = required(SCALE);
         return isPolar && !isSphere()
                 ? new StereographicAzimuthalProjection(origin, centralMeridian(), scale, origin, 0, 0, earth())
                 : new Stereographic(origin, centralMeridian(), scale, 0, 0, radiusKm());

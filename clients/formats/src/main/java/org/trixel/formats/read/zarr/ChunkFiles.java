@@ -1,34 +1,100 @@
 package org.trixel.formats.read.zarr;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.UnreadableFile;
 
-/** Finds and opens the file of a Zarr array's chunk, or shard, from its index. This is Zarr's chunk key encoding. */
-record ChunkFiles(Path folder, String prefix, String separator) {
+/**
+ * Finds and opens the file of a Zarr array's chunk, or shard, from its index. This is Zarr's chunk key encoding.
+ *
+ * <p>Zarr leaves out whatever holds only the fill value. So a file that is absent for any other reason would read as
+ * missing values, and this class looks for such reasons.
+ */
+final class ChunkFiles {
+    private final Path folder;
+    private final String prefix;
+    private final String separator;
+    private final FileTime openedAt = FileTime.from(Instant.now());
+    private final Optional<Object> identity;
 
-    ChunkFiles {
+    ChunkFiles(Path folder, String prefix, String separator) {
         if (!separator.equals(".") && !separator.equals("/")) {
             throw UnreadableFile.damaged("chunk names are separated by '%s'".formatted(separator));
         }
+        this.folder = folder;
+        this.prefix = prefix;
+        this.separator = separator;
+        identity = identityOf(folder);
     }
 
-    /** Null if there is none: Zarr leaves out whatever holds only the fill value. */
+    /** Null if the chunk was never written. */
     @Nullable
     FileBytes open(int[] index) throws IOException {
-        String key = Stream.concat(Stream.of(prefix), Arrays.stream(index).mapToObj(Integer::toString))
-                .filter(part -> !part.isEmpty())
-                .collect(Collectors.joining(separator));
+        Path file = pathOf(index, separator);
         try {
-            return new FileBytes(folder.resolve(key.isEmpty() ? "0" : key));
+            return new FileBytes(file);
         } catch (NoSuchFileException e) {
+            checkNeverWritten(file);
+            if (Files.isRegularFile(pathOf(index, separator.equals(".") ? "/" : "."))) {
+                throw new UnreadableFile(
+                        "the names of the chunks in %s are not separated by '%s', as its metadata says. Correct that",
+                        folder, separator);
+            }
             return null;
         }
+    }
+
+    private Path pathOf(int[] index, String between) {
+        String key = Stream.concat(Stream.of(prefix), Arrays.stream(index).mapToObj(Integer::toString))
+                .filter(part -> !part.isEmpty())
+                .collect(Collectors.joining(between));
+        return folder.resolve(key.isEmpty() ? "0" : key);
+    }
+
+    /** Removing a file or a folder changes the time of the folder that it was in. */
+    private void checkNeverWritten(Path file) throws IOException {
+        Path nearest = file;
+        while (!nearest.equals(folder) && !Files.exists(nearest, LinkOption.NOFOLLOW_LINKS)) {
+            nearest = requireNonNull(nearest.getParent());
+        }
+        if (identity.isEmpty() || !identity.equals(identityOf(folder))) {
+            throw changed();
+        }
+        if (!Files.exists(nearest)) {
+            throw new UnreadableFile("%s is a link to nothing. Fetch what it stands for", nearest);
+        }
+        FileTime changedAt = Files.getLastModifiedTime(nearest);
+        // A time in the future came with a copy, or from another machine's clock.
+        if (changedAt.compareTo(openedAt) > 0 && !changedAt.toInstant().isAfter(Instant.now())) {
+            throw changed();
+        }
+    }
+
+    private static Optional<Object> identityOf(Path folder) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(folder, BasicFileAttributes.class);
+            return Optional.of(requireNonNullElse(attributes.fileKey(), attributes.creationTime()));
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    private UnreadableFile changed() {
+        return new UnreadableFile("%s was moved or changed while it was read. Leave it alone, and try again", folder);
     }
 }

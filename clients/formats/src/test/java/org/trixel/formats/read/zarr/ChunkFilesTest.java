@@ -1,0 +1,70 @@
+package org.trixel.formats.read.zarr;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An absent chunk holds the fill value only if it was never written. */
+class ChunkFilesTest {
+    private static final int[] WRITTEN = {0, 0};
+
+    @TempDir
+    Path root;
+
+    private Path array;
+    private ChunkFiles files;
+
+    @BeforeEach
+    void writeOneChunk() throws IOException {
+        array = root.resolve("store/v");
+        Files.write(Files.createDirectories(array.resolve("0")).resolve("0"), new byte[1]);
+        files = new ChunkFiles(array, "", "/");
+    }
+
+    @Test
+    void aChunkThatWasNeverWrittenIsAbsent() throws IOException {
+        assertThat(files.open(new int[] {0, 1})).isNull();
+        assertThat(files.open(new int[] {1, 0})).isNull();
+    }
+
+    @Test
+    void aStoreThatWasMovedIsRefusedEvenIfAnotherHasTakenItsPlace() throws IOException {
+        Files.move(root.resolve("store"), root.resolve("archived"));
+        assertRefused("moved or changed");
+        Files.createDirectories(array);
+        assertRefused("moved or changed");
+    }
+
+    @Test
+    void aChunkThatWasRemovedMeanwhileIsRefused() throws Exception {
+        // Longer than a tick of any file system's clock.
+        Thread.sleep(Duration.ofMillis(1100));
+        Files.delete(array.resolve("0/0"));
+        assertRefused("moved or changed");
+    }
+
+    @Test
+    void aLinkToNothingIsRefused() throws IOException {
+        Files.delete(array.resolve("0/0"));
+        Files.createSymbolicLink(array.resolve("0/0"), root.resolve("annex/object"));
+        files = new ChunkFiles(array, "", "/");
+        assertRefused("link to nothing");
+    }
+
+    @Test
+    void chunksUnderTheOtherSeparatorAreRefused() {
+        files = new ChunkFiles(array, "", ".");
+        assertRefused("not separated by '.'");
+    }
+
+    private void assertRefused(String reason) {
+        assertThatThrownBy(() -> files.open(WRITTEN)).hasMessageContaining(reason);
+    }
+}

@@ -1,0 +1,16 @@
+# B46: a Zarr store that was moved during its ingest was stored as missing
+
+**How it showed.** A store of 15,552,000 values was ingested again, and moved meanwhile. The ingest exited with 0 and replaced all 60 steps, and nine tenths of the values were then missing.
+So were chunks that were links to nothing, and nested chunks whose metadata gave no separator.
+
+**Found by** an independent tester of the clients.
+
+**Cause.** Each chunk is opened by its path, and Zarr's rule is that an absent one holds the fill value.
+
+**Fix.** `ChunkFiles` looks why a chunk is absent. It refuses the store if the array's folder is gone or is another, if the nearest folder has changed since the array was opened, if there is a link to nothing,
+or if the chunk is there under the other separator. A chunk that was gone before the store was opened still cannot be told from one that was never written.
+Nor can one that is removed within the lag of a file server's clock.
+
+**Test.** `ChunkFilesTest`.
+
+**Cost.** A few `stat` calls for each absent chunk. A sparse store that is being written to may be refused.
