@@ -153,6 +153,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b40-counters-missed-cancelled-calls](b40-counters-missed-cancelled-calls.md) | The byte counters left out cancelled calls. |
 | [b36-merge-memory-no-timeout](b36-merge-memory-no-timeout.md) | A job that waited for merge memory neither ended nor timed out. |
 | [b37-result-overruns-timeout](b37-result-overruns-timeout.md) | Frozen nodes stretched a job's timeout. |
+| [b35-certificates-expire](b35-certificates-expire.md) | Certificates ended after ten years, and nothing said so. |
 | [b41-long-tracks-unreadable](b41-long-tracks-unreadable.md) | Long tracks made a dataset unreadable. |
 | [b42-replaced-cells-still-needed](b42-replaced-cells-still-needed.md) | A job needed a lost piece of which it could see no cell. |
 | [b46-zarr-store-moved](b46-zarr-store-moved.md) | A Zarr store that was moved during its ingest was stored as missing. |

@@ -7,6 +7,8 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
@@ -57,6 +59,16 @@ public final class RpcFailures {
                     ErrorCode.BAD_TOKEN,
                     "The node at %s belongs to another federation than the token. Check TRIXEL_URL and TRIXEL_TOKEN.",
                     node);
+        }
+        if (causes.stream()
+                .anyMatch(cause -> cause instanceof CertificateExpiredException
+                        || cause instanceof CertificateNotYetValidException)) {
+            return new TrixelException(
+                    ErrorCode.NODE_UNREACHABLE,
+                    "The certificate of node %s is out of date (%s). Check this machine's clock. If that is right, the"
+                            + " operator must renew the certificate: see \"Installing\" in docs/operations.md.",
+                    node,
+                    causes.getLast().getMessage());
         }
         if (status.getCode() == Status.Code.RESOURCE_EXHAUSTED) {
             return new TrixelException(

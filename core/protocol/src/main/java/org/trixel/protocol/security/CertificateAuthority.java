@@ -17,7 +17,6 @@ import java.security.spec.AlgorithmParameterSpec;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.RSAKeyGenParameterSpec;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
@@ -45,9 +44,14 @@ import org.bouncycastle.util.io.pem.PemWriter;
 public final class CertificateAuthority {
     private static final X500Name NAME = commonName("Trixel federation");
     private static final String KEY_FILE = "authority.key";
-    private static final Duration VALIDITY = Duration.ofDays(3650);
-    /** Certificates start this far back, so that a node whose clock is behind accepts them. */
-    private static final Duration CLOCK_SLACK = Duration.ofDays(365);
+
+    /**
+     * Certificates hold at any date, so that no clock can stop a federation. The end is the one that RFC 5280 gives for
+     * "no expiry". Nodes are shut out by their names instead, when they are removed.
+     */
+    private static final Instant VALID_FROM = Instant.parse("1950-01-01T00:00:00Z");
+
+    private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
 
     /**
      * Every command checks a signature of this key in a cold JVM, which takes a tenth as long for RSA as for an
@@ -134,12 +138,11 @@ public final class CertificateAuthority {
     }
 
     private byte[] sign(X500Name subject, PublicKey subjectKey, Extensions extensions) {
-        Instant now = Instant.now();
         X509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
                 NAME,
                 new BigInteger(127, new SecureRandom()),
-                Date.from(now.minus(CLOCK_SLACK)),
-                Date.from(now.plus(VALIDITY)),
+                Date.from(VALID_FROM),
+                Date.from(VALID_UNTIL),
                 subject,
                 subjectKey);
         try {

@@ -152,7 +152,7 @@ public final class HaloExchange {
                     dataset,
                     targets,
                     halo,
-isNeeded,
+                    isNeeded,
                     jobTrafficCounter,
                     (batch, tile) ->
                             dataset.halo().covers(halo) && isOversized(new PieceKey(batch, tile, dataset.halo())));
@@ -191,7 +191,7 @@ isNeeded,
             Dataset dataset,
             List<Target> targets,
             Halo halo,
-BiPredicate<StoredBatch, Tile> isNeeded,
+            BiPredicate<StoredBatch, Tile> isNeeded,
             JobTrafficCounter jobTrafficCounter,
             BiPredicate<BatchId, Tile> isUnlimited) {
         Map<Tile, GatheredSupplements> supplements = new HashMap<>();

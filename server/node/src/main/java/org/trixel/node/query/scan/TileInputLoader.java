@@ -221,7 +221,9 @@ final class TileInputLoader {
         }
         try {
             Piece piece = open(new PieceKey(batch.id(), home), dataset, wanted);
-return visible(PieceSplitter.lazily(home, piece, dataset, batch.halo(), plan.tiling()), dataset, batch, wanted).stream();
+            return visible(
+                    PieceSplitter.lazily(home, piece, dataset, batch.halo(), plan.tiling()), dataset, batch, wanted)
+                    .stream();
         } catch (TrixelException e) {
             boolean isLost = e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CORRUPT_DATA;
             if (isLost && !wanted.pieces().test(batch, home)) {

@@ -1,0 +1,55 @@
+"""No clock stops a federation, and a certificate that is out of date is named, and can be renewed."""
+
+import glob
+import shutil
+import subprocess
+
+import pytest
+
+from harness.cluster import eventually
+from harness.known import running
+
+
+@pytest.fixture(scope="module")
+def cluster_options():
+    return {"sites": 1, "nodes_per_site": 1}
+
+
+@pytest.mark.parametrize("offset", ["+3651d", "-366d", "+100y", "-50y"])
+def test_a_client_is_served_whatever_its_clock_says(mirror, offset):
+    libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    if not libraries:
+        pytest.skip("this needs libfaketime, which is not installed")
+    clock = {
+        "LD_PRELOAD": libraries[0],
+        "FAKETIME": offset,
+        "NO_FAKE_STAT": "1",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+    }
+    mirror.cluster.call("dataset", "list", env=clock).succeeded()
+
+
+@pytest.mark.skipif(not shutil.which("openssl"), reason="this needs OpenSSL, which is not installed")
+def test_a_certificate_that_is_out_of_date_is_named_and_can_be_renewed(mirror):
+    cluster = mirror.cluster
+    (name,) = cluster.names()
+    (key,), (certificate,) = cluster.folder.rglob("authority.key"), cluster.folder.rglob(f"{name}.pem")
+
+    def restart_with_a_certificate_for(days):
+        """As docs/operations.md says."""
+        x509 = ["openssl", "x509", "-copy_extensions", "copy"]
+        ask = [*x509, "-x509toreq", "-in", certificate, "-key", certificate.with_suffix(".key")]
+        sign = [*x509, "-req", "-CA", key, "-CAkey", key, "-days", str(days)]
+        renewed = subprocess.check_output(sign, input=subprocess.check_output(ask))
+        certificate.write_bytes(renewed + certificate.with_name("authority.pem").read_bytes())
+        cluster.kill(name)
+        return running(cluster, "cluster", "start-node", name, "--dir", cluster.folder)
+
+    def is_named():
+        return "is out of date" in cluster.call("dataset", "list", timeout="1s").failed(3)
+
+    with restart_with_a_certificate_for(-1):
+        eventually(is_named, "the error names the certificate")
+    with restart_with_a_certificate_for(36500):
+        cluster.call("dataset", "list").succeeded()
