@@ -220,7 +220,7 @@ class RepairProgressTest {
 
         assertThat(pieceFetcher.lacks(new PieceKey(BATCH, tile(128), WIDER))).isFalse();
         List<HaloExchange.Target> targets = List.of(new HaloExchange.Target(tile(128), List.of(batchOf(1))));
-        assertThat(exchange.gather(DATASET, targets, WIDER, new JobTrafficCounter(network))
+        assertThat(exchange.gather(DATASET, targets, WIDER, (_, _) -> true, new JobTrafficCounter(network))
                         .values())
                 .singleElement()
                 .matches(fetched -> fetched.isComplete() && fetched.heapBytes() > tooLarge.size());
