@@ -160,6 +160,9 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b47-constant-grib-field](b47-constant-grib-field.md) | A constant GRIB2 field was read a hundred times too small. |
 | [b48-grid-mappings](b48-grid-mappings.md) | A grid mapping's scale was ignored, and a sinusoidal one dropped cells. |
 | [b49-marks-in-text](b49-marks-in-text.md) | Missing values that were listed in text counted as values. |
+| [b43-receipts-of-dead-nodes](b43-receipts-of-dead-nodes.md) | An ingest was acknowledged on the receipts of dead nodes. |
+| [b44-too-few-seats-after-a-recovery](b44-too-few-seats-after-a-recovery.md) | After a recovery, a site and two nodes could be a quorum. |
+| [b45-recovery-overlooks-a-voter](b45-recovery-overlooks-a-voter.md) | A recovery went ahead without a voter that it did not know of. |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
 | [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |
 | [s8-pieces-not-verified](s8-pieces-not-verified.md) | The pieces that nodes made were committed, and their sources released, unverified. |

@@ -1,6 +1,8 @@
 """What `status` says as seats are lost, and `recover` once most of them are."""
 
 from harness.cluster import Cluster
+from harness.known import total_of, write_globe
+from harness.mirror import Mirror
 from harness.weather import MAIN_JOB
 
 
@@ -59,3 +61,23 @@ def test_a_machine_and_then_a_site_and_two_more_are_lost(federation, weather):
     cluster.await_full_replication()
     assert voters(cluster.status()) == set(cluster.names())
     federation.check(MAIN_JOB, snapshot=recovered["version"])
+
+
+def test_a_recovered_catalog_acknowledges_no_change_that_one_site_could_take_along(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes_per_site=1) as cluster:
+        mirror = Mirror(cluster, tmp_path)
+        mirror.load("rain", write_globe(tmp_path / "rain.nc", 10, [0, 1]))
+        survivor, returning, lost = cluster.names()
+        cluster.await_full_replication()
+        cluster.wipe(returning, lost)
+        cluster.json("recover", "--lost", returning, lost)
+        first_step = ["2016-01-01T00:00:00", "2016-01-01T01:00:00"]
+        assert "short of seats" in cluster.call("delete", "rain", "--time", *first_step, timeout="2s").failed(3)
+        mirror.check(total_of("rain"))
+
+        cluster.start(returning)
+        mirror.delete("rain", time=first_step)
+        mirror.ingest("rain", write_globe(tmp_path / "later.nc", 10, [2]))
+        cluster.wipe(survivor)
+        cluster.json("recover", "--lost", survivor, lost)
+        mirror.check(total_of("rain"))

@@ -5,8 +5,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from harness.bare import BareClient
 from harness.cluster import eventually
-from harness.files import write_grid
+from harness.files import write_grid, write_swath
+from harness.streams import Stream, describe, slab, swath_source
 
 JOB = {
     "from": "field",
@@ -42,3 +44,20 @@ def test_the_node_that_cuts_is_lost_in_mid_stream(federation, random, fault):
     cluster.await_full_replication()
     assert version == cluster.status()["version"] == before + 1
     federation.check(JOB, node=entry)
+
+
+def test_the_receipts_of_nodes_that_died_before_the_commit_do_not_count(federation):
+    cluster = federation.cluster
+    federation.create("track", write_swath(federation.folder / "like.nc", [10], [20], [0], {"v": np.ones(1)}))
+    cluster.await_full_replication()
+    with BareClient(cluster) as bare:
+        dataset = describe(bare, "track")
+        cell = slab(np.ones(1), lat=[10_000_000], lon=[20_000_000], times=[0])
+        with Stream(bare, dataset) as stream:
+            stream.stage(swath_source(dataset, "one", 1), cell)
+            cluster.kill(*cluster.names(cluster.sites()[-1]))
+            stream.confirm()
+            assert stream.failure()[0] == "STALE_INGEST"
+        with Stream(bare, dataset) as again:
+            again.stage(swath_source(dataset, "one", 1), cell)
+            assert again.commit().version == 1

@@ -122,7 +122,7 @@ public final class TrixelClient implements AutoCloseable {
     /**
      * Founds the catalog again after it has lost its majority for good. For an operator.
      *
-     * @param lost the voters, or whole sites, that do not answer and never will
+     * @param lost the nodes, or whole sites, that do not answer and never will
      */
     public RecoverReply recover(List<String> lost) {
         RecoverRequest request = RecoverRequest.newBuilder()

@@ -201,7 +201,7 @@ class RecoveryTest {
             each(nodes.names(), nodes::stop);
             each(lost, nodes::wipe);
 
-            RecoverReply reply = recover(nodes, "c2", lost);
+            RecoverReply reply = recover(nodes, "c2", nodes.names());
 
             assertThat(reply.getVotersList()).containsExactly("c2");
             assertThat(nodes.ingest("c2", 1)).isEqualTo(reply.getNextVersion());
@@ -210,6 +210,24 @@ class RecoveryTest {
             each(lost, nodes::awaitSeated);
             nodes.stop("c2");
             assertThat(versionsAt(nodes, "a1")).containsExactly(1L, reply.getNextVersion());
+        }
+    }
+
+    /** With the one that answers, it would be a majority of the seats that there are. */
+    @Test
+    void aSilentNodeIsWaitedForThoughNoSurvivorKnowsOfItsSeat() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            nodes.found();
+            nodes.join("b2");
+            nodes.catalog("a1").sync(TIMEOUT);
+            nodes.stop("a1");
+            nodes.drain("b2", "b1");
+            await("b2 has the seat", () -> !nodes.voters("b2").contains("b1"));
+            nodes.ingest("b2", 0);
+            each(List.of("b1", "b2", "c1"), nodes::stop);
+            nodes.start("a1");
+
+            assertRefused("newest ingests: b2.", () -> recover(nodes, "a1", List.of("b1", "c1")));
         }
     }
 

@@ -36,7 +36,7 @@ import org.trixel.protocol.v1.RecoverRequest;
  * for the lost voters, and any node can run it:
  *
  * <ol>
- *   <li><i>Survey</i> all nodes. Refuse, with nothing changed, if there is a leader or a voter is unaccounted for.
+ *   <li><i>Survey</i> all nodes. Refuse, with nothing changed, if there is a leader or a node is unaccounted for.
  *   <li><i>Fence</i> them under a number that is higher than any that they have seen, as in Paxos. Each gives up its seat
  *       for good, and only then says where its log ends.
  *   <li><i>Found</i> a new Raft group after the most advanced of those logs, with new seats on the fenced nodes. Its
@@ -112,11 +112,11 @@ public final class RecoveryCoordinator {
         Map<Member, Standing> answers = surveyWithoutLeader(survey.build());
         checkWellInformed(own, applied, answers.values());
         Set<String> lost = namesOf(request.getLostList());
-        List<String> silent = silentVoters(own, answers, lost);
+        List<String> silent = silentNodes(own, answers, lost);
         if (!silent.isEmpty()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
-                    "Nothing was changed, since these voters do not answer, and may have the newest ingests: %s. Start"
+                    "Nothing was changed, since these nodes do not answer, and may have the newest ingests: %s. Start"
                             + " them, if need be with empty disks, or name those that are gone for good after --lost.",
                     String.join(" ", silent));
         }
@@ -131,8 +131,8 @@ public final class RecoveryCoordinator {
             throw unfinished("another recovery is under way");
         }
         checkWellInformed(own, node.replica().index(), fenced.values());
-        if (!silentVoters(own, fenced, lost).isEmpty()) {
-            throw unfinished("a voter has stopped answering");
+        if (!silentNodes(own, fenced, lost).isEmpty()) {
+            throw unfinished("a node has stopped answering");
         }
 
         LogEnd kept = mostAdvanced(fenced.values());
@@ -182,15 +182,20 @@ public final class RecoveryCoordinator {
         }
     }
 
-    /** Until a log has the entry that seats them, the first voters are known only from the bootstrap. */
-    private static List<String> silentVoters(Bootstrap own, Map<Member, Standing> answers, Set<String> lost) {
+    /**
+     * Any node may be a voter, since all those that answer may have missed a change of seats. The log may name voters
+     * that this node does not know yet, and until a log has the entry that seats the first ones, only the bootstrap does.
+     */
+    private List<String> silentNodes(Bootstrap own, Map<Member, Standing> answers, Set<String> lost) {
         LogEnd end = mostAdvanced(answers.values());
         boolean isFounded = end.getSeatsCount() > 0
                 && end.getTerm() >= CatalogLineage.foundingEntry(own).getTerm();
         Set<String> accountedFor = new HashSet<>(lost);
         answers.keySet().forEach(member -> accountedFor.add(member.name()));
-        return Stream.concat(end.getSeatsList().stream(), isFounded ? Stream.empty() : own.getSeatsList().stream())
-                .map(seat -> VoterSeat.parse(seat).node())
+        Stream<String> voters = Stream.concat(
+                        end.getSeatsList().stream(), isFounded ? Stream.empty() : own.getSeatsList().stream())
+                .map(seat -> VoterSeat.parse(seat).node());
+        return Stream.concat(voters, node.known().stream().map(Member::name))
                 .filter(name -> !accountedFor.contains(name))
                 .distinct()
                 .sorted()

@@ -6,8 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
@@ -18,6 +20,7 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.GiveReceiptsRequest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -29,36 +32,66 @@ import org.trixel.protocol.v1.Receipt;
  *
  * <p>The catalog honours no receipt from before its node's latest start, since the disk may have been restored from a
  * backup in between. So that a restart does not void a long ingest, this class first asks such nodes for new receipts.
- * Thread-safe.
+ * A node that has died since it gave its receipt has had no further start, so this class leaves its receipts out. If too
+ * few copies remain, the catalog refuses the commit, and the client ingests again. Thread-safe.
  */
 final class IngestCommitter {
     private static final Logger LOG = LoggerFactory.getLogger(IngestCommitter.class);
+
+    /** Nodes that come and go could give other receipts for ever. */
+    private static final int MAX_TRIES = 4;
 
     private record ReceiptPosition(int batch, int receipt) {}
 
     private final PeerNetwork network;
     private final Catalog catalog;
+    private final Witnesses witnesses;
 
     IngestCommitter(PeerNetwork network, Catalog catalog) {
         this.network = network;
         this.catalog = catalog;
+        this.witnesses = new Witnesses(network, catalog.view());
     }
 
     /** Returns the ingest's version. It is safe to repeat. */
     long commit(IngestManifest manifest, Duration timeout) {
-        IngestManifest sent = renewReceipts(manifest);
-        while (true) {
+        IngestManifest sent = renewReceipts(withoutDeadNodes(manifest));
+        for (int tries = 1; ; tries++) {
             try {
                 return catalog.commit(sent, timeout);
             } catch (TrixelException e) {
                 // The refusal has brought this node's view up to date, which may show further restarts.
-                IngestManifest renewed = e.code() == ErrorCode.STALE_INGEST ? renewReceipts(sent) : sent;
+                IngestManifest renewed = e.code() == ErrorCode.STALE_INGEST && tries < MAX_TRIES
+                        ? renewReceipts(withoutDeadNodes(manifest))
+                        : sent;
                 if (renewed.equals(sent)) {
                     throw e;
                 }
                 sent = renewed;
             }
         }
+    }
+
+    private IngestManifest withoutDeadNodes(IngestManifest manifest) {
+        List<Member> named = manifest.getBatchesList().stream()
+                .flatMap(batch -> batch.getReceiptsList().stream())
+                .map(Receipt::getNode)
+                .distinct()
+                .flatMap(name -> catalog.view().federation().find(name).stream())
+                .toList();
+        Set<String> alive =
+                witnesses.aliveAmong(named).stream().map(Member::name).collect(Collectors.toSet());
+        if (alive.size() == named.size()) {
+            return manifest;
+        }
+        IngestManifest.Builder pruned = manifest.toBuilder();
+        for (BatchManifest.Builder batch : pruned.getBatchesBuilderList()) {
+            List<Receipt> kept = batch.getReceiptsList().stream()
+                    .filter(receipt -> alive.contains(receipt.getNode()))
+                    .toList();
+            batch.clearReceipts().addAllReceipts(kept);
+        }
+        return pruned.build();
     }
 
     private IngestManifest renewReceipts(IngestManifest manifest) {

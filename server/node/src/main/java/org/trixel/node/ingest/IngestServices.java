@@ -24,6 +24,7 @@ import org.trixel.protocol.v1.PeersGrpc;
  */
 public final class IngestServices {
     private final Catalog catalog;
+    private final Witnesses witnesses;
     private final SiteRelay relay;
     private final StreamingIngestService streaming;
 
@@ -35,6 +36,7 @@ public final class IngestServices {
             DataServices data,
             Duration leaseRenewalPeriod) {
         this.catalog = catalog;
+        witnesses = new Witnesses(network, catalog.view());
         relay = new SiteRelay(
                 network, catalog, data.pieces(), Runtime.getRuntime().maxMemory() / 8);
         ParcelReplicator replicator = new ParcelReplicator(network, catalog.view(), data.datasets(), data.pieceTasks());
@@ -47,6 +49,7 @@ public final class IngestServices {
                 verifier,
                 replicator,
                 committer,
+                witnesses,
                 cpu,
                 memory,
                 network.health(),
@@ -65,7 +68,11 @@ public final class IngestServices {
     }
 
     private Committed delete(DeleteRequest request) {
-        long version = catalog.delete(request, Duration.ofMillis(request.getTimeoutMillis()));
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        // So that a delete which could not be acknowledged seldom takes effect.
+        witnesses.awaitSafe(catalog.view().version(), timeout);
+        long version = catalog.delete(request, timeout);
+        witnesses.awaitSafe(version, timeout);
         return Committed.newBuilder().setVersion(version).build();
     }
 }

@@ -43,6 +43,7 @@ final class StreamingIngestService {
     private final BatchVerifier verifier;
     private final ParcelReplicator replicator;
     private final IngestCommitter committer;
+    private final Witnesses witnesses;
     private final CpuScheduler cpu;
     private final IngestMemory memory;
     private final LocalHealth health;
@@ -54,6 +55,7 @@ final class StreamingIngestService {
             BatchVerifier verifier,
             ParcelReplicator replicator,
             IngestCommitter committer,
+            Witnesses witnesses,
             CpuScheduler cpu,
             IngestMemory memory,
             LocalHealth health,
@@ -64,6 +66,7 @@ final class StreamingIngestService {
         this.verifier = verifier;
         this.replicator = replicator;
         this.committer = committer;
+        this.witnesses = witnesses;
         this.cpu = cpu;
         this.memory = memory;
         this.renewalPeriod = renewalPeriod;
@@ -76,6 +79,7 @@ final class StreamingIngestService {
         NodeIngestCalls calls = new NodeIngestCalls(
                 catalog, verifier, replicator, committer, health, Duration.ofMillis(start.getTimeoutMillis()));
         Committed outcome = settleEarlierAttempt(start, calls).orElseGet(() -> attempt(start, call, calls));
+        witnesses.awaitSafe(outcome.getVersion(), calls.maxWait());
         call.reply(IngestReply.newBuilder()
                 .setCommitted(IngestReply.Committed.newBuilder()
                         .setVersion(outcome.getVersion())

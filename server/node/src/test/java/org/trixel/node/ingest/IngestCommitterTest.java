@@ -2,6 +2,7 @@ package org.trixel.node.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.rpc.AccessRole.CLIENT;
 import static org.trixel.node.rpc.AccessRole.PEER;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 import static org.trixel.node.rpc.FakeNetwork.A2;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.view.CatalogView;
@@ -21,9 +23,11 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.rpc.FakeNetwork;
 import org.trixel.protocol.v1.BatchManifest;
+import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.GiveReceiptsReply;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.Receipt;
 
 /** An ingest whose one copy is on a node that has restarted since it gave its receipt. */
@@ -31,6 +35,23 @@ class IngestCommitterTest {
     private final FakeNetwork network = new FakeNetwork();
     private long startsInView = 2;
     private int commits;
+    private boolean isReady = true;
+
+    @BeforeEach
+    void letNodeAnswerPings() {
+        network.routes.unary(
+                ClientsGrpc.getPingMethod(),
+                CLIENT,
+                _ -> Pong.newBuilder().setReady(isReady).build());
+    }
+
+    /** It may have an empty disk that the catalog has yet to hear of. */
+    @Test
+    void aNodeThatHasNotRegisteredItsStartHasNoCopy() {
+        letNodeVouch();
+        isReady = false;
+        assertThatThrownBy(this::commit).hasMessage("Too few copies");
+    }
 
     @Test
     void theNodeIsAskedForANewReceipt() {

@@ -21,7 +21,7 @@ public final class RecoverCommand extends ClientCommand {
             paramLabel = "NAME",
             arity = "1..*",
             split = ",",
-            description = "The voters, or whole sites, that do not answer and are gone for good.")
+            description = "The nodes, or whole sites, that do not answer and are gone for good.")
     List<String> lost = new ArrayList<>();
 
     record Recovered(long version, long nextVersion, List<String> voters) {}

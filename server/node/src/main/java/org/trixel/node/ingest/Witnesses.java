@@ -1,0 +1,73 @@
+package org.trixel.node.ingest;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.Pong;
+
+/**
+ * Pings the nodes on which an acknowledgement would rest. The catalog cannot do that, since its state machine knows
+ * only the log. Thread-safe.
+ */
+record Witnesses(PeerNetwork network, CatalogView catalog) {
+    private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
+    private static final Duration PAUSE = Duration.ofMillis(100);
+
+    /** Those that answer, and have registered their present start. Of any other, the disk may be gone. */
+    Set<Member> aliveAmong(Collection<Member> nodes) {
+        return answering(nodes, Pong::getReady);
+    }
+
+    /**
+     * Returns once no promised loss can take every copy of a version's log entry. Raft's quorum sees to that, unless a
+     * recovery has left fewer seats than the plan has. Then the nodes that have applied it must meet the copy rule, so
+     * that a further recovery would find it.
+     */
+    void awaitSafe(long version, Duration timeout) {
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        while (catalog.voters().size() < catalog.seatPlan().seats()) {
+            Set<Member> knowing = answering(catalog.federation().members(), pong -> pong.getVersion() >= version);
+            if (catalog.copyRule().isMet(knowing)) {
+                return;
+            }
+            if (idleTimeout.isOver()) {
+                throw new TrixelException(
+                        ErrorCode.CATALOG_UNAVAILABLE,
+                        "The catalog is short of seats, and too few nodes answer for a change to survive %s. It may or"
+                                + " may not have taken effect. See 'trixel status', start or replace the lost nodes, and"
+                                + " repeat the command.",
+                        catalog.copyRule().description());
+            }
+            InterruptibleWaits.sleep(PAUSE);
+        }
+    }
+
+    private Set<Member> answering(Collection<Member> nodes, Predicate<Pong> counts) {
+        Set<Member> found = ConcurrentHashMap.newKeySet();
+        TaskGroup.forEach(nodes, node -> {
+            try {
+                if (counts.test(network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()))) {
+                    found.add(node);
+                }
+            } catch (TrixelException e) {
+                TrixelException.throwIfInterrupted();
+                LOG.debug("Node {} is no witness: {}", node, e.getMessage());
+            }
+        });
+        return found;
+    }
+}
