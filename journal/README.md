@@ -163,6 +163,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b43-receipts-of-dead-nodes](b43-receipts-of-dead-nodes.md) | An ingest was acknowledged on the receipts of dead nodes. |
 | [b44-too-few-seats-after-a-recovery](b44-too-few-seats-after-a-recovery.md) | After a recovery, a site and two nodes could be a quorum. |
 | [b45-recovery-overlooks-a-voter](b45-recovery-overlooks-a-voter.md) | A recovery went ahead without a voter that it did not know of. |
+| [b50-refused-upgrade](b50-refused-upgrade.md) | An upgrade that was refused had already changed the folder. |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
 | [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |
 | [s8-pieces-not-verified](s8-pieces-not-verified.md) | The pieces that nodes made were committed, and their sources released, unverified. |

@@ -1,12 +1,14 @@
 """Disks and machines that come back from a backup. `RestoredDisksTest` has the finer cases, but no growth."""
 
+import shutil
 from contextlib import contextmanager
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from harness.backup import Backup
-from harness.cluster import Cluster, eventually
+from harness.cluster import Cluster, eventually, trixel
 from harness.mirror import Mirror
 from harness.weather import MAIN_JOB, Weather
 
@@ -94,3 +96,20 @@ def test_a_first_node_that_has_led_alone_meanwhile_stops_when_the_others_return(
         assert cluster.times_logged("has led a catalog of its own")
         eventually(lambda: cluster.status(node=others[0])["catalog_available"], "the others carry on")
         assert cluster.status(node=others[0])["version"] == mirror.reference.version
+
+
+def test_a_folder_that_is_refused_is_left_as_it_was(tmp_path):
+    """Another node's stands for another release's, whose index of pieces this one would rewrite."""
+    with Cluster(tmp_path / "cluster", sites=1, nodes_per_site=2, heap="384m") as cluster:
+        own, other = (Path(cluster.node(name)["dir"]) for name in cluster.names())
+        cluster.kill(*cluster.names())
+        shutil.rmtree(own)
+        other.rename(own)
+
+        def files():
+            return {path: path.stat().st_mtime_ns for path in own.rglob("*")}
+
+        before = files()
+        config = cluster.folder / "config" / f"{cluster.names()[0]}.yaml"
+        assert "belongs to node" in trixel("node", config=config).failed()
+        assert files() == before

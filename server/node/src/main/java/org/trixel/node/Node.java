@@ -1,5 +1,6 @@
 package org.trixel.node;
 
+import org.trixel.catalog.peer.NodeIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,6 +64,7 @@ public final class Node implements AutoCloseable {
 
     private synchronized void assemble(NodeConfig config, BootstrapPermit permit) throws IOException {
         Member self = config.self();
+        NodeIdentity.checkOwn(config.dir().resolve(CATALOG_FOLDER), self);
         own(new CarrierThreads(Duration.ofSeconds(1)));
         Path dir = PrivateFolders.create(config.dir());
         BallastFiles ballast = own(new BallastFiles(dir));

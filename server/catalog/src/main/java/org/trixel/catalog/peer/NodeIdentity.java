@@ -1,5 +1,6 @@
 package org.trixel.catalog.peer;
 
+import org.trixel.catalog.state.tables.StateFormat;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -35,26 +36,45 @@ public final class NodeIdentity {
      * @throws TrixelException if the disk is another node's, or has led a catalog of its own
      */
     public NodeIdentity(Path folder, Member self) {
-        this.file = new DurableFile(folder.resolve("identity"));
+        this.file = fileIn(folder);
         this.folder = folder;
         this.node = self.name();
         this.record = file.read(IdentityRecord.parser())
                 .orElseGet(() -> IdentityRecord.newBuilder()
                         .setNode(node)
+                        .setFormat(StateFormat.CURRENT)
                         .setDisk(newDisk())
                         .build());
-        if (!record.getNode().equals(node)) {
+        checkOwn(record, folder, self);
+        if (!record.getForkedFrom().isEmpty()) {
+            throw forkedError();
+        }
+        save(record.toBuilder().setStarts(record.getStarts() + 1));
+    }
+
+    /**
+     * Refuses the catalog's folder of another node, or of another release. It writes nothing, so that the folder's owner
+     * can still use it.
+     */
+    public static void checkOwn(Path folder, Member self) {
+        fileIn(folder).read(IdentityRecord.parser()).ifPresent(record -> checkOwn(record, folder, self));
+    }
+
+    private static void checkOwn(IdentityRecord record, Path folder, Member self) {
+        // Format 6 was the first to name the node, and 5 is the latest that a record without one can have.
+        StateFormat.check(record.getNode().isEmpty() ? 5 : Math.max(6, record.getFormat()));
+        if (!record.getNode().equals(self.name())) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "The data in %s belongs to node %s, not to %s. Give each node its own data folder, or an empty one.",
                     folder,
                     record.getNode(),
-                    node);
+                    self.name());
         }
-        if (!record.getForkedFrom().isEmpty()) {
-            throw forkedError();
-        }
-        save(record.toBuilder().setStarts(record.getStarts() + 1));
+    }
+
+    private static DurableFile fileIn(Path folder) {
+        return new DurableFile(folder.resolve("identity"));
     }
 
     public VoterSeat seat() {

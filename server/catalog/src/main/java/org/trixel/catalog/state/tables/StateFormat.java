@@ -18,11 +18,15 @@ public final class StateFormat {
     private StateFormat() {}
 
     public static void check(Head head) {
-        if (head.getFormat() != CURRENT) {
+        check(head.getFormat());
+    }
+
+    public static void check(int format) {
+        if (format != CURRENT) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "The catalog's state has format %d, but this Trixel reads format %d. Run the release that wrote it.",
-                    head.getFormat(),
+                    format,
                     CURRENT);
         }
     }
