@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from harness.cluster import STREAMING, Cluster
+from harness.cluster import Cluster
 from harness.files import write_grid, write_swath
 from harness.known import total_of, write_globe
 from harness.mirror import Mirror, each_of
@@ -55,11 +55,8 @@ def test_drivers_and_partners_need_only_the_units_that_they_can_see(mirror, tmp_
         return write_swath(tmp_path / name, [lat] * 3, [20] * 3, [hour] * 3, {"v": noise.random(3)})
 
     mirror.load("plain", grid("plain.nc", [3, 9]), halo_km=0, halo_time="0s")
-    mirror.create("sums", sums("sums.nc", [6, 12]))
-    mirror.ingest("sums", tmp_path / "sums.nc", env=STREAMING)
-    tracks = [track("north.nc", 50, 3), track("south.nc", -50, 3), track("later.nc", 50, 9)]
-    mirror.create("tracks", tracks[0])
-    mirror.ingest("tracks", *tracks, env=STREAMING)
+    mirror.load("sums", sums("sums.nc", [6, 12]))
+    mirror.load("tracks", track("north.nc", 50, 3), track("south.nc", -50, 3), track("later.nc", 50, 9))
     (name,) = cluster.names()
     cluster.kill(name)
     for segment in Path(cluster.node(name)["dir"]).glob("pieces/segments/*"):

@@ -1,6 +1,5 @@
 package org.trixel.node;
 
-import org.trixel.catalog.peer.NodeIdentity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.RatisCatalog;
 import org.trixel.catalog.membership.BootstrapPermit;
+import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.disk.DiskPieceStore;
 import org.trixel.disk.PieceStore;
 import org.trixel.model.federation.Member;

@@ -1,12 +1,12 @@
 package org.trixel.catalog.peer;
 
-import org.trixel.catalog.state.tables.StateFormat;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Optional;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.DiskMark;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.store.DurableFile;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.IdentityRecord;
