@@ -12,7 +12,7 @@ import xarray as xr
 
 from harness import grib
 from harness.cluster import trixel
-from harness.files import HOURS, Stored, write_grid
+from harness.files import HOURS, Stored, write_grid, write_swath
 from harness.mirror import each_of
 from trixel_reference import Refused
 from trixel_reference.files.formats import LIBRARY_LOCK
@@ -84,6 +84,24 @@ def test_a_constant_field_in_complex_packing_is_not_scaled(mirror, tmp_path):
     )
     mirror.load("constant", grib.write(tmp_path / "constant.grib2", message))
     assert check_cells(mirror, "constant", ["2020-01-01", "2021-01-01"])["sum_temperature"] == 12 * 273.5
+
+
+def test_a_grib_interval_with_two_dates_is_refused(mirror, tmp_path):
+    with LIBRARY_LOCK:
+        handle = eccodes.codes_new_from_message(grib.rain(X, "0-6"))
+        eccodes.codes_set(handle, "dataDate", 20160102)
+        redated = grib.write(tmp_path / "redated.grib2", eccodes.codes_get_message(handle))
+        eccodes.codes_set(handle, "stepRange", "0-6")
+        mended = grib.write(tmp_path / "mended.grib2", eccodes.codes_get_message(handle))
+    mirror.load("redated", mended)
+    assert "stepRange" in mirror.cluster.call("ingest", "redated", redated).failed()
+    assert check_cells(mirror, "redated", ["2016-01-02", "2016-01-03"])["count_total_precipitation"] == 12
+
+
+def test_a_granule_is_not_deleted_in_vain_by_its_path(mirror, tmp_path):
+    file = write_swath(tmp_path / "orbit.nc", LAT, LAT, [0, 1, 2], {"v": np.ones(3)})
+    mirror.load("orbits", file)
+    assert "base name" in mirror.cluster.call("delete", "orbits", granule=file).failed()
 
 
 def test_values_are_those_that_the_producer_meant(mirror, tmp_path):

@@ -30,6 +30,7 @@ final class StagingFolder implements Closeable {
     private final ResultFormat format;
     private final Path folder;
     private final Thread cleanUpAtExit = new Thread(this::discardQuietly);
+    private boolean isDiscarded;
 
     private StagingFolder(Path destination, ResultFormat format, Path folder) {
         this.destination = destination;
@@ -88,12 +89,20 @@ final class StagingFolder implements Closeable {
     }
 
     private synchronized void moveIntoPlace() throws IOException {
+        if (isDiscarded) {
+            // The program is ending. A writer may have made the folder anew, for the rest of the result alone.
+            throw TrixelException.interrupted();
+        }
         checkReplaceable(destination, format);
         if (format != ResultFormat.ZARR || !Files.exists(destination, LinkOption.NOFOLLOW_LINKS)) {
             Files.move(output(), destination, StandardCopyOption.ATOMIC_MOVE);
             return;
         }
-        // No rename replaces a folder. Between the two, the old store has a name that a user would find.
+        if (FolderSwap.tryToSwap(output(), destination)) {
+            // The old store is now in this folder, and goes with it.
+            return;
+        }
+        // No plain rename replaces a folder. Between the two, the old store has a name that a user would find.
         Path previous = destination.resolveSibling(destination.getFileName() + ".previous-" + randomSuffix());
         Files.move(destination, previous, StandardCopyOption.ATOMIC_MOVE);
         try {
@@ -106,6 +115,7 @@ final class StagingFolder implements Closeable {
     }
 
     private synchronized void discard() throws IOException {
+        isDiscarded = true;
         if (Files.exists(folder)) {
             MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
         }

@@ -8,6 +8,9 @@ import dev.zarr.zarrjava.v3.Array;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -16,6 +19,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,6 +114,24 @@ class ResultFileTest {
         write(name, List.of(), List.of(new ResultBlock.Dense(0, new double[][] {{7}, {1}})));
         assertThat(read(path, "mean")).containsExactly(7);
         assertThat(folder.toFile().list()).containsExactly(name);
+    }
+
+    /** A command that is killed leaves what another would see at that instant. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aZarrStoreIsNeverAbsentWhileItIsReplaced() throws Exception {
+        List<ResultBlock> blocks = List.of(new ResultBlock.Dense(0, new double[][] {{7}, {1}}));
+        write("out.zarr", List.of(), blocks);
+        try (WatchService watcher = folder.getFileSystem().newWatchService()) {
+            WatchKey created = folder.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+            write("out.zarr", List.of(), blocks);
+            List<String> names = new ArrayList<>();
+            while (!names.contains("out.zarr")) {
+                watcher.take().pollEvents().forEach(event -> names.add(String.valueOf(event.context())));
+                created.reset();
+            }
+            assertThat(names).noneMatch(name -> name.contains("previous"));
+        }
     }
 
     /** Writes a result again and again, while no file may pass a length that grows. Like a full disk, that cuts a write short. */

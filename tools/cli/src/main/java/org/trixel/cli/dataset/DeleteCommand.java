@@ -33,6 +33,12 @@ public final class DeleteCommand extends NamedDatasetCommand {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "Give either --time START END, for a grid, or --granule G, for a swath.");
         }
+        if (granule.filter(given -> given.contains("/")).isPresent()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "A granule is known by its file's base name. Leave the folder out of '%s'.",
+                    granule.get());
+        }
         long version = request(
                 "Deleting from " + name,
                 (client, _) -> granule.isPresent()

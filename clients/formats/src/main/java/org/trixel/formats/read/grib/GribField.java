@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -114,14 +115,24 @@ record GribField(
 
     /** Empty for an instant. Either way the field's time is the end. */
     TimeRange period() {
-        if (product() instanceof Grib2Pds.PdsInterval interval) {
-            Grib2Pds.TimeInterval outer = interval.getTimeIntervals()[0];
-            long end = interval.getIntervalTimeEnd().getMillis();
-            return new TimeRange(end - millis(outer.timeRangeLength, outer.timeRangeUnit), end);
+        if (!(product() instanceof Grib2Pds.PdsInterval interval)) {
+            return new TimeRange(forecastTime(), forecastTime());
         }
-        long time = identification.getReferenceDate().getMillis()
+        Grib2Pds.TimeInterval outer = interval.getTimeIntervals()[0];
+        long end = interval.getIntervalTimeEnd().getMillis();
+        long start = end - millis(outer.timeRangeLength, outer.timeRangeUnit);
+        if (interval.getTimeIntervals().length == 1 && start != forecastTime()) {
+            throw new UnreadableFile(
+                    "a field's interval begins at %s by its forecast time, but at %s by its end. Correct one of them;"
+                            + " `grib_set -s stepRange=FROM-TO` sets the end from the reference time",
+                    Instant.ofEpochMilli(forecastTime()), Instant.ofEpochMilli(start));
+        }
+        return new TimeRange(start, end);
+    }
+
+    private long forecastTime() {
+        return identification.getReferenceDate().getMillis()
                 + millis(product().getForecastTime(), product().getTimeUnit());
-        return new TimeRange(time, time);
     }
 
     long lengthMillis() {
