@@ -9,6 +9,6 @@
 **Fix.** Before the disk is examined, an empty file is written again from the disk's mark, which has every term and vote that anybody has heard of. The log is compared with the mark as before. After a reboot there is no mark: the file gets the log's last term,
 and the disk is unproven, so [its floor](b01-restored-disk-votes.md) stands for the vote.
 
-**Tests.** `DamagedFilesTest`, with and without a reboot.
+**Tests.** `DamagedFilesTest`, with and without a reboot. `faults/test_space.py` fills the disks of a majority again and again while they start and vote.
 
 **Cost.** None.

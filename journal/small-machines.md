@@ -147,8 +147,8 @@ site that was wiped, so it stood still for some 70 s, and it was past its first 
 
 **The rest of the suite** ran at 216db1a on ten VMs of 4 cores, without the real files. The Java tests passed in 16 minutes, and all Python tests but one.
 `test_disks_that_another_program_fills_to_the_last_byte` filled a disk for the second time while Ratis was still restarting from the first, and then waited for Ratis to free its log's preallocated megabyte.
-An independent reader agreed that the test raced its own set-up. It now waits until those voters write their logs. A node that declined to start Ratis on a full disk was silent, and now says so;
-no test provokes that case on purpose.
+An independent reader agreed that the test raced its own set-up. For a while it waited until those voters wrote their logs; now it fills their disks at once again, and accepts that there may be nothing to free. A node that declined to start Ratis on a full disk was silent, and now says so.
+`test_disks_that_fill_while_ratis_starts_again_cost_no_seat` provokes that case on purpose.
 
 ## Left to do
 

@@ -146,19 +146,18 @@ def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, we
     disks.fill(*names)
     federation.check(MAIN_JOB)
     eventually(lambda: all(map(disks.free, names)), "the nodes have dropped their ballast")
-
-    # A write may have failed before the ballast went, and then Ratis needs a moment to start again.
-    def two_voters_write_their_logs():
-        before = [disks.preallocated_log_time(name) for name in names[:2]]
-        federation.check(MAIN_JOB)
-        return all(0 < then < disks.preallocated_log_time(name) for name, then in zip(names[:2], before, strict=True))
-
-    eventually(two_voters_write_their_logs, "the two voters are writing their logs", 60)
     assert not cluster.times_logged("It will not vote"), "a voter carries on in the room of its ballast"
 
     # Now the other program also takes the room that two of the nodes have made for themselves.
     disks.fill(*names[:2])
-    eventually(lambda: all(map(disks.free, names[:2])), "they have stopped voting, which frees some more")
+    # Ratis frees some more as it stops. It has nothing to free if it was just starting again, after a failed write.
+    eventually(
+        lambda: all(
+            cluster.times_logged(f"The disk of {name} is full") and not disks.has_preallocated_log(name)
+            for name in names[:2]
+        ),
+        "they have stopped voting",
+    )
     disks.fill(*names[:2])
     cluster.call("ingest", "rain", weather.rain(day=1), timeout="1s").failed(3)
     for _ in range(4):
@@ -189,3 +188,28 @@ def test_disks_that_another_program_fills_to_the_last_byte(federation, disks, we
     assert cluster.status()["disks_full"] == 0
     cluster.kill(*names[3:])
     federation.check(MAIN_JOB, node=names[1])
+
+
+def test_disks_that_fill_while_ratis_starts_again_cost_no_seat(federation, disks, weather):
+    cluster = federation.cluster
+    filled, others = cluster.names()[:3], cluster.names()[3:]
+
+    def seats():
+        return [seat.name for name in filled for seat in disks.folders[name].glob("catalog/raft/*")]
+
+    cluster.await_full_replication()
+    before = seats()
+    # They are a majority, so each start is followed by an election. Each time they get a little further.
+    for tenths in range(1, 16):
+        for _ in range(10):
+            disks.fill(*filled)
+            time.sleep(0.1)
+        disks.empty(*filled)
+        time.sleep(tenths / 10)
+
+    cluster.kill(*others)
+    federation.delete("rain", time=["2016-01-05", "2016-01-06"])
+    assert seats() == before
+    cluster.start(*others)
+    federation.check(MAIN_JOB)
+    cluster.await_full_replication()

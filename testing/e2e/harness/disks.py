@@ -55,13 +55,11 @@ class SmallDisks:
     def free(self, name):
         return shutil.disk_usage(self.folders[name]).free
 
-    def preallocated_log_time(self, name):
-        """When Ratis last wrote its open segment, or 0. It sets a megabyte aside there, and frees that as it stops."""
+    def has_preallocated_log(self, name):
+        """Ratis sets a megabyte aside when it writes its log, and gives it back when it stops."""
         with contextlib.suppress(FileNotFoundError):
-            for log in map(Path.stat, self.folders[name].glob("catalog/**/log_inprogress_*")):
-                if log.st_size >= MIB:
-                    return log.st_mtime_ns
-        return 0
+            return any(log.stat().st_size >= MIB for log in self.folders[name].glob("catalog/**/log_inprogress_*"))
+        return False
 
 
 def _mount(folder, size):
