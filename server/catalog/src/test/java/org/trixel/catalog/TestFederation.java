@@ -45,12 +45,15 @@ import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.IdentityRecord;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.v1.IngestManifest;
 
 /** Catalogs on real sockets and disks, and the faults that can befall them. */
 final class TestFederation implements AutoCloseable {
@@ -161,9 +164,19 @@ final class TestFederation implements AutoCloseable {
         catalog(names().getLast()).create(UUID.randomUUID(), Samples.RAIN, TIMEOUT);
     }
 
+    /** As a node does, it tries again with new receipts if a disk was registered meanwhile, as after a recovery. */
     long ingest(String through, long hour) {
-        return catalog(through)
-                .commit(Samples.steps(catalog(through).view(), hour).build(), TIMEOUT);
+        RatisCatalog catalog = catalog(through);
+        IngestManifest manifest = Samples.steps(catalog.view(), hour).build();
+        try {
+            return catalog.commit(manifest, TIMEOUT);
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.STALE_INGEST
+                    || Samples.steps(catalog.view(), hour).getBatchesList().equals(manifest.getBatchesList())) {
+                throw e;
+            }
+            return ingest(through, hour);
+        }
     }
 
     TestNode start(String name) throws IOException {

@@ -77,7 +77,7 @@ class PieceVerifierTest {
     private static long heapFor(byte[] header, byte[] block) {
         SortedMap<Tile, List<byte[]>> parts = new TreeMap<>(Map.of(TRACK_TILE, List.of(header, block)));
         return PieceVerifier.maxHeapBytes(
-                TRACK.dataset(), new Batch(0, parts, new int[0], TimeRange.ALWAYS, List.of(), 0));
+                TRACK.dataset(), new Batch(0, parts, new int[0], List.of(), TimeRange.ALWAYS, List.of(), 0));
     }
 
     @Property(tries = 200)
