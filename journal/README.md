@@ -124,7 +124,12 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b08-join-during-drain](b08-join-during-drain.md) | A join during a drain made the seat plan weaker. |
 | [b09-deaf-leader](b09-deaf-leader.md) | A busy leader that could send but not hear went on leading. |
 | [b10-read-errors-erased-pieces](b10-read-errors-erased-pieces.md) | A passing read error erased intact pieces. |
+| [b11-dead-disk-unnoticed](b11-dead-disk-unnoticed.md) | `status` said `fully_replicated` over a disk that gave only errors. |
 | [b12-unreadable-copy-counted](b12-unreadable-copy-counted.md) | A copy that could not be opened still counted. |
+| [b13-hung-leader-disk](b13-hung-leader-disk.md) | A leader whose disk hung went on leading. |
+| [b14-hung-disk-stops-ingests](b14-hung-disk-stops-ingests.md) | One hung disk stopped all ingests, whatever their timeout. |
+| [b15-hung-source-stops-repair](b15-hung-source-stops-repair.md) | One source whose reads hung stopped repair. |
+| [b16-write-errors-outlast-their-cause](b16-write-errors-outlast-their-cause.md) | After passing write errors, the catalog stayed down. |
 | [b17-widening-fills-disks](b17-widening-fills-disks.md) | A widening that did not fit filled the disks, succeeded, and could not be cancelled. |
 | [b18-nearly-full-disk-stalls-drain](b18-nearly-full-disk-stalls-drain.md) | A nearly full disk stalled a drain. |
 | [s2-full-disks-blamed-on-voters](s2-full-disks-blamed-on-voters.md) | S2: on full disks, commands blamed dead voters. |

@@ -1,3 +1,5 @@
+import contextlib
+
 import numpy as np
 import pytest
 
@@ -21,3 +23,15 @@ def weather(federation, seed):
     federation.load("cloud", weather.cloud(day=0), weather.cloud(day=1), site=sites[1 % len(sites)])
     federation.load("rain", weather.rain(day=0), site=sites[0])
     return weather
+
+
+@pytest.fixture
+def start_federation(tmp_path):
+    """A function that starts this test's own small federation."""
+    with contextlib.ExitStack() as stack:
+
+        def start(sites, nodes_per_site):
+            cluster = Cluster(tmp_path / "cluster", sites=sites, nodes_per_site=nodes_per_site, processors=2)
+            return Mirror(stack.enter_context(cluster), tmp_path)
+
+        yield start

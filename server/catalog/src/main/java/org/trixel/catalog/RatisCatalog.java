@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trixel.catalog.membership.BootstrapPermit;
@@ -56,8 +57,9 @@ public final class RatisCatalog extends LoggedCatalog {
             BootstrapPermit permit,
             Function<Member, Channel> channels,
             Runnable makeRoom,
+            BooleanSupplier diskHasFailed,
             Consumer<TrixelException> onFatal) {
-        this(settings, folder, permit, channels, makeRoom, new CatalogThreads(settings.self(), onFatal));
+        this(settings, folder, permit, channels, makeRoom, diskHasFailed, new CatalogThreads(settings.self(), onFatal));
     }
 
     private RatisCatalog(
@@ -66,6 +68,7 @@ public final class RatisCatalog extends LoggedCatalog {
             BootstrapPermit permit,
             Function<Member, Channel> channels,
             Runnable makeRoom,
+            BooleanSupplier diskHasFailed,
             CatalogThreads catalogThreads) {
         super(catalogThreads.threads());
         this.catalogThreads = catalogThreads;
@@ -87,11 +90,13 @@ public final class RatisCatalog extends LoggedCatalog {
             LogLearner logLearner = new LogLearner(node, peers);
             writer = new CommandWriter(node, peers, logLearner, catalogThreads.threads());
             service = new CatalogService(node, catalogThreads.threads());
-            membership = new MembershipManager(node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom);
+            membership = new MembershipManager(
+                    node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom, diskHasFailed);
             recovery = new RecoveryCoordinator(node, peers, writer, settings.health());
             catalogThreads.repeat(recovery::watchForSuccessor);
             catalogThreads.repeat(logLearner::step);
             catalogThreads.repeat(membership::step);
+            catalogThreads.repeat(membership::stopRatisOnFailedDisk);
             catalogThreads.repeat(new DiskReporter(node, writer, folder)::step);
         } catch (RuntimeException e) {
             replica.close();
@@ -107,6 +112,7 @@ public final class RatisCatalog extends LoggedCatalog {
      * @param channels to other nodes' {@link Catalog#service()}; they must take messages of 64 MiB, and try to connect
      *     for every call
      * @param makeRoom frees what it can of a full disk; a voter stops only if that is not enough
+     * @param diskHasFailed must not block; the node neither leads nor votes while it holds
      * @param onFatal told, once, if this node must stop, as when its federation differs from its peers'
      * @throws TrixelException if the folder cannot be used, or belongs to a federation that differs
      */
@@ -119,6 +125,7 @@ public final class RatisCatalog extends LoggedCatalog {
             String bindAddress,
             Function<Member, Channel> channels,
             Runnable makeRoom,
+            BooleanSupplier diskHasFailed,
             Consumer<TrixelException> onFatal) {
         try {
             return new RatisCatalog(
@@ -134,6 +141,7 @@ public final class RatisCatalog extends LoggedCatalog {
                     permit,
                     channels,
                     makeRoom,
+                    diskHasFailed,
                     onFatal);
         } catch (StoreFailure e) {
             throw new TrixelException(

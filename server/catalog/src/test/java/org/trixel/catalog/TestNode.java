@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.trixel.catalog.membership.BootstrapPermit;
@@ -44,6 +45,7 @@ final class TestNode implements AutoCloseable {
     /** Healthy unless a test says otherwise, however busy the machine is. */
     final LocalHealth health = new LocalHealth();
 
+    final AtomicBoolean diskHasFailed = new AtomicBoolean();
     final CompletableFuture<TrixelException> fatal = new CompletableFuture<>();
 
     /** How often other nodes have asked this one to describe itself. */
@@ -66,6 +68,7 @@ final class TestNode implements AutoCloseable {
                     permit(root, self.name()),
                     member -> channels.computeIfAbsent(member, _ -> dialer.dial(member.host(), member.port())),
                     () -> {},
+                    diskHasFailed::get,
                     fatal::complete);
         } catch (RuntimeException e) {
             channels.values().forEach(Dialer.CloseableChannel::close);

@@ -212,6 +212,11 @@ public final class DiskPieceStore implements PieceStore {
         return inventory.sizes();
     }
 
+    /** Its reads, writes and syncs of segments. */
+    public DiskCalls calls() {
+        return segments.calls();
+    }
+
     /** The size of the segment files. */
     @Override
     public long bytesStored() {

@@ -50,6 +50,7 @@ final class SegmentFiles implements AutoCloseable {
     private final NavigableMap<Integer, Long> lengths = new ConcurrentSkipListMap<>();
     private final LoadingCache<Integer, AsynchronousFileChannel> channels;
     private final SegmentMappings mappings = new SegmentMappings();
+    private final DiskCalls calls = new DiskCalls();
     private volatile boolean isClosed;
 
     SegmentFiles(Path folder, int maxOpenFiles) throws IOException {
@@ -75,6 +76,10 @@ final class SegmentFiles implements AutoCloseable {
                 }
             }
         }
+    }
+
+    DiskCalls calls() {
+        return calls;
     }
 
     Path folder() {
@@ -222,6 +227,7 @@ final class SegmentFiles implements AutoCloseable {
         if (isClosed) {
             throw DiskPieceStore.closed();
         }
+        DiskCalls.Call call = calls.begin("read", buffer.remaining());
         try {
             return requireNonNull(Futures.getDone(channels.get(segment).read(buffer, offset)));
         } catch (ExecutionException e) {
@@ -230,6 +236,7 @@ final class SegmentFiles implements AutoCloseable {
             }
             throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
         } finally {
+            calls.end(call);
             if (wasDeleted(segment)) {
                 // This read may have opened it just before it went, and an open file keeps its space.
                 channels.invalidate(segment);

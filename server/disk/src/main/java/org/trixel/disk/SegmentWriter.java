@@ -55,8 +55,9 @@ final class SegmentWriter {
         try {
             FileChannel file = openSegment();
             List<RecordHeader> headers = write(file, pieces);
-            file.force(false);
-            syncedLength = headers.getLast().location().end();
+            long end = headers.getLast().location().end();
+            segments.calls().run("sync", end - syncedLength, () -> file.force(false));
+            syncedLength = end;
             segments.noteLength(segment, syncedLength);
             return headers;
         } catch (IOException | RuntimeException | Error e) {
@@ -118,7 +119,7 @@ final class SegmentWriter {
     private void flush(FileChannel file) throws IOException {
         buffer.flip();
         while (buffer.hasRemaining()) {
-            file.write(buffer);
+            segments.calls().run("write", buffer.remaining(), () -> file.write(buffer));
         }
         buffer.clear();
     }

@@ -11,6 +11,7 @@ import io.grpc.ServiceDescriptor;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -36,7 +37,8 @@ import org.trixel.protocol.v1.LinksGrpc;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /**
- * The node's one gRPC port, for clients and peers alike, over TLS. A call passes the {@link AuthInterceptor}, then
+ * The node's one gRPC port, for clients and peers alike, over TLS. A call passes the {@link AuthInterceptor}, the
+ * {@link DiskFence} and
  * {@link AdmissionControl}, and then reaches its handler in the {@link RpcRoutes}. The catalog's calls go to the
  * catalog's own service, and paced calls from other sites to the {@link WanScheduler}, which unwraps them.
  */
@@ -55,6 +57,7 @@ public final class GrpcServer implements AutoCloseable {
             Member self,
             Supplier<Federation> members,
             Predicate<String> isDoubted,
+            Supplier<Optional<String>> diskFault,
             NodeCredentials credentials,
             TokenHashes tokens,
             RpcRoutes routes,
@@ -100,6 +103,7 @@ public final class GrpcServer implements AutoCloseable {
                         .build())
                 .addService(catalogService)
                 .intercept(new AdmissionControl(limits))
+                .intercept(new DiskFence(self, diskFault))
                 // The last is the first to see a call.
                 .intercept(new AuthInterceptor(members, isDoubted, self, tokens, routes))
                 .build()

@@ -13,7 +13,6 @@ import org.trixel.catalog.RatisCatalog;
 import org.trixel.catalog.membership.BootstrapPermit;
 import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.disk.DiskPieceStore;
-import org.trixel.disk.PieceStore;
 import org.trixel.model.federation.Member;
 import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGossip;
@@ -70,7 +69,8 @@ public final class Node implements AutoCloseable {
         BallastFiles ballast = own(new BallastFiles(dir));
         RpcRoutes routes = new RpcRoutes();
 
-        PieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
+        DiskPieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
+        DiskWatchdog watchdog = own(new DiskWatchdog(dir, store.calls()).start());
         Dialer dialer = Dialer.with(TlsContexts.forPeer(config.credentials()));
         GrpcNetwork network = own(new GrpcNetwork(
                 config.members().initialMembers(), self, dialer, routes, config.repairMbit() * 1e6 / Byte.SIZE));
@@ -83,6 +83,7 @@ public final class Node implements AutoCloseable {
                 config.listen(),
                 network::channel,
                 ballast::makeRoom,
+                () -> watchdog.fault().isPresent(),
                 stopped::completeExceptionally));
         network.follow(catalog.view());
         WanScheduler wanScheduler = own(new WanScheduler(catalog.view()::federation, self, dialer));
@@ -109,6 +110,7 @@ public final class Node implements AutoCloseable {
                 self,
                 catalog.view()::federation,
                 catalog::doubts,
+                watchdog::fault,
                 config.credentials(),
                 config.tokens(),
                 routes,

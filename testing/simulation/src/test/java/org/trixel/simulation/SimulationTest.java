@@ -18,6 +18,7 @@ import org.trixel.simulation.jvm.SimulatedJvm;
 import org.trixel.simulation.oracle.Partners;
 import org.trixel.simulation.probe.OutsideInputs;
 import org.trixel.simulation.probe.StaticState;
+import org.trixel.simulation.scenario.HungDisks;
 import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Player;
 import org.trixel.simulation.scenario.Schedules;
@@ -120,6 +121,17 @@ class SimulationTest {
             }
             assertThat(Partners.values()).allMatch(partners -> tally.containsKey("partners found by " + partners));
         }
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void ingestsAndRepairDoWithoutDisksThatHangForGood() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, HungDisks.class).play(seeds(System.getProperty("seeds", "1-20")), JVMS);
+        assertThat(outcomes).extracting(Outcome::failure).containsOnly("");
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("ingests beside hung disks", "repair beside hung disks");
     }
 
     @Test

@@ -21,7 +21,8 @@ import org.trixel.protocol.v1.Pong;
 
 /**
  * Blocking gRPC calls to one node, from a client or another node, with failure detection by pings. Calls have no
- * deadline, since work may take any time. Instead a call that has been quiet for half a second pings the node over a
+ * deadline, since work may take any time, though they may have a {@link StallLimit}.
+ * A call that has been quiet for half a second pings the node over a
  * second socket, and fails with {@code NODE_UNREACHABLE} if that goes unanswered. So a frozen node is noticed in
  * seconds, and an idle connection sends nothing. A ping's deadline is stretched by {@link LocalHealth}. Thread-safe.
  */
@@ -77,7 +78,7 @@ public final class NodeConnection implements AutoCloseable {
     public <Q, R> void stream(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies, Runnable whenQuiet) {
         TrixelException.throwIfInterrupted();
         LivenessCheck liveness = new LivenessCheck();
-        exchange(new StreamingCall<>(calls, method, request, REPLIES_AHEAD), replies, () -> {
+        exchange(new StreamingCall<>(calls, method, request, REPLIES_AHEAD, StallLimit.none()), replies, () -> {
             liveness.run();
             whenQuiet.run();
         });
@@ -86,9 +87,27 @@ public final class NodeConnection implements AutoCloseable {
     /** Likewise, over any channel to the same node, and with at most so many replies in the heap. */
     public <Q, R> void stream(
             Channel channel, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
+        stream(channel, method, request, repliesAhead, StallLimit.none(), replies);
+    }
+
+    /** Likewise, but also fails with {@code NODE_UNREACHABLE} if the call stalls. */
+    public <Q, R> void stream(
+            Channel channel,
+            MethodDescriptor<Q, R> method,
+            Q request,
+            int repliesAhead,
+            StallLimit limit,
+            Consumer<R> replies) {
         // Starting a call serialises its request, which a cancelled loop must not do for node after node.
         TrixelException.throwIfInterrupted();
-        exchange(new StreamingCall<>(channel, method, request, repliesAhead), replies, new LivenessCheck());
+        LivenessCheck liveness = new LivenessCheck();
+        exchange(
+                new StreamingCall<>(channel, method, request, repliesAhead, limit),
+                replies.andThen(_ -> limit.progressed()),
+                () -> {
+                    liveness.run();
+                    limit.check(node, health);
+                });
     }
 
     private <Q, R> void exchange(StreamingCall<Q, R> exchange, Consumer<R> replies, Runnable whenQuiet) {
@@ -122,8 +141,8 @@ public final class NodeConnection implements AutoCloseable {
     private void sendPing(CompletableFuture<Pong> answer) {
         Stopwatch roundTrip = new Stopwatch();
         try {
-            StreamingCall<Empty, Pong> call =
-                    new StreamingCall<>(pings, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), REPLIES_AHEAD);
+            StreamingCall<Empty, Pong> call = new StreamingCall<>(
+                    pings, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), REPLIES_AHEAD, StallLimit.none());
             exchange(call, answer::complete, () -> {
                 giveUpIfOverdue(roundTrip.elapsed());
                 onSuspicion.run();
@@ -178,9 +197,10 @@ public final class NodeConnection implements AutoCloseable {
         /** Cancelling or asking for more would then only wake the socket's thread. */
         private volatile boolean hasEnded;
 
-        StreamingCall(Channel channel, MethodDescriptor<Q, R> method, Q request, int repliesAhead) {
+        StreamingCall(Channel channel, MethodDescriptor<Q, R> method, Q request, int repliesAhead, StallLimit limit) {
             // Replies are only queued, which needs no thread in between.
-            call = channel.newCall(method, CallOptions.DEFAULT.withExecutor(MoreExecutors.directExecutor()));
+            call = channel.newCall(
+                    method, limit.addTo(CallOptions.DEFAULT.withExecutor(MoreExecutors.directExecutor())));
             call.start(this, new Metadata());
             call.request(repliesAhead);
             call.sendMessage(request);

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogNodeContext;
@@ -37,6 +38,7 @@ public final class MembershipManager implements AutoCloseable {
     private final CatalogPeerClient peers;
     private final CommandWriter writer;
     private final LocalHealth health;
+    private final BooleanSupplier diskHasFailed;
     private final CatalogBootstrap catalogBootstrap;
     private final VoterSupervisor supervisor;
     private final VoterAssignment voterAssignment;
@@ -54,7 +56,9 @@ public final class MembershipManager implements AutoCloseable {
             RaftSettings settings,
             BootstrapPermit permit,
             Path logFolder,
-            Runnable makeRoom) {
+            Runnable makeRoom,
+            BooleanSupplier diskHasFailed) {
+        this.diskHasFailed = diskHasFailed;
         this.node = node;
         this.peers = peers;
         this.writer = writer;
@@ -94,6 +98,12 @@ public final class MembershipManager implements AutoCloseable {
             throw node.hasLeftError();
         }
         node.replica().checkNotCorrupt();
+        if (diskHasFailed.getAsBoolean()) {
+            // What cannot be read or written now says nothing of what the disk remembers.
+            Thread.sleep(JOINING_PAUSE);
+            return;
+        }
+        node.replica().resumeIfStalled();
         if (!recovery.step()) {
             Thread.sleep(JOINING_PAUSE);
             return;
@@ -109,6 +119,14 @@ public final class MembershipManager implements AutoCloseable {
             join(shouldStart);
         }
         Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
+    }
+
+    /** To be called in a loop, by a thread other than that of {@link #step}, which may be waiting for the disk. */
+    public void stopRatisOnFailedDisk() throws InterruptedException {
+        if (diskHasFailed.getAsBoolean()) {
+            node.voter().ifPresent(RaftVoter::close);
+        }
+        Thread.sleep(SETTLED_PAUSE);
     }
 
     @Override
@@ -144,6 +162,12 @@ public final class MembershipManager implements AutoCloseable {
         if (!voter.isAlive() || watchdog.findsStuck(voter.progress(), voter.expectsEntries())) {
             LOG.warn("Ratis has stopped, or takes no more entries, on {}. Starting it again.", node.self());
             supervisor.close();
+            return;
+        }
+        if (watchdog.findsLeaderStuck(voter.progress(), voter.leadersLastIndex())) {
+            // First, since the node's own log may hang with the catalog's.
+            supervisor.close();
+            LOG.warn("{} stopped leading, since it could not sync or apply its entries.", node.self());
             return;
         }
         voter.resetStaleConnections();

@@ -1,5 +1,6 @@
 package org.trixel.catalog.membership;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.protocol.rpc.LocalHealth;
@@ -8,6 +9,8 @@ import org.trixel.protocol.rpc.LocalHealth;
  * A watchdog for a Ratis follower that hears its leader and yet takes no entries, whatever the cause.
  * {@link MembershipManager} then restarts Ratis. The node's replica shows that there are entries to take: when Raft
  * brings it none, {@code LogLearner} fetches the committed log directly, and the replica gets ahead of Ratis.
+ *
+ * <p>It also watches for a leader that cannot sync or apply its entries, whose heartbeats keep others from being elected.
  */
 final class StuckLogWatchdog {
     /**
@@ -19,6 +22,8 @@ final class StuckLogWatchdog {
     private final LocalHealth health;
     private RaftVoter.Progress last = new RaftVoter.Progress(-1, -1);
     private int checks;
+    private List<Long> lastAsLeader = List.of();
+    private int checksAsLeader;
 
     /**
      * @param health gives a starved voter longer: its first append is the whole log, and a restart would only lose that
@@ -38,5 +43,19 @@ final class StuckLogWatchdog {
             return true;
         }
         return false;
+    }
+
+    /**
+     * To be called like {@link #findsStuck}.
+     *
+     * @param lastIndex of its log, or -1 if it does not lead
+     */
+    boolean findsLeaderStuck(RaftVoter.Progress now, long lastIndex) {
+        long applied = replicaIndex.getAsLong();
+        List<Long> reached = List.of(now.synced(), applied);
+        boolean waits = lastIndex >= 0 && (lastIndex > now.synced() || now.committed() > applied);
+        checksAsLeader = waits && reached.equals(lastAsLeader) ? checksAsLeader + 1 : 0;
+        lastAsLeader = reached;
+        return checksAsLeader >= MAX_CHECKS * health.factor();
     }
 }

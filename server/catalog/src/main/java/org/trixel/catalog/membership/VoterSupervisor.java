@@ -21,6 +21,7 @@ import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.VoterStart;
 import org.trixel.catalog.raft.VoterStates;
+import org.trixel.catalog.store.WriteTrial;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Testimony;
@@ -138,7 +139,7 @@ final class VoterSupervisor implements AutoCloseable {
             }
             return Verdict.UNDECIDED;
         }
-        if (!reachCheckpoint(bootstrap, seatFolder) || !canBind()) {
+        if (!reachCheckpoint(bootstrap, seatFolder) || !canBind() || !takesWrites()) {
             return Verdict.UNDECIDED;
         }
         try {
@@ -156,6 +157,9 @@ final class VoterSupervisor implements AutoCloseable {
         } catch (IOException e) {
             if (freeBytes() < FREE_BYTES_TO_START) {
                 reportFullDisk();
+                return Verdict.UNDECIDED;
+            }
+            if (!takesWrites()) {
                 return Verdict.UNDECIDED;
             }
             String reason = String.valueOf(Throwables.getRootCause(e).getMessage());
@@ -186,7 +190,8 @@ final class VoterSupervisor implements AutoCloseable {
     /** Logs why this node does not vote, once until Ratis next starts. */
     void reportFullDisk() {
         if (!hasReportedFullDisk) {
-            LOG.warn("The disk of {} is full. It will not vote until there is room.", node.self());
+            LOG.warn(
+                    "The disk of {} is full, or takes no writes. It will not vote until that has passed.", node.self());
         }
         hasReportedFullDisk = true;
     }
@@ -256,6 +261,15 @@ final class VoterSupervisor implements AutoCloseable {
     /** A node that cannot apply entries would serve nobody, and might even lead. */
     private boolean hasRoom(long bytes) {
         return freeBytes() >= bytes && !node.replica().isStalled();
+    }
+
+    /** An error that may pass, and may strike all voters at once, must not cost a seat. */
+    private boolean takesWrites() {
+        boolean passes = WriteTrial.passes(folder, FREE_BYTES_TO_START / 2);
+        if (!passes) {
+            reportFullDisk();
+        }
+        return passes;
     }
 
     private long freeBytes() {

@@ -232,6 +232,11 @@ public final class RaftVoter implements AutoCloseable {
         return new Progress(log.getFlushIndex(), log.getLastCommittedIndex());
     }
 
+    /** The index of the last entry in its log, synced or not, if it has won an election. Otherwise -1. */
+    public long leadersLastIndex() {
+        return division.getInfo().isLeader() ? division.getRaftLog().getNextIndex() - 1 : -1;
+    }
+
     public boolean leads() {
         return division.getInfo().isLeaderReady();
     }
@@ -344,8 +349,9 @@ public final class RaftVoter implements AutoCloseable {
         staleConnectionReset.check();
     }
 
+    /** Falls silent at once, and then waits for the disk. So does a second caller, who may want to start Ratis again. */
     @Override
-    public void close() {
+    public synchronized void close() {
         try {
             server.close();
         } catch (IOException e) {

@@ -127,7 +127,7 @@ public final class CatalogReplica implements AutoCloseable {
      * @throws TrixelException if this entry, or one before, was from another history. The node must stop.
      */
     public synchronized void apply(Entry entry) {
-        resumeAfterFullDisk();
+        resumeAfterFailure();
         checkState(entry.getIndex() <= index() + 1, "Entry %s cannot follow entry %s", entry.getIndex(), index());
         if (contradiction.isEmpty() && history.contradicts(head(), entry)) {
             contradiction = OptionalLong.of(entry.getIndex());
@@ -237,7 +237,7 @@ public final class CatalogReplica implements AutoCloseable {
     public void install(StateCopy copy) throws IOException {
         long copied = copy.finish();
         synchronized (this) {
-            resumeAfterFullDisk();
+            resumeAfterFailure();
             checkHistory();
             if (copied > index()) {
                 copy.install();
@@ -263,7 +263,16 @@ public final class CatalogReplica implements AutoCloseable {
         ReserveQuotas.checkJob(head(), job);
     }
 
-    /** Whether a full disk keeps it from applying entries. */
+    /** Goes on after an error of the disk, if that has passed, though no entry may come to be applied. */
+    public void resumeIfStalled() {
+        if (isStalled()) {
+            synchronized (this) {
+                resumeAfterFailure();
+            }
+        }
+    }
+
+    /** Whether a full or failing disk keeps it from applying entries. */
     public boolean isStalled() {
         return store.isStalled();
     }
@@ -307,7 +316,7 @@ public final class CatalogReplica implements AutoCloseable {
         });
     }
 
-    private void resumeAfterFullDisk() {
+    private void resumeAfterFailure() {
         if (store.resume(() -> view.storedHead().getIndex() >= index())) {
             announceReplacedState();
         }

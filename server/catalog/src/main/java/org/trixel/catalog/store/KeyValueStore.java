@@ -52,16 +52,17 @@ public interface KeyValueStore extends StoreReader, AutoCloseable {
         return false;
     }
 
-    /** Whether a full disk has stopped it, and there is no room yet to {@link #resume}. Never blocks. */
+    /** Whether an error of the disk has stopped it until {@link #resume}, or a full disk has no room for that yet. */
     default boolean isStalled() {
         return false;
     }
 
     /**
-     * Makes a store that a full disk has stopped take writes again, if there is room by now. Returns whether it did;
+     * Makes a store that a full or failing disk has stopped take writes again, if that has passed. Returns whether it did;
      * the write that failed may then have happened after all.
      *
-     * @param isWhole asked before any other thread can read. If it finds earlier writes lost, the store stays closed.
+     * @param isWhole asked before any other thread can read. If it finds earlier writes lost, the store stays closed,
+     *     and counts as corrupt.
      */
     default boolean resume(BooleanSupplier isWhole) {
         return false;

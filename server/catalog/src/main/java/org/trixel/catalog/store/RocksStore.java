@@ -29,13 +29,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link KeyValueStore} in RocksDB. It verifies the whole database as it opens, and moves a corrupt one aside and
- * starts empty, to be rebuilt from the log or a peer. After a full disk it reopens the database once there is room. Its
+ * starts empty, to be rebuilt from the log or a peer. After a full or failing disk it reopens the database once that has passed. Its
  * files can be exported to a peer, or replaced with a peer's.
  */
 public final class RocksStore implements KeyValueStore {
     private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
     private static final int WRITE_BUFFER_BYTES = 16 << 20;
     private static final long SPARE_BYTES_TO_OPEN = 1 << 20;
+
+    private enum Condition {
+        WORKING,
+        FULL,
+        FAILED
+    }
 
     private interface Action<T> {
         T run() throws RocksDBException, IOException;
@@ -51,7 +57,7 @@ public final class RocksStore implements KeyValueStore {
     private final ReadWriteLock use = new ReentrantReadWriteLock();
 
     private RocksDB database;
-    private volatile boolean wasFull;
+    private volatile Condition condition = Condition.WORKING;
     private volatile boolean corrupt;
 
     public RocksStore(Path folder) {
@@ -211,10 +217,10 @@ public final class RocksStore implements KeyValueStore {
             }
             database.close();
             // Should it fail to open, that is tried again as after a full disk.
-            wasFull = true;
+            condition = Condition.FULL;
             new StoreFolder(folder).replaceWith(transfer.folder());
             database = RocksDB.open(options, folder.toString());
-            wasFull = false;
+            condition = Condition.WORKING;
         } catch (RocksDBException | IOException e) {
             throw new StoreFailure(e);
         } finally {
@@ -227,10 +233,28 @@ public final class RocksStore implements KeyValueStore {
         return corrupt;
     }
 
-    /** Opening it again turns its log into a table, which is no larger. */
     @Override
     public boolean isStalled() {
-        return wasFull && folder.toFile().getUsableSpace() < logBytes() + SPARE_BYTES_TO_OPEN;
+        return switch (condition) {
+            case WORKING -> false;
+            case FULL -> folder.toFile().getUsableSpace() < bytesToOpen();
+            case FAILED -> true;
+        };
+    }
+
+    /** While it stays open it still answers reads, so it is not closed before it can be opened again. */
+    private boolean canResume() {
+        return switch (condition) {
+            case WORKING -> false;
+            case FULL -> !isStalled();
+            case FAILED ->
+                folder.toFile().getUsableSpace() >= bytesToOpen() && WriteTrial.passes(folder, bytesToOpen());
+        };
+    }
+
+    /** Opening it again turns its log into a table, which is no larger. */
+    private long bytesToOpen() {
+        return logBytes() + SPARE_BYTES_TO_OPEN;
     }
 
     private long logBytes() {
@@ -241,7 +265,7 @@ public final class RocksStore implements KeyValueStore {
     /** After one failed write to its log, RocksDB refuses all others until it is opened again. */
     @Override
     public boolean resume(BooleanSupplier isWhole) {
-        if (!wasFull || isStalled()) {
+        if (!canResume()) {
             return false;
         }
         use.writeLock().lock();
@@ -250,14 +274,18 @@ public final class RocksStore implements KeyValueStore {
                 return false;
             }
             database.close();
+            condition = Condition.FAILED;
             database = openWhole();
-            wasFull = false;
+            condition = Condition.WORKING;
             if (!isWhole.getAsBoolean()) {
+                corrupt = true;
                 database.close();
-                throw new IOException("The catalog's state lost writes while the disk was full. Restart the node");
+                throw new IOException("The catalog's state lost writes while the disk failed. Restart the node");
             }
             return true;
-        } catch (RocksDBException | IOException e) {
+        } catch (RocksDBException e) {
+            throw noted(e);
+        } catch (IOException e) {
             throw new StoreFailure(e);
         } finally {
             use.writeLock().unlock();
@@ -290,6 +318,16 @@ public final class RocksStore implements KeyValueStore {
         });
     }
 
+    private StoreFailure noted(RocksDBException failure) {
+        Status status = failure.getStatus();
+        if (isCorruption(failure)) {
+            corrupt = true;
+        } else if (status != null && status.getCode() == Status.Code.IOError) {
+            condition = status.getSubCode() == Status.SubCode.NoSpace ? Condition.FULL : Condition.FAILED;
+        }
+        return new StoreFailure(failure);
+    }
+
     private void runWhileOpen(Procedure procedure) {
         whileOpen(() -> {
             procedure.run();
@@ -305,12 +343,7 @@ public final class RocksStore implements KeyValueStore {
             }
             return action.run();
         } catch (RocksDBException e) {
-            if (e.getStatus() != null && e.getStatus().getSubCode() == Status.SubCode.NoSpace) {
-                wasFull = true;
-            } else if (isCorruption(e)) {
-                corrupt = true;
-            }
-            throw new StoreFailure(e);
+            throw noted(e);
         } catch (IOException e) {
             throw new StoreFailure(e);
         } finally {

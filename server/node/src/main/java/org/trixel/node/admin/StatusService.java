@@ -42,6 +42,7 @@ import org.trixel.protocol.v1.VectorLoopUse;
 final class StatusService {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration ANTI_ENTROPY_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration HEALTH_STALL_LIMIT = Duration.ofSeconds(15);
     private static final String NO_FURTHER_LOSS = "no further loss: the catalog or some tiles are out of reach already";
 
     private final PeerNetwork network;
@@ -149,7 +150,7 @@ final class StatusService {
 
     private NodeStatus ask(Member member, HealthRequest request) {
         try {
-            return network.call(member, PeersGrpc.getHealthMethod(), request);
+            return network.call(member, PeersGrpc.getHealthMethod(), request, HEALTH_STALL_LIMIT);
         } catch (TrixelException _) {
             return named(member).build();
         }

@@ -66,8 +66,10 @@ final class NodeIngestCalls implements IngestCalls {
 
     @Override
     public Receipts replicate(ReplicateRequest request) {
-        return replicator.replicate(
-                request.toBuilder().setTimeoutMillis(maxWait().toMillis()).build());
+        return replicator.replicate(request.toBuilder()
+                .setTimeoutMillis(maxWait().toMillis())
+                .setStallTimeoutMillis(timeout.toMillis())
+                .build());
     }
 
     @Override

@@ -66,6 +66,9 @@ final class ParcelReplicator {
     private static final Duration MAX_PAUSE = Duration.ofSeconds(4);
     private static final Duration OVERLOAD_PAUSE = Duration.ofMillis(200);
 
+    /** For a relay to wait for memory, before it is taken to have stalled itself. */
+    private static final Duration RELAY_MARGIN = Duration.ofSeconds(30);
+
     private final PeerNetwork network;
     private final CatalogView catalog;
     private final DatasetLookup datasets;
@@ -81,16 +84,17 @@ final class ParcelReplicator {
 
     Receipts replicate(ReplicateRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        Duration stallTimeout = Comparators.max(timeout, Duration.ofMillis(request.getStallTimeoutMillis()));
         ParcelReceipts receipts = new ParcelReceipts(catalog);
         new LeafParcels(catalog.tileMap(), work, request)
                 .forEach(
                         () -> datasets.requireById(
                                 DatasetId.parse(request.getCut().getDataset()), timeout),
-                        parcel -> replicate(parcel, receipts, new IdleTimeout(timeout)));
+                        parcel -> replicate(parcel, receipts, new IdleTimeout(timeout), new StoreLimit(stallTimeout)));
         return receipts.receipts();
     }
 
-    private void replicate(Parcel parcel, ParcelReceipts receipts, IdleTimeout idleTimeout) {
+    private void replicate(Parcel parcel, ParcelReceipts receipts, IdleTimeout idleTimeout, StoreLimit storeLimit) {
         List<TilePiece> lacking = parcel.getPiecesList();
         Duration pause = Duration.ZERO;
         for (int round = 0; ; round++) {
@@ -100,10 +104,16 @@ final class ParcelReplicator {
                     : Set.copyOf(catalog.federation().sites());
             int turn = catalog.federation().members().indexOf(network.self())
                     + Math.floorMod(relayTurn.incrementAndGet(), RELAYS_PER_SITE);
+            StoreLimit.Round limits = storeLimit.beginRound();
             Queue<TrixelException> overloads = new ConcurrentLinkedQueue<>();
             TaskGroup.forEach(
                     catalog.federation().sites(),
-                    site -> relay(site, turn, request(parcel, pieces, site, failing, receipts), receipts, idleTimeout)
+                    site -> relay(
+                                    site,
+                                    turn,
+                                    limits.addTo(request(parcel, pieces, site, failing, receipts)),
+                                    receipts,
+                                    idleTimeout)
                             .ifPresent(overloads::add));
             lacking = pieces.stream()
                     .filter(piece -> !catalog.copyRule().isMet(receipts.of(tileOf(piece))))
@@ -111,7 +121,8 @@ final class ParcelReplicator {
             if (lacking.isEmpty()) {
                 return;
             }
-            if (round > 0 && idleTimeout.isOver()) {
+            boolean mayBeSlow = overloads.isEmpty() && storeLimit.raiseIfReached();
+            if (round > 0 && idleTimeout.isOver() && !mayBeSlow) {
                 throw !overloads.isEmpty()
                         ? overloads.remove()
                         : tooFew(
@@ -129,7 +140,7 @@ final class ParcelReplicator {
                 .collect(Collectors.toSet());
     }
 
-    private RelayRequest request(
+    private RelayRequest.Builder request(
             Parcel parcel, List<TilePiece> pieces, String site, Set<String> failing, ParcelReceipts receipts) {
         RelayRequest.Builder request =
                 RelayRequest.newBuilder().setParcel(parcel.toBuilder().clearPieces());
@@ -142,7 +153,7 @@ final class ParcelReplicator {
                 request.addCopies(wanted).getParcelBuilder().addPieces(piece);
             }
         }
-        return request.build();
+        return request;
     }
 
     private int wantedAt(String site, Tile tile, Set<String> failing) {
@@ -181,12 +192,13 @@ final class ParcelReplicator {
                         : catalog.federation().membersAt(site));
         Collections.rotate(relays, turn);
         Optional<TrixelException> overload = Optional.empty();
+        Duration stallLimit = StoreLimit.Round.of(request).whole().plus(RELAY_MARGIN);
         int tries = 0;
         for (Member relay : relays) {
             try {
                 if (!network.isSuspect(relay) && ++tries <= MAX_RELAYS_TRIED) {
                     network.repairRateLimiter().recordForegroundBytes(site, request.getSerializedSize());
-                    receipts.add(network.call(relay, PeersGrpc.getRelayMethod(), request));
+                    receipts.add(network.call(relay, PeersGrpc.getRelayMethod(), request, stallLimit));
                     return Optional.empty();
                 }
             } catch (TrixelException e) {

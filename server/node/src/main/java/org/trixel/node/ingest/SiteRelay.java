@@ -1,10 +1,13 @@
 package org.trixel.node.ingest;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
@@ -20,6 +23,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.FairSemaphore;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -32,7 +36,7 @@ import org.trixel.protocol.v1.TilePiece;
  * The receiving side of an ingest's replication, in two roles. As a site's relay ({@link #relay}), it takes a parcel
  * from the coordinator's {@link ParcelReplicator} and fans it out within the site, so that the bytes cross the
  * wide-area link only once. Each piece goes to its holders, or to a handoff node in place of a holder that is down or
- * full.
+ * full, or that stalls.
  *
  * <p>As a holder or handoff node ({@link #store}), it syncs the pieces to disk and returns a receipt. Thread-safe.
  */
@@ -43,6 +47,7 @@ final class SiteRelay {
     private final Catalog catalog;
     private final WriteOnceStore pieces;
     private final FairSemaphore outgoingKibibytes;
+    private final AtomicLong sharesStored = new AtomicLong();
 
     /**
      * Creates the node's one relay.
@@ -64,12 +69,17 @@ final class SiteRelay {
     Receipts relay(RelayRequest request) {
         ParcelReceipts receipts = new ParcelReceipts(catalog.view());
         Set<Member> failed = ConcurrentHashMap.newKeySet();
+        StoreLimit.Round limits = StoreLimit.Round.of(request);
+        IdleTimeout time = new IdleTimeout(network.health().stretch(limits.whole()));
         for (var shares = shares(request, receipts, failed);
-                !shares.isEmpty();
+                !shares.isEmpty() && !time.isOver();
                 shares = shares(request, receipts, failed)) {
+
             TaskGroup.forEach(shares.entrySet(), share -> {
                 try {
-                    receipts.add(send(share.getKey(), share.getValue().build()));
+                    receipts.add(send(share.getKey(), share.getValue().build(), limits.store(), time));
+                    time.progressed();
+                    sharesStored.incrementAndGet();
                 } catch (TrixelException e) {
                     if (e.code() == ErrorCode.BAD_PIECE) {
                         // The holder has other bytes for a piece. With a handoff node, the replicas would differ.
@@ -90,11 +100,26 @@ final class SiteRelay {
     /**
      * Each call has its own copy of its bytes until the holder has read them, and a timeless piece goes to every node.
      */
-    private Receipt send(Member holder, Parcel share) {
+    private Receipt send(Member holder, Parcel share, Duration storeLimit, IdleTimeout round) {
         int kibibytes = Math.clamp(share.getSerializedSize() >> 10, 1, outgoingKibibytes.capacity());
         try (FairSemaphore.Ticket room = outgoingKibibytes.join(share.getBatch().getIngest(), kibibytes)) {
-            room.await();
-            return network.call(holder, PeersGrpc.getStoreMethod(), share);
+            awaitRoom(room, round);
+
+            Duration limit = Comparators.min(storeLimit, Comparators.max(StoreLimit.MIN, round.left()));
+            // A call within a site shows no progress until it ends, so it gets a second more for each megabyte.
+            return network.call(holder, PeersGrpc.getStoreMethod(), share, limit.plusMillis(kibibytes));
+        }
+    }
+
+    /** Waiting behind calls that succeed is progress. Waiting behind calls that stall is not. */
+    private void awaitRoom(FairSemaphore.Ticket room, IdleTimeout round) {
+        long storedBefore = sharesStored.get();
+        room.await();
+        if (sharesStored.get() > storedBefore) {
+            round.progressed();
+        }
+        if (round.isOver()) {
+            throw new TrixelException(ErrorCode.OVERLOADED, "Calls that stalled have left no time for this one.");
         }
     }
 

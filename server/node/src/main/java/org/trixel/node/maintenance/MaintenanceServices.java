@@ -116,7 +116,8 @@ public final class MaintenanceServices implements AutoCloseable {
                         ::giveReceipts);
         routes.stream(
                 ClientsGrpc.getAlterDatasetMethod(), CLIENT, (_, request, replies) -> widening.widen(request, replies));
-        routes.unary(PeersGrpc.getBackfillMethod(), PEER, widening::backfill);
+        routes.stream(
+                PeersGrpc.getBackfillMethod(), PEER, (_, request, replies) -> widening.backfill(request, replies));
     }
 
     private void routeCompaction(RpcRoutes routes) {

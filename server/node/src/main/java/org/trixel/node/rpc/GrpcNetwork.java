@@ -3,6 +3,7 @@ package org.trixel.node.rpc;
 import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +23,12 @@ import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
+import org.trixel.protocol.rpc.StallLimit;
 
 /**
  * The {@link PeerNetwork} over gRPC, with one connection to each peer, and the node's failure detector. There are no
  * heartbeats: a node becomes suspect when a call to it fails, and is then pinged until it answers again. A call to this
- * node itself runs its handler directly, on the caller's thread. Bulk calls to other sites take the paced channels of a
+ * node itself runs its handler directly, on the caller's thread unless the caller sets a limit. Bulk calls to other sites take the paced channels of a
  * {@link ChannelSelector}.
  */
 public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
@@ -40,6 +42,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final Member self;
     private final Dialer dialer;
     private final RpcRoutes routes;
+    private final CallLimits callLimits = new CallLimits();
     private final RepairRateLimiter repairRateLimiter;
     private final JobTrafficLedger jobTraffic = new JobTrafficLedger(this);
     private final Map<Member, NodeConnection> connections = new ConcurrentHashMap<>();
@@ -105,6 +108,27 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     @Override
     public <Q, R> void stream(
             Member to, MethodDescriptor<Q, R> method, Q request, int repliesAhead, Consumer<R> replies) {
+        callLimits.run(to, method, limit -> stream(to, method, request, repliesAhead, limit, replies));
+    }
+
+    @Override
+    public <Q, R> R call(Member to, MethodDescriptor<Q, R> method, Q request, Duration stallLimit) {
+        StallLimit limit = new StallLimit(stallLimit);
+        if (to.equals(self)) {
+            return limit.await(self.name(), health(), () -> call(to, method, request));
+        }
+        List<R> replies = new ArrayList<>();
+        stream(to, method, request, NodeConnection.REPLIES_AHEAD, limit, replies::add);
+        return replies.getLast();
+    }
+
+    private <Q, R> void stream(
+            Member to,
+            MethodDescriptor<Q, R> method,
+            Q request,
+            int repliesAhead,
+            StallLimit limit,
+            Consumer<R> replies) {
         if (to.equals(self)) {
             routes.answerPeer(self, method, request, replies);
             return;
@@ -114,11 +138,19 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         }
         try {
             connection(to).stream(
-                    channelSelector.channelFor(to, method).orElse(channel(to)), method, request, repliesAhead, replies);
+                    channelSelector.channelFor(to, method).orElse(channel(to)),
+                    method,
+                    request,
+                    repliesAhead,
+                    limit,
+                    replies);
             suspects.remove(to);
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.NODE_UNREACHABLE) {
-                suspects.add(to);
+                // A node that lets one call stall may serve others, unless its pings fail too.
+                if (!limit.wasReached()) {
+                    suspects.add(to);
+                }
                 check(to);
             }
             throw e;

@@ -16,7 +16,10 @@ import org.trixel.protocol.rpc.LocalHealth;
 public interface PeerNetwork {
     Member self();
 
-    /** Blocks until the last reply. Fails with {@link ErrorCode#NODE_UNREACHABLE} if the node dies or freezes. */
+    /**
+     * Blocks until the last reply. Fails with {@link ErrorCode#NODE_UNREACHABLE} if the node dies or freezes, or
+     * if the call makes no progress for as long as {@link CallLimits} allows.
+     */
     <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies);
 
     /** Likewise, for replies that may be large: at most so many are in this node's heap at once. */
@@ -46,6 +49,11 @@ public interface PeerNetwork {
         List<R> replies = new ArrayList<>();
         stream(to, method, request, replies::add);
         return replies.getLast();
+    }
+
+    /** Likewise, with the caller's own limit on the time without progress, which {@link #health} stretches. */
+    default <Q, R> R call(Member to, MethodDescriptor<Q, R> method, Q request, Duration stallLimit) {
+        return call(to, method, request);
     }
 
     default boolean isAtThisSite(Member member) {

@@ -18,10 +18,12 @@ final class PacedCall<Q, R> extends ClientCall<Q, R> {
     private final MethodDescriptor<Q, R> method;
     private final ClientCall<Slice, Slice> transport;
     private final PacedSender sender;
+    private final Runnable onSlice;
     /** Also if the callee has refused the request, which is then sent no further. */
     private volatile boolean ended;
 
-    PacedCall(MethodDescriptor<Q, R> method, ClientCall<Slice, Slice> transport, PacedSender sender) {
+    PacedCall(MethodDescriptor<Q, R> method, ClientCall<Slice, Slice> transport, PacedSender sender, Runnable onSlice) {
+        this.onSlice = onSlice;
         this.method = method;
         this.transport = transport;
         this.sender = sender;
@@ -35,6 +37,7 @@ final class PacedCall<Q, R> extends ClientCall<Q, R> {
 
                     @Override
                     public void onMessage(Slice slice) {
+                        onSlice.run();
                         reply = slice.getFirst() ? slice.getContent() : reply.concat(slice.getContent());
                         if (slice.getLast()) {
                             listener.onMessage(method.parseResponse(reply.newInput()));
@@ -74,6 +77,7 @@ final class PacedCall<Q, R> extends ClientCall<Q, R> {
         if (ended) {
             throw TrixelException.interrupted();
         }
+        onSlice.run();
         transport.sendMessage(slice.setMethod(method.getFullMethodName()).build());
         if (slice.getLast()) {
             transport.halfClose();

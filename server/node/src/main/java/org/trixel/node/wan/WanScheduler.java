@@ -26,6 +26,7 @@ import org.trixel.node.rpc.ServedCall;
 import org.trixel.node.rpc.admission.RequestLimits;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.NodeConnection;
+import org.trixel.protocol.rpc.StallLimit;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.LinksGrpc;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -67,7 +68,11 @@ public final class WanScheduler implements GrpcNetwork.ChannelSelector, AutoClos
             return new Channel() {
                 @Override
                 public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> carried, CallOptions options) {
-                    return new PacedCall<>(carried, socket.newCall(LinksGrpc.getPacedCallMethod(), options), sender);
+                    return new PacedCall<>(
+                            carried,
+                            socket.newCall(LinksGrpc.getPacedCallMethod(), options),
+                            sender,
+                            StallLimit.progressOf(options));
                 }
 
                 @Override

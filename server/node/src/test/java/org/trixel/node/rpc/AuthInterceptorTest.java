@@ -127,6 +127,7 @@ class AuthInterceptorTest {
                     checks.release();
                     return name.equals("doubted");
                 },
+                Optional::empty,
                 credentials,
                 TokenHashes.of(token, operatorToken),
                 routes,

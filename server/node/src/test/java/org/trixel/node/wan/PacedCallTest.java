@@ -6,6 +6,9 @@ import static org.trixel.node.rpc.AccessRole.CLIENT;
 import static org.trixel.node.rpc.AccessRole.PEER;
 
 import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
@@ -15,8 +18,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,13 +40,17 @@ import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.NodeConnection;
+import org.trixel.protocol.rpc.StallLimit;
 import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TlsContexts;
 import org.trixel.protocol.security.TokenHashes;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.HealthRequest;
 import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.LinksGrpc;
+import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.ScanRequest;
@@ -55,6 +65,8 @@ class PacedCallTest {
     private final Member near = new Member("near", "a", HOST, 1, 1);
     private final List<JobFrame> replies = new ArrayList<>();
     private RpcRoutes.Handler<ScanRequest, JobFrame> handler = (_, _, _) -> {};
+    private volatile Optional<String> diskFault = Optional.empty();
+    private final AtomicInteger slowSlices = new AtomicInteger();
     private Member far;
     private WanScheduler wanScheduler;
     private NodeConnection connection;
@@ -79,13 +91,14 @@ class PacedCallTest {
                 far,
                 () -> federation,
                 _ -> false,
+                () -> diskFault,
                 farCredentials,
                 TokenHashes.of(authority.newToken(), authority.newToken()),
                 routes,
                 own(new WanScheduler(() -> federation, far, dialer)),
                 ParentBudget.ofThisHeap(() -> 0),
                 () -> ServerServiceDefinition.builder("catalog").build()));
-        wanScheduler = own(new WanScheduler(() -> federation, near, dialer));
+        wanScheduler = own(new WanScheduler(() -> federation, near, (host, port) -> slowed(dialer.dial(host, port))));
         connection = own(new NodeConnection(far.name(), HOST, far.port(), dialer, () -> {}));
     }
 
@@ -139,6 +152,42 @@ class PacedCallTest {
     }
 
     @Test
+    void aNodeWhoseDiskHasFailedIsGivenUpOnUntilItWorksAndOnlyStatusIsToldWhy() {
+        handler = (_, _, _) -> {
+            diskFault = Optional.of("a read hangs");
+            InterruptibleWaits.sleep(Duration.ofDays(1));
+        };
+        assertThatThrownBy(() -> scan(ByteString.EMPTY)).hasMessage("Node far has stopped answering.");
+        assertThatThrownBy(() -> scan(ByteString.EMPTY)).hasMessage("The disk of node far has failed: a read hangs.");
+        List<NodeStatus> rows = new ArrayList<>();
+        connection.stream(PeersGrpc.getHealthMethod(), HealthRequest.getDefaultInstance(), rows::add);
+        assertThat(rows)
+                .containsExactly(NodeStatus.newBuilder()
+                        .setName("far")
+                        .setSite("b")
+                        .setDiskFault("a read hangs")
+                        .build());
+
+        diskFault = Optional.empty();
+        assertThat(connection.pingAnew()).succeedsWithin(Duration.ofSeconds(30));
+    }
+
+    @Test
+    void aCallThatStallsIsGivenUpThoughItsNodeAnswersPings() {
+        handler = (_, _, _) -> InterruptibleWaits.sleep(Duration.ofDays(1));
+        assertThatThrownBy(() -> scanWithin(Duration.ofSeconds(1))).hasMessageContaining("no progress");
+    }
+
+    @Test
+    void oneReplyOverASlowLinkIsNoStall() {
+        slowSlices.set(32);
+        handler = (_, _, frames) -> frames.accept(frame(random(40_000_000)));
+        scanWithin(Duration.ofSeconds(5));
+        assertThat(replies).hasSize(1);
+        assertThat(slowSlices).hasNegativeValue();
+    }
+
+    @Test
     void onlyBulkToAnotherSiteIsPaced() {
         assertThat(wanScheduler.channelFor(far, PeersGrpc.getRelayMethod())).isPresent();
         assertThat(wanScheduler.channelFor(far, PeersGrpc.getCopyMethod())).isPresent();
@@ -155,6 +204,46 @@ class PacedCallTest {
                 request,
                 NodeConnection.REPLIES_AHEAD,
                 replies::add);
+    }
+
+    private void scanWithin(Duration limit) {
+        connection.stream(
+                wanScheduler.channelFor(far, SCAN).orElseThrow(),
+                SCAN,
+                ScanRequest.getDefaultInstance(),
+                1,
+                new StallLimit(limit),
+                replies::add);
+    }
+
+    /** The next {@link #slowSlices} take a quarter of a second each. */
+    private Dialer.CloseableChannel slowed(Dialer.CloseableChannel channel) {
+        return new Dialer.CloseableChannel() {
+            @Override
+            public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
+                return new SimpleForwardingClientCall<>(channel.newCall(method, options)) {
+                    @Override
+                    public void request(int messages) {
+                        if (method.equals(LinksGrpc.getPacedCallMethod()) && slowSlices.getAndDecrement() > 0) {
+                            CompletableFuture.delayedExecutor(250, TimeUnit.MILLISECONDS)
+                                    .execute(() -> super.request(messages));
+                        } else {
+                            super.request(messages);
+                        }
+                    }
+                };
+            }
+
+            @Override
+            public String authority() {
+                return channel.authority();
+            }
+
+            @Override
+            public void close() {
+                channel.close();
+            }
+        };
     }
 
     private <T extends AutoCloseable> T own(T part) {

@@ -29,7 +29,7 @@ import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
 /**
- * An in-memory {@link PieceStore} for one machine, which can fill up, corrupt pieces, and lose unsynced changes. It
+ * An in-memory {@link PieceStore} for one machine, which can fill up, hang, give errors, corrupt pieces, and lose unsynced changes. It
  * records which pieces the injected faults have taken, so that a check can tell those from pieces that the code under
  * test lost.
  */
@@ -41,6 +41,9 @@ public final class Disk {
     private final Map<PieceKey, Long> lastBootBeforeLoss = new HashMap<>();
     private final Consumer<PieceKey> onDrop;
     private int fillers;
+    private int hangs;
+    private int failures;
+    private Duration slowness = Duration.ZERO;
 
     /** @param onDrop is called after the node has given up a sound piece */
     Disk(World world, Consumer<PieceKey> onDrop) {
@@ -76,6 +79,24 @@ public final class Disk {
         return () -> fillers--;
     }
 
+    /** Reads and writes of pieces wait. No watchdog is simulated, so the node goes on answering pings. Returns what undoes it. */
+    public Runnable hang() {
+        hangs++;
+        return () -> hangs--;
+    }
+
+    /** Reads and writes of pieces give errors. Returns what undoes it. */
+    public Runnable fail() {
+        failures++;
+        return () -> failures--;
+    }
+
+    /** Each put takes so much longer. Returns what undoes it. */
+    public Runnable slowDown(Duration time) {
+        slowness = time;
+        return () -> slowness = Duration.ZERO;
+    }
+
     public void rot(PieceKey key) {
         if (isIntact(key)) {
             byte[] bytes = requireNonNull(pieces.get(key)).clone();
@@ -109,6 +130,15 @@ public final class Disk {
         return new Opened(host);
     }
 
+    private void awaitAnswer(ErrorCode onFailure) {
+        while (hangs > 0) {
+            InterruptibleWaits.sleep(Duration.ofMillis(500));
+        }
+        if (failures > 0) {
+            throw new TrixelException(onFailure, "Input/output error");
+        }
+    }
+
     private void write(PieceKey key, byte[] bytes) {
         pieces.put(key, bytes);
         inDoubt.remove(key);
@@ -135,8 +165,9 @@ public final class Disk {
         /** Some pieces reach the disk before the others. The writing goes on if the caller is interrupted. */
         @Override
         public void put(Map<PieceKey, byte[]> given) {
+            awaitAnswer(ErrorCode.IO_FAILURE);
             Map<PieceKey, byte[]> all = new LinkedHashMap<>(given);
-            Duration time = world.dice().millis(1, 200);
+            Duration time = world.dice().millis(1, 200).plus(slowness);
             CompletableFuture<Boolean> synced = new CompletableFuture<>();
             host.after(
                     time.dividedBy(2),
@@ -164,6 +195,9 @@ public final class Disk {
 
         @Override
         public Optional<PieceBytes> open(PieceKey key) {
+            if (pieces.containsKey(key)) {
+                awaitAnswer(ErrorCode.CORRUPT_DATA);
+            }
             return Optional.ofNullable(pieces.get(key)).map(PieceBytes::of);
         }
 

@@ -37,6 +37,8 @@ final class Nemesis {
         STALL_CALLS,
         ELECTION,
         FILL_DISKS,
+        HANG_DISKS,
+        FAIL_DISKS,
         ROT,
         WIPE,
         WIPE_ALL_DOOMED,
@@ -144,6 +146,8 @@ final class Nemesis {
             case STALL_CALLS -> cluster.links().stallSome(dice.pick(List.of(0.01, 0.05, 0.3)));
             case ELECTION -> cluster.log().stall();
             case FILL_DISKS -> all(some, each -> each.disk().fill());
+            case HANG_DISKS -> all(some, each -> each.disk().hang());
+            case FAIL_DISKS -> all(some, each -> each.disk().fail());
             case ROT -> all(dice.chance(0.5) ? List.of(mortal) : doomed, this::rot);
             case WIPE -> wipe(mortal);
             case WIPE_ALL_DOOMED -> all(doomed, this::wipe);

@@ -205,12 +205,17 @@ final class Users {
         Halo halo = new Halo(space.orElse(0), time.orElse(0));
         // Only a cancel that had not been acknowledged when the widening began may end it.
         int cancelsOver = cancelsAcknowledged.count(archive);
-        Predicate<ErrorCode> isRightRefusal =
-                code -> code == ErrorCode.WIDENING_CANCELLED && cancelsBegun.count(archive) > cancelsOver;
+        Predicate<ErrorCode> isRightRefusal = code -> code == ErrorCode.WIDENING_CANCELLED
+                && (cancelsBegun.count(archive) > cancelsOver || mayHaveMetFullDisk());
         requests.make("widening", archive + " to " + halo, isRightRefusal, client -> {
             client.widenHalo(archive.label(), space, time, /* force= */ true, ProgressListener.NONE);
             acknowledgedHalos.merge(archive, halo, Halo::union);
         });
+    }
+
+    /** A widening that does not fit cancels all that is pending, and so ends another that runs beside it. */
+    private boolean mayHaveMetFullDisk() {
+        return requests.mayFail() && world.tally().containsKey("fault " + Nemesis.Fault.FILL_DISKS);
     }
 
     void cancelWidening(Archive archive) {

@@ -69,6 +69,7 @@ public final class StatusCommand extends ClientCommand {
             long missingPieces,
             long bytesStored,
             boolean diskFull,
+            String diskFault,
             Repaired repaired,
             String vectorLoops) {
         static NodeRow of(NodeStatus node) {
@@ -87,6 +88,7 @@ public final class StatusCommand extends ClientCommand {
                     node.getMissingPieces(),
                     node.getBytesStored(),
                     node.getDiskFull(),
+                    node.getDiskFault(),
                     new Repaired(
                             node.getRepairedPieces(), node.getRepairBytesWithinSite(), node.getRepairBytesCrossSite()),
                     nameOf(node.getVectorLoops()));
@@ -124,7 +126,7 @@ public final class StatusCommand extends ClientCommand {
 
         private String health() {
             if (!up) {
-                return "DOWN";
+                return diskFault.isEmpty() ? "DOWN" : "DOWN, DISK FAILED";
             }
             if (missingPieces > 0) {
                 return "up, lacks %s (%,d copied so far)"
@@ -182,6 +184,14 @@ public final class StatusCommand extends ClientCommand {
                     .collect(Collectors.joining());
         }
 
+        private String describeDiskFaults() {
+            return nodes.stream()
+                    .filter(node -> !node.diskFault().isEmpty())
+                    .map(node ->
+                            "%s is out until its disk works again: %s.\n\n".formatted(node.name(), node.diskFault()))
+                    .collect(Collectors.joining());
+        }
+
         private String describeNodes() {
             String full = disksFull == 0 ? "" : "; %d with a FULL DISK, which takes no more data".formatted(disksFull);
             return nodesUp + " up, " + nodesDown + " down" + full;
@@ -192,7 +202,7 @@ public final class StatusCommand extends ClientCommand {
                     new ArrayList<>(List.of(List.of("NODE", "SITE", "VOTER", "WEIGHT", "SLOTS", "STATE", "STORED")));
             nodes.forEach(node -> rows.add(node.cells()));
             return HumanFormat.table(rows) + "\n\n"
-                    + describeWaits()
+                    + describeDiskFaults() + describeWaits()
                     + HumanFormat.table(List.of(
                             List.of("version", version + (catalogAvailable ? "" : UNAVAILABLE)),
                             List.of("nodes", describeNodes()),

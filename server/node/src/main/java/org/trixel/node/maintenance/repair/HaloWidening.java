@@ -22,6 +22,7 @@ import org.trixel.node.data.HaloExchange;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.piece.cut.HaloCost;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.BackfillRequest;
@@ -41,6 +42,8 @@ import org.trixel.protocol.v1.Progress;
 public final class HaloWidening {
     private static final Logger LOG = LoggerFactory.getLogger(HaloWidening.class);
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(30);
 
     /** A step is repeated when another request has changed the halo meanwhile. */
     private static final int MAX_ATTEMPTS = 10;
@@ -235,11 +238,17 @@ public final class HaloWidening {
     }
 
     /** Serves {@code Backfill}: this node's part in one round of a widening that any node coordinates. */
-    public Empty backfill(BackfillRequest request) {
+    public void backfill(BackfillRequest request, Consumer<Empty> replies) {
         if (request.getRound() == 0) {
             catalog.sync(CATALOG_TIMEOUT);
         }
-        repairService.backfill(request.getDataset(), ModelWire.decode(request.getHalo()), request.getRound());
-        return Empty.getDefaultInstance();
+        IdleTimeout silence = new IdleTimeout(PROGRESS_PERIOD);
+        repairService.backfill(request.getDataset(), ModelWire.decode(request.getHalo()), request.getRound(), () -> {
+            if (silence.isOver()) {
+                replies.accept(Empty.getDefaultInstance());
+                silence.progressed();
+            }
+        });
+        replies.accept(Empty.getDefaultInstance());
     }
 }

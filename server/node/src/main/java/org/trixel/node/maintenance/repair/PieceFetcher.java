@@ -79,6 +79,7 @@ public final class PieceFetcher {
     private static final long MIN_INBOUND_BYTES = 5 * HaloExchange.MAX_SUPPLEMENT_BYTES / 2;
 
     private static final int MAX_UNCUTTABLE_CACHED = 4096;
+    private static final Duration MAX_SILENT_WAIT = Duration.ofSeconds(5);
 
     private final PeerNetwork network;
     private final CatalogView catalog;
@@ -437,7 +438,7 @@ public final class PieceFetcher {
             if (!isSameSite) {
                 long bytes =
                         ready.stream().mapToLong(copy -> copy.getPiece().size()).sum();
-                InterruptibleWaits.sleep(network.repairRateLimiter().reserve(caller.site(), bytes));
+                awaitBudget(network.repairRateLimiter().reserve(caller.site(), bytes), replies);
             }
             replies.accept(CopiedPieces.newBuilder().addAllPieces(ready).build());
         });
@@ -453,6 +454,16 @@ public final class PieceFetcher {
                 .map(PieceKey::tile)
                 .distinct()
                 .forEach(onUncuttable);
+    }
+
+    /** Sends empty replies meanwhile, so that the caller does not take the wait for a stall. */
+    private static void awaitBudget(Duration wait, Consumer<CopiedPieces> replies) {
+        IdleTimeout time = new IdleTimeout(wait);
+        while (time.left().compareTo(MAX_SILENT_WAIT) > 0) {
+            InterruptibleWaits.sleep(MAX_SILENT_WAIT);
+            replies.accept(CopiedPieces.getDefaultInstance());
+        }
+        InterruptibleWaits.sleep(time.left());
     }
 
     private Optional<CopiedPiece.Builder> offer(PieceKey key, CutProto cut, boolean isSameSite) {

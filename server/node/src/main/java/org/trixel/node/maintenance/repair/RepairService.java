@@ -117,8 +117,10 @@ public final class RepairService implements AutoCloseable {
      * Stores one round's supplements for a halo that is being widened, as far as their cells are available now. Stops
      * if the widening or the call is cancelled, and fails with {@link ErrorCode#LIMIT_EXCEEDED} if a supplement is too
      * large to be gathered at all.
+     *
+     * @param onProgress is run at each step, and while this waits for its turn
      */
-    public void backfill(String name, Halo halo, int round) {
+    public void backfill(String name, Halo halo, int round, Runnable onProgress) {
         Dataset widened = catalog.view()
                 .dataset(name)
                 .orElseThrow(
@@ -126,7 +128,10 @@ public final class RepairService implements AutoCloseable {
         backfills.run(
                 widened,
                 halo,
-                () -> pieceFetcher.isWanted(widened.id(), halo),
+                () -> {
+                    onProgress.run();
+                    return pieceFetcher.isWanted(widened.id(), halo);
+                },
                 supplements -> store(supplements, round, name, halo));
     }
 

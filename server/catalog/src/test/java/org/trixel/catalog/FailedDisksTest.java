@@ -1,0 +1,99 @@
+package org.trixel.catalog;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.catalog.TestFederation.await;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.server.raftlog.segmented.DiskStall;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.placement.VoterSeat;
+
+/** Voters whose disks hang or give errors for a while. */
+class FailedDisksTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aLeaderWhoseDiskHasFailedGivesWayAndNoSeatIsLostIfAllFail() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            List<VoterSeat> seats = nodes.names().stream().map(nodes::seat).toList();
+            String leader = nodes.leaderKnownTo("a1");
+            nodes.node(leader).diskHasFailed.set(true);
+            await(
+                    "another leads",
+                    () -> nodes.allBut(leader).stream().map(nodes::catalog).anyMatch(Catalog::leads));
+            assertThat(nodes.ingest(nodes.allBut(leader).getFirst(), 0)).isEqualTo(1);
+
+            for (String name : nodes.names()) {
+                nodes.node(name).diskHasFailed.set(true);
+                await(
+                        name + " does not vote",
+                        () -> nodes.catalog(name).runningSeat().isEmpty());
+            }
+            nodes.names().forEach(name -> nodes.node(name).diskHasFailed.set(false));
+            assertThat(nodes.ingest(leader, 1)).isEqualTo(2);
+            assertThat(nodes.names()).map(nodes::seat).isEqualTo(seats);
+        }
+    }
+
+    /** Nothing else on its disk hangs, so no watchdog of the disk would notice. */
+    @Test
+    void aLeaderWhoseLogHangsGivesWay() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            Map<String, Object> writes = new ConcurrentHashMap<>();
+            for (String name : nodes.names()) {
+                nodes.awaitSeated(name);
+                VoterSeat seat = nodes.seat(name);
+                nodes.stop(name);
+                try (RatisHook _ =
+                        new RatisHook(RatisHook.WRITER_STARTING, seat, queue -> writes.put(name, queue[0]))) {
+                    nodes.start(name);
+                    nodes.awaitSeated(name);
+                }
+            }
+            String leader = nodes.leaderKnownTo("a1");
+            VoterSeat seat = nodes.seat(leader);
+            try (DiskStall _ = new DiskStall(requireNonNull(writes.get(leader)))) {
+                assertThat(nodes.ingest(nodes.allBut(leader).getFirst(), 0)).isEqualTo(1);
+            }
+            nodes.awaitSeated(leader);
+            assertThat(nodes.seat(leader)).isEqualTo(seat);
+        }
+    }
+
+    /** A folder in the place of a file makes writes fail, also for root. */
+    @Test
+    void aVoterThatCannotWriteAsItStartsKeepsItsSeat() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            nodes.awaitSeated("a1");
+            VoterSeat seat = nodes.seat("a1");
+            nodes.stop("a1");
+            Path log = nodes.folder("a1").resolve("raft").resolve(seat.disk());
+            Path lock = log.resolve(nodes.describe("a2").getBootstrapId()).resolve("in_use.lock");
+            Files.deleteIfExists(lock);
+            List<Path> obstacles = List.of(
+                    Files.createDirectory(lock),
+                    Files.createDirectory(nodes.folder("a1").resolve("raft.trial")));
+            nodes.start("a1");
+            long asked = nodes.node("a2").timesAsked.get();
+            await(
+                    "it has tried often",
+                    () -> nodes.node("a2").timesAsked.get() > asked + 20
+                            || !nodes.seat("a1").equals(seat));
+            for (Path obstacle : obstacles) {
+                Files.delete(obstacle);
+            }
+            nodes.awaitSeated("a1");
+            assertThat(nodes.seat("a1")).isEqualTo(seat);
+        }
+    }
+}
