@@ -40,6 +40,11 @@ Counts are of faults inflicted, writes acknowledged, and answers compared bit fo
 | 59cb0ffc | 1501 | `rolled-back-majority`, `crash-and-roll-back`, `lost-voter-then-restored`, with two clients | 12, 40, 73 | None broken. |
 | 59cb0ffc | 1601 | `covered-loss`, `during-drain`, `tangle`, `restored-in-place`, `restored-without-witnesses`, `restored-machines`, `blackout`, `rolled-back-majority`, `crash-and-roll-back` | 43, 311, 512 | None broken. |
 | 59cb0ffc | 1602 | `crash-while-seating`, `seats-change-unseen`, `lost-voter-then-site`, `recover-from-one-survivor`, `recover-then-old-seats`, `rolled-back-majority`, `crash-and-roll-back` | 22, 147, 312 | None broken. |
+| f1cad19a | 2101 | `rolled-back-majority`, `crash-and-roll-back`, `covered-loss`, `during-compaction`, `replaced-batch`, `tangle` | 35, 139, 254 | **P4** (B42). **P38**, once: a quantile with `halo: exchange` over a lost tile showed 3% from 17 s on, and ended after 46 s, with a timeout of 15. |
+| f1cad19a | 2102 | `rolled-back-majority`, `crash-and-roll-back`, `wiped-founders`, `timeouts`, `dead-disk` | 24, 197, 391 | **P38** (B37): `result` took 17 s, with a timeout of 5. |
+| f1cad19a | 2103 | `recover-then-loss` | 6, 6, 7 | **P5, a new bug**, reported as P14, P47 and P74: an acknowledged ingest was lost. See below. |
+| f1cad19a | 2103 | `expiry` | 4, 61, 127 | None broken. The judge first failed on a label that the scenario misused, which ended this run; the history was judged with that label put right. |
+| f1cad19a | 2104 | `rolled-back-majority`, `crash-and-roll-back`, `dead-disk`, `spare-takes-the-seat`, `full-disks` | 22, 421, 788 | **P72** (B11). **P36**, once: `status` exited with 1 (`INTERNAL`) at a node with a dead disk, though it knew 14 others. |
 
 Seeds 1101 to 1403 had four clients, and ran two at a time on 32 shared cores, at loads of up to 173. With seed 1501 they cover all 48 scenarios, with 276 faults, 2,003 acknowledged writes and
 3,601 answers. No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 1301.
@@ -51,3 +56,14 @@ The promises that were not reached are [those that the check names](../testing/p
 - **Passing is not always proof.** `dead-disk` passed though B11 is open, since that shows only while nothing is written. `timeouts` passed though B37 is open, since it allows 10 s.
 - **The new scenarios can fail.** Trials before those fixes (seeds 900 to 902, with shortened waits in the last two) showed B1 in `restored-volumes`, B3, B4, B7, B24, B25 and B28.
   Seed 901 was void, since the code was rebuilt under it. `read-errors-on-last-copies` did not show B10 there, for a reason that is not known, and the other new scenarios were not run to their ends on the old code.
+
+### Seeds 2101 to 2104
+
+They had four clients. No answer was wrong at its snapshot, and all 23 planted lies were caught in the history of seed 2101. The hung disks, `link-bytes` and `submitted-job-fails-over` were not run.
+
+- **A recovered catalog can have a quorum of a site and two nodes.** Seven survivors get 13 seats, which stay 13 until all eight lost machines are replaced. One covered loss then took an acknowledged ingest,
+  and `recover` exited with 0. A script showed the same; with all eight replaced, the ingest was not acknowledged. The scenario's `delete`, which needs no timing, was added after this run.
+- **An ingest counts the receipts of nodes that died long before its commit** (P5). Two holders were lost a third of the way into an ingest of 65 s. It was acknowledged 44 s later, and one covered loss then
+  destroyed its first days, in two runs of two. With the same two lost before the ingest, every cell survived. A script showed this; no scenario has an ingest that is long enough.
+- **`timeouts` now sees B37, and `dead-disk` B11.** In seed 2102 the scrub found the dead disk first, so the scenario now waits until the scrub rests.
+- **A node that is restarted on a wholly full disk waits for room, and `start-node` with it**, for over five minutes in seed 2104, until room was made by hand. `full-disks` has since been changed to make the room itself.

@@ -3,10 +3,13 @@
 import time
 
 import data
+from bad_requests import write_large_grid
 from judge import DISK_NOTICED
-from lab import wait_for
-from scenarios import scenario, scenario_on
+from lab import SetupFailed, wait_for
+from scenarios import add_node, remove_node, scenario, scenario_on
 from second_events import lose_and_return, settle
+
+FIRST_SCRUB = 60  # seconds from a node's start to the end of its first scrub, with room to spare
 
 
 def _holders_by_site(faults, recorder):
@@ -73,11 +76,38 @@ def _follower(faults):
 
 @scenario
 def dead_disk(faults, recorder, clients):
-    """A follower's disk gives only errors for over a minute. Work must go on, and `status` must know. Needs root."""
+    """A follower's disk gives only errors for over a minute. Work must go on, and `status` must know. It must also know
+    of the disk of a node without a vote, while nothing is written. Needs root."""
+
+    def holds_its_share():
+        status = faults.status()
+        row = next((node for node in status.get("nodes", []) if node["name"] == spare), {})
+        settled = status.get("fully_replicated") and not status["rebalancing"]["copies_to_make"]
+        return settled and row.get("slots") and not row["voter"]
+
     victim = _follower(faults)
     faults.give_volumes(victim)
     with faults.dead_volume(victim):
         _outlast(faults)
+    faults.recover()
+    spare = add_node(faults, faults.sites()[0])
+    faults.give_volumes(spare)
+    with clients.paused():
+        grid = recorder.lab.dir / "ballast.nc"
+        write_large_grid(grid)
+        recorder.command("dataset", "create", "ballast", "--like", grid, expect="may fail")
+        recorder.write_aside("ingest", "ballast", grid)
+        if not wait_for(holds_its_share, 180, 1):
+            raise SetupFailed("the spare did not get its share, or got a vote")
+        # The scrub would find the errors. But after its first pass over so much data, it rests for minutes.
+        faults.kill(spare)
+        faults.start(spare)
+        time.sleep(FIRST_SCRUB)
+        with faults.dead_volume(spare):
+            _outlast(faults)
+    faults.recover()
+    faults.give_up_volume(spare)
+    remove_node(faults, recorder, spare)
 
 
 @scenario

@@ -121,7 +121,7 @@ def results_onto_a_full_disk(faults, recorder, clients):
     recorder.lab.unmount(disk)
 
 
-def _write_large_grid(path, days=192):
+def write_large_grid(path, days=192):
     axes = [
         ("time", np.arange(days), "days since 2020-01-01"),
         ("lat", np.arange(-89.5, 90), "degrees_north"),
@@ -153,7 +153,7 @@ def submitted_job_fails_over(faults, recorder, clients):
     )
     home, *victims = faults.of("tallgrass")
     with clients.paused(), faults.beyond_the_promise():
-        _write_large_grid(grid)
+        write_large_grid(grid)
         recorder.command("dataset", "create", "g", "--like", grid)
         recorder.write_aside("ingest", "g", grid)
         faults.whole_within(120)

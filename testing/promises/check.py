@@ -10,18 +10,17 @@ import time
 import traceback
 from pathlib import Path
 
-import bad_disks  # noqa: F401 (these three add their scenarios)
+import bad_disks  # noqa: F401 (these four add their scenarios)
 import bad_requests  # noqa: F401
 import second_events  # noqa: F401
+import upkeep  # noqa: F401
 from data import DATASETS
 from doctor import doctor
 from faults import RECOVERY, Faults
 from judge import Judge
 from lab import Lab, SetupFailed
 from recorder import Clients, Recorder, in_parallel
-from scenarios import SCENARIOS
-
-USUAL_SHAPE = (3, 5, "--round-trip-ms", "40,80,120")
+from scenarios import SCENARIOS, USUAL_SHAPE
 
 
 def play(lab, folder, options, waiting):

@@ -19,7 +19,7 @@ EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 class Faults:
     def __init__(self, lab, recorder, draw):
         self.lab, self.recorder, self.draw = lab, recorder, draw
-        self.out = {}  # (node, "dead" | "frozen" | "slow" | "cut" | "disk") -> its record so far
+        self.out = {}  # (node, "dead" | "frozen" | "slow" | "cut" | "disk" | "full") -> its record so far
 
     # What is where.
 
@@ -179,6 +179,23 @@ class Faults:
             empty(self.lab.disk(name))
         if not self.recover():
             raise SetupFailed("the volumes were not filled")
+
+    def give_up_volume(self, name):
+        """The node starts again with an empty folder."""
+        self.wipe(name)
+        self.lab.unmount(self.lab.disk(name))
+        self.start(name)
+
+    @contextmanager
+    def filling(self, names):
+        """Meanwhile these nodes' disks may be full."""
+        with self._harming("full", "fill the disks of", names):
+            pass
+        try:
+            yield
+        finally:
+            with self.mending("full", names):
+                pass
 
     @contextmanager
     def _failing_disks(self, what, names, harm, mend):

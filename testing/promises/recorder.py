@@ -44,6 +44,7 @@ class Recorder:
         self.history, self.lock, self.numbers = [], threading.Lock(), itertools.count(1)
         self.zero, self.scenario = time.monotonic(), "set-up"
         self.versions, self.submitted, self.widened = [], [], False
+        self.oldest = 0  # earlier versions have expired, and were read before that
 
     def now(self):
         return round(time.monotonic() - self.zero, 3)
@@ -104,7 +105,9 @@ class Recorder:
         return self._write("aside", arguments, how)
 
     def create(self, name):
-        sample = data.write_files(self.lab.dir / f"like-{name}", name, [0], 0)[0]
+        folder = self.lab.dir / f"like-{name}"
+        shutil.rmtree(folder, ignore_errors=True)
+        sample = data.write_files(folder, name, [0], 0)[0]
         return self.command("dataset", "create", name, "--like", sample, *DATASETS[name].options)
 
     def ingest(self, name, units, spoil=None, **how):
@@ -128,6 +131,12 @@ class Recorder:
         )
         which = ["--time", *times] if times else ["--granule", data.granule_name(units[0])]
         return self._write("delete", ["delete", name, *which], how, dataset=name, units=units, tag=None)
+
+    def drop(self, name):
+        """To the judge, a delete of every unit."""
+        units = list(range(DATASETS[name].units))
+        how = dict(tokens={"TRIXEL_OPERATOR_TOKEN": self.tokens["TRIXEL_OPERATOR_TOKEN"]})
+        return self._write("delete", ["dataset", "drop", name, "--yes"], how, dataset=name, units=units, tag=None)
 
     def _job_arguments(self, job, snapshot):
         path = self.lab.dir / f"job-{next(self.numbers)}.json"
@@ -171,6 +180,11 @@ class Recorder:
     def _exists(self, version):
         return self.run(jobs.job("census-m"), version, expect="may fail")["exit"] == 0
 
+    def audit_before_expiry(self):
+        scenario = self.scenario
+        self.audit()
+        self.scenario = scenario
+
     def audit(self):
         """Reads what every write left: all datasets at each version that no reply named, and each acknowledged unit."""
         self.scenario = "audit"
@@ -202,7 +216,7 @@ class Recorder:
             if len(failures) < 10 and self.run(jobs.job(f"census-{name}"), version, expect="saved")["exit"] != 0:
                 failures.append(version)
 
-        in_parallel(lambda asked: read(*asked), sorted(reads))
+        in_parallel(lambda asked: read(*asked), sorted(asked for asked in reads if asked[1] >= self.oldest))
         in_parallel(self.result, self.submitted[:5])
 
 
@@ -241,7 +255,7 @@ class Clients:
     """Clients that write, read and ask for `status` without a pause. They know of no faults."""
 
     def __init__(self, recorder, seed, count):
-        self.recorder, self.working = recorder, threading.Event()
+        self.recorder, self.working, self.stopped = recorder, threading.Event(), False
         self.busy = [threading.Lock() for _ in range(count)]
         self.threads = [
             threading.Thread(target=self._work, args=(n, random.Random(f"{seed}/{n}")), daemon=True)
@@ -256,6 +270,10 @@ class Clients:
             with busy:
                 pass
 
+    def stop(self):
+        self.stopped = True
+        self.pause()
+
     @contextmanager
     def paused(self):
         self.pause()
@@ -265,7 +283,7 @@ class Clients:
             self.working.set()
 
     def _work(self, number, draw):
-        while self.working.wait():
+        while self.working.wait() and not self.stopped:
             with self.busy[number]:
                 try:
                     if self.working.is_set():

@@ -10,6 +10,7 @@ from lab import SetupFailed, wait_for
 from recorder import in_parallel
 
 SCENARIOS = {}
+USUAL_SHAPE = (3, 5, "--round-trip-ms", "40,80,120")
 IDLE_BYTES = 50_000  # a second, on all links: twice what heartbeats and pings were seen to take
 
 
@@ -121,7 +122,8 @@ def repair_frozen_sources(faults, recorder, clients):
 
 @scenario
 def timeouts(faults, recorder, clients):
-    """Commands that can make no progress, at a wiped site that is cut off, and at one whose sources are frozen."""
+    """Commands that can make no progress, at a wiped site that is cut off, and at one whose sources are frozen.
+    Then a result is asked of the only node that runs, which must give up about as soon as if the others were dead."""
 
     def probe(submitted, **how):
         how |= dict(timeout=10, expect="hopeless")
@@ -148,6 +150,17 @@ def timeouts(faults, recorder, clients):
         faults.freeze(*faults.of(other, third))
         in_parallel(lambda send: send(), probe(submitted, via=faults.of(site)), 7)
         in_parallel(lambda send: send(), probe(submitted, via=faults.of(other, third, site)), 7)
+        faults.mend_all()
+        faults.whole_within(120)
+        submitted, (last, *rest) = recorder.submit(jobs.job("radius"), via=faults.of(other)), faults.of(site)
+        faults.whole_within(60)
+        faults.kill(*rest)
+        seconds = []
+        for harm in (faults.freeze, faults.kill):
+            harm(*faults.of(other, third))
+            fetch = recorder.result(submitted, via=[last], timeout=5, expect="hopeless")
+            seconds.append(fetch["ended"] - fetch["began"])
+        recorder.measure("P38", "seconds that frozen nodes added to a timeout of 5", seconds[0] - seconds[1], 5)
         faults.mend_all()
 
 

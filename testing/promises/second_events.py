@@ -4,9 +4,19 @@ import re
 import time
 from collections import Counter
 
+import jobs
 from judge import claims_covered_loss
 from lab import SetupFailed, wait_for
-from scenarios import add_node, ask_each, meanwhile, remove_node, roll_back_a_majority, scenario, scenario_on
+from scenarios import (
+    USUAL_SHAPE,
+    add_node,
+    ask_each,
+    meanwhile,
+    remove_node,
+    roll_back_a_majority,
+    scenario,
+    scenario_on,
+)
 
 SEAT_IN_THE_LOG = rb"(%s)_[0-9a-f]{16}\x12.[\w.]+:\d"  # a seat and its address, in a Raft configuration
 
@@ -115,6 +125,36 @@ def recover_then_old_seats(faults, recorder, clients):
             ask_each(recorder, [first, site[0], survivors[0]], 12)
         ask_each(recorder, [*two, site[-1], survivors[-1]], 12)
         faults.whole_within(60)
+
+
+@scenario_on(*USUAL_SHAPE)
+def recover_then_loss(faults, recorder, clients):
+    """Seven survivors are recovered, and all the lost machines but one are replaced. An ingest's pieces are stored, and
+    then only a site and two nodes run. If they acknowledge it, or a delete, that must survive their loss."""
+    site, other, third = (faults.of(site) for site in sorted(faults.sites()))
+    first = third[-1]
+    settle(faults, clients)
+    with faults.beyond_the_promise():
+        faults.wipe(first)
+        faults.wipe(*site, other[-1], third[-2])
+        wait_for(lambda: not faults.status().get("catalog_available"), 30)
+        recorder.command("recover", "--lost", *faults.nodes_that_are("dead"), via=other[:3], expect="goes on P74")
+        faults.start(*site, other[-1], third[-2])
+        wait_for(lambda: sum(n["caught_up"] and not n["missing_pieces"] for n in faults.status()["nodes"]) == 14, 90, 1)
+        time.sleep(15)
+        faults.status()
+        faults.kill(*other[3:], *third)
+        faults.freeze(*site[3:])
+        ingest = meanwhile(recorder.ingest, "a", [0, 1], via=site[:1], timeout=45, loader=True, expect="may fail")
+        time.sleep(20)
+        faults.kill(other[2])
+        faults.thaw(*site[3:])
+        ingest.result()
+        recorder.delete("b", [0, 1], via=site[:1], timeout=20, expect="may fail")
+        faults.wipe(*site, *other[:2])
+        faults.mend_all()
+        recover_if_needed(faults, recorder, {})
+        recorder.run(jobs.job("census-a"), expect="goes on P5")
 
 
 @scenario
