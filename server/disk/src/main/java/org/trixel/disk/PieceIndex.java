@@ -57,6 +57,8 @@ final class PieceIndex implements AutoCloseable {
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMaxOpenFiles(MAX_OPEN_FILES)
             .setMaxFileOpeningThreads(1)
+            // Preallocation would lessen fragmentation, which was not measured. Off since it takes room that a nearly
+            // full disk needs. Turn it on only with a larger reserve. No journal entry weighs it.
             .setAllowFAllocate(false)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(2)

@@ -39,7 +39,8 @@ import org.trixel.protocol.security.TokenHashes;
  * @param initialRetention is proposed to the catalog if nobody has set a retention yet; from then on the catalog
  *     decides
  * @param allowSmall whether the node may start in a federation that cannot survive the loss of a site and two more
- *     nodes
+ *     nodes. That saves machines; there is no gain to measure. Off so that nobody gets less than is promised unawares.
+ *     Set it for trials, or for data that can be ingested again (journal/copy-rule.md).
  */
 public record NodeConfig(
         String name,

@@ -142,7 +142,8 @@ public record RaftSettings(
         // By default a write torn by a crash aborts every later start. LogFiles sees to it that no more is cut off.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
         // By default each append is chained to the one before, so one failure fails all later ones.
-        // SerialRpcInterceptor keeps them in order instead.
+        // SerialRpcInterceptor keeps them in order instead. The chain would let appends overlap; that gain was not
+        // measured. Turn it on only with a Ratis that then passes RacingAppendsTest (journal/catalog.md).
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.setSegmentCacheNumMax(properties, 2);
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(32 << 20));
@@ -154,6 +155,8 @@ public record RaftSettings(
         RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, Long.MAX_VALUE);
         Log.setPurgeGap(properties, 1);
         // The leader only tells a voter that it is too far behind. The state then comes from a peer at its own site.
+        // On, Ratis would send it, perhaps between sites; no gain was measured. That would need the state to be in
+        // Ratis's own snapshots, which are only marks (journal/catalog.md).
         Log.Appender.setInstallSnapshotEnabled(properties, false);
     }
 

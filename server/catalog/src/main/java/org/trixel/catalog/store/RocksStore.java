@@ -67,6 +67,8 @@ public final class RocksStore implements KeyValueStore {
                 .setCreateIfMissing(true)
                 .setMergeOperatorName(WriteCount.OPERATOR)
                 .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                // Preallocation would lessen fragmentation, which was not measured. Off since it takes room that a
+                // nearly full disk needs. Turn it on only with a larger reserve. No journal entry weighs it.
                 .setAllowFAllocate(false)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(new BloomFilter(10)))

@@ -16,6 +16,10 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
  * level. A server logs to {@code TRIXEL_LOG_FILE} instead if that is set, and rotates that file.
  */
 public final class Logging {
+    /**
+     * Bounds a node's log to 64 MiB; its cost was not measured. Unset by default, since a supervisor collects standard
+     * error. Set it where nothing rotates that (journal/stored-state.md has the problem).
+     */
     public static final String FILE_VARIABLE = "TRIXEL_LOG_FILE";
 
     private static final long MAX_FILE_BYTES = 32 << 20;

@@ -19,6 +19,10 @@ import picocli.CommandLine.Option;
             "Jobs that were confirmed before still get their answers, and its space returns when they have expired."
         })
 final class DropCommand extends NamedDatasetCommand {
+    /**
+     * Lets the drop happen, which frees the dataset's name and space; there is no gain to measure. Off because nothing
+     * undoes it. Give it once no version is needed any more (journal/collection.md).
+     */
     @Option(names = "--yes", description = "Needed, since this cannot be undone.")
     boolean isSure;
 

@@ -24,9 +24,19 @@ final class ReaderOptions {
                             + " year to millisecond. Commas separate them. Or 'attributes', for the period that those give.")
     Optional<String> time = Optional.empty();
 
+    /**
+     * Admits a mask whose title or source has a date; there is no gain to measure. Off because dated files would then
+     * match in every year, and replace each other. Give it only for cells that do hold at every time
+     * (journal/b21-dated-file-timeless.md).
+     */
     @Option(names = "--timeless", description = "The cells hold at every time, whatever date the file gives.")
     boolean timeless;
 
+    /**
+     * Admits granules with one time each, whose positions differ from file to file; there is no gain to measure. Off
+     * because projected composites look the same, and need steps and replacement by time. Give it for a swath that does
+     * not call itself one (journal/times-of-observation.md).
+     */
     @Option(names = "--swath", description = "Each file is a granule of a swath, even if it gives only one time.")
     boolean swath;
 
@@ -49,6 +59,11 @@ final class ReaderOptions {
             description = "For GRIB2: which length of accumulation to read, as in 6h.")
     Optional<String> accumulation = Optional.empty();
 
+    /**
+     * Admits files that differ in something that only looks like a level; there is no gain to measure. Off because 1000
+     * hPa and 100 hPa would then join one series. Give it after a refusal that names something harmless
+     * (journal/b23-levels-mixed.md).
+     */
     @Option(
             names = "--ignore-levels",
             description = "Files may differ in auxiliary coordinates and attributes that look like levels.")

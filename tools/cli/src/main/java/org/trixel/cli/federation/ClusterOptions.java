@@ -24,6 +24,11 @@ public final class ClusterOptions {
             description = "Default: 5. It takes 3 sites of 5 to survive the loss of a site and two more nodes.")
     Optional<Integer> nodesPerSite = Optional.empty();
 
+    /**
+     * This and {@code --wan-mbit} turn the link emulator on, which shows what distance costs; it gains no speed. Off
+     * since it slows every call between sites, and is one more process. Give them to time or test a federation as if
+     * its sites were apart (journal/local-cluster.md).
+     */
     @Option(
             names = "--round-trip-ms",
             paramLabel = "MS",
@@ -34,6 +39,10 @@ public final class ClusterOptions {
     @Option(names = "--wan-mbit", paramLabel = "N", description = "Caps what each site sends to each other, in Mbit/s.")
     Optional<Double> wanMegabits = Optional.empty();
 
+    /**
+     * Shows how bulk traffic delays heartbeats behind a plain router; it gains no speed. Off because it is the harsher
+     * of two models. Give it to test the pacing of links (journal/link-priority.md).
+     */
     @Option(
             names = "--wan-queue-ms",
             paramLabel = "MS",

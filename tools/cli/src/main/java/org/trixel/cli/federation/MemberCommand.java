@@ -106,6 +106,10 @@ public final class MemberCommand {
         @Parameters(paramLabel = "NAME", arity = "1..*", description = NAMES)
         List<String> names;
 
+        /**
+         * Frees the terminal, and makes the drain no quicker. Off because exit status 0 then does not mean that the
+         * node holds nothing. Give it in a script that watches {@code status} itself (journal/rebalancing.md).
+         */
         @Option(names = "--no-wait", description = "Returns once the drain has begun.")
         boolean returnsAtOnce;
 
