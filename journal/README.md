@@ -172,6 +172,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b51-grib-interval-with-two-dates](b51-grib-interval-with-two-dates.md) | A GRIB2 interval with two dates took one in silence. |
 | [b52-zarr-result-absent](b52-zarr-result-absent.md) | A kill between two renames left no Zarr result. |
 | [b53-granule-deleted-by-path](b53-granule-deleted-by-path.md) | A granule that was named by its path was said to be deleted. |
+| [b54-joins-at-once](b54-joins-at-once.md) | Nodes that joined at once got one name. |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
 | [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |
 | [s8-pieces-not-verified](s8-pieces-not-verified.md) | The pieces that nodes made were committed, and their sources released, unverified. |

@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from harness.cluster import REPOSITORY, eventually, trixel
+from harness.cluster import REPOSITORY, concurrently, eventually, trixel
 
 
 def test_a_small_federation_starts_only_when_told_to(tmp_path):
@@ -21,6 +21,16 @@ def test_a_small_federation_starts_only_when_told_to(tmp_path):
     config = tmp_path / "out/oslo-1/node.yaml"
     config.write_text(config.read_text().replace("allow_small: true", "allow_small: false"))
     assert "allow_small" in trixel("node", config=config).failed()
+
+
+def test_nodes_that_join_at_once_get_names_of_their_own(tmp_path):
+    hosts, out = tmp_path / "hosts", tmp_path / "out"
+    hosts.write_text("oslo 127.0.0.1\n")
+    trixel("configure", hosts, "-o", out, allow_small=True).succeeded()
+    newcomers = [f"127.0.1.{number}" for number in range(1, 7)]
+    concurrently(lambda host: trixel("member", "join", "lima", host, folder=out).succeeded(), newcomers, 6)
+    assert len(list(out.glob("lima-*"))) == len(newcomers)
+    assert all(host in (out / "oslo.env").read_text() for host in newcomers)
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")

@@ -3,8 +3,10 @@ package org.trixel.cluster;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +44,7 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
     public static final String OPERATOR_ENVIRONMENT = "operator.token.env";
 
     private static final String CONFIG = "node.yaml";
+    private static final String LOCK = ".lock";
 
     /** Reads lines of a site and a host. Nodes are named after their site, and numbered in order. */
     public static List<Member> members(List<String> lines, int port) {
@@ -115,7 +118,9 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                     ErrorCode.BAD_ARGUMENT, "Give the new node a host's name or address, and a port from 1 to 65534.");
         }
         MemberSettings memberSettings = new MemberSettings(weight, false);
-        try {
+        // Joins take turns, or they would choose the same name.
+        try (var turn = FileChannel.open(folder.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = turn.lock()) {
             CertificateAuthority authority = CertificateAuthority.loadFrom(folder);
             List<Path> configs = MoreFiles.listFiles(folder).stream()
                     .map(node -> node.resolve(CONFIG))
