@@ -344,7 +344,8 @@
         </plugins>
       </build>
     </profile>
-    <!-- ./trixel test coverage. Not in the ordinary run, since its probes slow down the tests that keep time. -->
+    <!-- ./trixel test coverage. Not in the ordinary run, since its probes slow down the tests that keep time
+         (not measured). It shows which lines no Java test reaches; use it when adding tests. No journal entry weighs it. -->
     <profile>
       <id>coverage</id>
       <build>
