@@ -155,6 +155,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b33-totals-held-at-once](b33-totals-held-at-once.md) | A join within bounds held thousands of totals at once. |
 | [b34-debug-log-has-tokens](b34-debug-log-has-tokens.md) | Tokens reached debug logs and readable files; other users' escapes reached the terminal. |
 | [b38-limit-between-sites](b38-limit-between-sites.md) | A submitted job that failed over ignored the limit on bytes between sites. |
+| [b39-single-cells-crossed](b39-single-cells-crossed.md) | Summaries and partials that were single cells crossed between sites. |
 | [b40-counters-missed-cancelled-calls](b40-counters-missed-cancelled-calls.md) | The byte counters left out cancelled calls. |
 | [b36-merge-memory-no-timeout](b36-merge-memory-no-timeout.md) | A job that waited for merge memory neither ended nor timed out. |
 | [b37-result-overruns-timeout](b37-result-overruns-timeout.md) | Frozen nodes stretched a job's timeout. |

@@ -10,8 +10,8 @@ import pytest
 
 from harness.bare import BareClient, client, error_code, grpc, new_id
 from harness.cluster import Cluster, eventually
-from harness.files import write_swath
-from harness.known import load, total_of, write_globe
+from harness.files import write_grid, write_swath
+from harness.known import load, only_number, total_of, write_globe
 from harness.mirror import Mirror
 
 # What the links may carry besides a job: the catalog's heartbeats and pings, and new connections.
@@ -88,6 +88,35 @@ def test_a_submitted_job_that_fails_over_keeps_to_the_limit(federation, tmp_path
     cluster.await_full_replication()
     for site in cluster.sites():
         cluster.call("result", submitted.job, "-o", tmp_path / "out.nc", node=cluster.names(site)[0]).succeeded()
+
+
+def test_work_moves_to_a_whole_site_rather_than_single_cells(federation, tmp_path):
+    mirror = federation(2, 3, round_trip_ms=10, no_compaction=True)
+    cluster, cells, side = mirror.cluster, 200_000, 500
+    load(cluster, "track", write_track(tmp_path / "track.nc", cells))
+    load(cluster, "rain", write_globe(tmp_path / "rain.nc", 5, range(96)))
+    # One step in each bucket, so each tile has one cell for each group of a map over all steps.
+    degrees, steps = 0.005 + np.arange(side) / 100, np.arange(24) * 96
+    noise = np.random.default_rng(0).random((len(steps), side, side), np.float32)
+    load(cluster, "fine", write_grid(tmp_path / "fine.nc", 10 + degrees, 10 + degrees, list(steps), {"v": noise}))
+    join = {"track": {"match": "trixel", "level": 0, "within": "30m", "reduce": "max"}}
+    job = total_of("track", "2016-01-05") | {"from": "rain", "join": join}
+    when_whole = only_number(mirror.run(job, ".csv")["output"])
+    last = leave_one_node_at_a_site(mirror)
+
+    report = mirror.run(job, ".csv", node=last)
+    assert only_number(report["output"]) == when_whole
+    counted = report["bytes"]["cross_site"]
+    # Each cell that has no holder at the site takes eight bytes, and one is ample for sums.
+    assert sum(counted.values()) < cells // 3, f"for a result of one number: {counted}"
+
+    region = {"south": 10, "north": 15, "west": 10, "east": 15}
+    job = total_of("fine", "2016-04-06") | {"region": region, "group": {"degrees": 0.01}}
+    job["compute"] = {"spread": "std(fine.v)"}
+    foreseen = cluster.json("explain", mirror.write(job), node=last)["bytes"]["cross_site"]
+    counted = mirror.run(job, node=last)["bytes"]["cross_site"]
+    assert counted["partial"] + counted["raw"] == 0, counted
+    assert sum(counted.values()) == pytest.approx(foreseen, rel=0.05)
 
 
 def test_the_counters_agree_with_the_links_for_every_kind_of_job_that_fails_over(federation, tmp_path):

@@ -194,7 +194,8 @@ class MatchersTest {
                     .filter(other ->
                             other.trixel().ancestor(level).equals(tile.trixel().ancestor(level)))
                     .map(other -> TrixelSummary.of(
-                            join, tile.trixel().ancestor(level), owned(requireNonNull(partners.get(other)))))
+                                    join, tile.trixel().ancestor(level), owned(requireNonNull(partners.get(other))))
+                            .bytes())
                     .toList();
             return new TileInput(tile, owned(driving), Map.of(), Map.of(join.alias(), summaries));
         }

@@ -77,11 +77,20 @@ public final class Job {
         return new JobBinder(spec, datasets).bind(Objects.requireNonNullElse(regionsGeoJson, ""));
     }
 
+    public Grouping grouping() {
+        return grouping;
+    }
+
+    /** Whether the join, or the whole job, says {@code halo: exchange}. */
+    public boolean exchangesHalo(Join join) {
+        return exchangingAliases.contains(join.alias());
+    }
+
     /** Refuses a job that looks further than its partners' halos, unless it says {@code halo: exchange}. */
     public void checkHalos() {
         for (Join join : joins) {
             Halo declared = join.dataset().halo();
-            if (!exchangingAliases.contains(join.alias()) && !declared.covers(join.reach())) {
+            if (!exchangesHalo(join) && !declared.covers(join.reach())) {
                 Halo needed = declared.union(join.reach());
                 throw new TrixelException(
                         ErrorCode.HALO_TOO_NARROW,

@@ -13,6 +13,22 @@ public interface ReplicaLocator<T> {
     /** Asked only when no holder at this site is left. */
     Collection<Member> handoffNodes(T item);
 
+    /** Leaves out all other nodes. */
+    default ReplicaLocator<T> only(Predicate<Member> kept) {
+        ReplicaLocator<T> all = this;
+        return new ReplicaLocator<>() {
+            @Override
+            public List<Member> holders(T item) {
+                return all.holders(item).stream().filter(kept).toList();
+            }
+
+            @Override
+            public Collection<Member> handoffNodes(T item) {
+                return all.handoffNodes(item).stream().filter(kept).toList();
+            }
+        };
+    }
+
     /**
      * The nodes to ask next, all equally good: those of the first kind of which any is allowed. The kinds are live
      * holders here, live handoff nodes here, the same two at other sites, and last the holders that are suspect.

@@ -26,12 +26,19 @@ import org.trixel.piece.Patch;
 /**
  * The {@link JoinMatcher} for a {@code trixel} match whose trixel is larger than a tile, by partial aggregation. Each
  * tile in the trixel reduces its own cells, exactly, for each distinct time ({@link #of}). A driving tile then needs
- * only those summaries, which a node's {@code TrixelSummaryService} gathers, and none of the partners' cells.
+ * only those summaries, which a node's {@code TrixelSummaryService} gathers, and none of the partners' cells. But where each cell has its own time, as along a track, a summary is no less than its cells.
  *
  * <p>A serialised summary holds the number of its times; for each time, ascending, its distance from the one before (at
  * first from 0) and, under {@code within: bounds}, its bounds; and then each time's {@link PartnerTotals}.
  */
 public final class TrixelSummary implements JoinMatcher {
+    /** A total of fewer cells tells nearly as much as they do, and is nearly as large. */
+    private static final int MIN_CELLS_A_TIME = 8;
+
+    /** @param isReduced false if some time has so few cells that its totals are, in effect, those cells */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    public record Serialised(byte[] bytes, boolean isReduced) {}
+
     private record Part(Patch patch, BitSet cells) {}
 
     private final EligibleTimes eligibleTimes;
@@ -57,7 +64,7 @@ public final class TrixelSummary implements JoinMatcher {
     }
 
     /** Summarises the cells in a trixel, of those of the join's dataset that one tile owns. */
-    public static byte[] of(Join join, Trixel trixel, List<Patch> owned) {
+    public static Serialised of(Join join, Trixel trixel, List<Patch> owned) {
         MemoryAccount.current().raiseTo(MemoryUse.LAYERS, TileMemory.layerBytes(join.layers().length, owned));
         MemoryAccount.current().add(MemoryUse.PATCHES, (long) owned.size() * Patch.MAX_CELLS / Byte.SIZE);
         List<Part> parts = owned.stream()
@@ -68,13 +75,14 @@ public final class TrixelSummary implements JoinMatcher {
         parts.forEach(part -> times.add(part.patch(), part.cells().stream()));
         EligibleTimes eligibleTimes = times.build();
         PartnerTotals totals = totals(join, eligibleTimes.size());
-        parts.forEach(part -> addValues(part, join.layers(), eligibleTimes, totals));
+        int[] cellsByTime = new int[eligibleTimes.size()];
+        parts.forEach(part -> addValues(part, join.layers(), eligibleTimes, totals, cellsByTime));
         WireWriter out = new WireWriter();
         writeTimes(join, eligibleTimes, out);
         for (int number = 0; number < eligibleTimes.size(); number++) {
             totals.write(number, out);
         }
-        return out.toBytes();
+        return new Serialised(out.toBytes(), Arrays.stream(cellsByTime).allMatch(cells -> cells >= MIN_CELLS_A_TIME));
     }
 
     @Override
@@ -115,7 +123,8 @@ public final class TrixelSummary implements JoinMatcher {
         return cells;
     }
 
-    private static void addValues(Part part, int[] layers, EligibleTimes eligibleTimes, PartnerTotals totals) {
+    private static void addValues(
+            Part part, int[] layers, EligibleTimes eligibleTimes, PartnerTotals totals, int[] cellsByTime) {
         YieldPoint.offer();
         Patch patch = part.patch();
         List<Layer> stored = Arrays.stream(layers).mapToObj(patch::layer).toList();
@@ -127,7 +136,9 @@ public final class TrixelSummary implements JoinMatcher {
             boolean sharesTime = patch.unit(step) instanceof IngestUnit.Step;
             for (int from = part.cells().nextSetBit(0); from >= 0; ) {
                 int to = sharesTime ? part.cells().nextClearBit(from) : from + 1;
-                totals.add(eligibleTimes.numberOf(patch.time(step, from)), values, from, to);
+                int time = eligibleTimes.numberOf(patch.time(step, from));
+                totals.add(time, values, from, to);
+                cellsByTime[time] += to - from;
                 from = part.cells().nextSetBit(to);
             }
         }

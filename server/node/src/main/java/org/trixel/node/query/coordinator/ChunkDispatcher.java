@@ -2,12 +2,15 @@ package org.trixel.node.query.coordinator;
 
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
@@ -44,6 +47,7 @@ final class ChunkDispatcher {
     private final Supplier<Optional<MemoryPool.Hold>> relayMemory;
     private final JobTrafficCounter traffic;
     private final StragglerDetector stragglerDetector = new StragglerDetector(ChronoUnit.FOREVER.getDuration());
+    private Collection<List<Member>> otherSites = List.of();
 
     /**
      * @param offloadMerger for each chunk, a node at another site to try first, if any
@@ -60,6 +64,12 @@ final class ChunkDispatcher {
         this.network = network;
         this.nodes = nodes;
         this.traffic = traffic;
+    }
+
+    /** The sites that are asked in turn for a chunk that should stay at one site, if that of the mergers lacks a tile. */
+    ChunkDispatcher orAt(Collection<List<Member>> otherSites) {
+        this.otherSites = otherSites;
+        return this;
     }
 
     int count() {
@@ -96,12 +106,44 @@ final class ChunkDispatcher {
     private Optional<RuntimeException> outcomeFrom(
             int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
         try {
-            mergeFrom(firstTurn, request, attempts);
+            if (!request.getStayAtSite() || !tryEachSite(firstTurn, request, attempts)) {
+                mergeFrom(firstTurn, request.toBuilder().clearStayAtSite().build(), attempts);
+            }
             return Optional.empty();
         } catch (RuntimeException e) {
             return Optional.of(e);
         } catch (Error e) {
             return Optional.of(new IllegalStateException(e));
+        }
+    }
+
+    /** Returns false if no one site can compute the chunk and send it here. */
+    private boolean tryEachSite(int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
+        BooleanSupplier first = () -> {
+            mergeFrom(firstTurn, request, attempts);
+            return true;
+        };
+        return unlessLacking(first)
+                || otherSites.stream()
+                        .anyMatch(site -> unlessLacking(() -> trySite(site, firstTurn, request, attempts)));
+    }
+
+    private boolean trySite(
+            List<Member> site, int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
+        return IntStream.range(firstTurn, firstTurn + site.size())
+                .mapToObj(turn -> site.get((request.getChunk() + turn) % site.size()))
+                .anyMatch(merger -> !network.isSuspect(merger) && tryMerger(merger, request, attempts.get()));
+    }
+
+    private boolean unlessLacking(BooleanSupplier merge) {
+        try {
+            return merge.getAsBoolean();
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
+                throw e;
+            }
+            traffic.countRetry();
+            return false;
         }
     }
 

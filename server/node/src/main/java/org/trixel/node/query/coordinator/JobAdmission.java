@@ -5,12 +5,15 @@ import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -19,6 +22,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.query.plan.CostEstimate;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.query.plan.OneSitePolicy;
 import org.trixel.node.query.plan.PlanMemory;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.memory.MemoryPool;
@@ -205,10 +209,29 @@ public final class JobAdmission {
                 .collect(Comparators.least(TILES_SAMPLED, Map.Entry.comparingByKey()))
                 .stream()
                 .map(Map.Entry::getValue)
-                .mapToInt(tile -> workers(tile).stream().anyMatch(network::isAtThisSite) ? 0 : 1)
+                .mapToInt(tile -> scannedTogether(plan, tile).allMatch(this::isAtThisSite) ? 0 : 1)
                 .average()
                 .orElse(0);
-        return plan.estimate().crossSiteBytes(remoteShare);
+        CostEstimate estimate = plan.estimate();
+        return remoteShare > 0 && OneSitePolicy.appliesTo(plan)
+                ? estimate.resultBytes() + (long) (remoteShare * estimate.haloBytes())
+                : estimate.crossSiteBytes(remoteShare);
+    }
+
+    /** The tile, and the rest of any larger trixel by which it is joined. */
+    private Stream<Tile> scannedTogether(JobPlan plan, Tile tile) {
+        OptionalInt level = OneSitePolicy.coarsestLevel(plan);
+        if (level.isEmpty()) {
+            return Stream.of(tile);
+        }
+        return Trixel.all(plan.tiling().level()).stream()
+                .filter(tile.trixel().ancestor(level.getAsInt())::contains)
+                .map(trixel -> new Tile(trixel, plan.tiling().baseOf(tile).period()))
+                .flatMap(base -> catalog.view().tileMap().leaves(base, _ -> true).stream());
+    }
+
+    private boolean isAtThisSite(Tile tile) {
+        return workers(tile).stream().anyMatch(network::isAtThisSite);
     }
 
     /** The nodes that would be asked first for a tile. */

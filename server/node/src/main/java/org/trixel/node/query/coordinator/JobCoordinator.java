@@ -2,12 +2,15 @@ package org.trixel.node.query.coordinator;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +22,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.query.plan.OneSitePolicy;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.OneAtATime;
 import org.trixel.node.rpc.PeerNetwork;
@@ -242,12 +246,15 @@ public final class JobCoordinator {
             JobTrafficCounter traffic,
             IntFunction<Consumer<JobFrame>> attempts) {
         long relayBytes = Math.min(plan.estimate().resultBytes(), MAX_RELAY_BYTES);
+        List<Member> mergers = mergers(plan);
+        boolean staysAtSite = OneSitePolicy.appliesTo(plan);
         ChunkDispatcher chunkDispatcher = new ChunkDispatcher(
-                network,
-                mergers(plan),
-                () -> offloadMerger(plan),
-                () -> relays.tryHold(new Object(), relayBytes),
-                traffic);
+                        network,
+                        mergers,
+                        () -> offloadMerger(plan),
+                        () -> relays.tryHold(new Object(), relayBytes),
+                        traffic)
+                .orAt(sitesBesides(mergers.getFirst().site()));
         try (TaskGroup taskGroup = new TaskGroup(Math.min(MAX_CHUNKS_AT_ONCE, chunkDispatcher.count() + 1))) {
             IntStream.range(0, plan.chunks().size())
                     .filter(chunk -> !skipped.contains(chunk))
@@ -255,11 +262,19 @@ public final class JobCoordinator {
                         MergeRequest request = template.toBuilder()
                                 .setJob(plan.reference())
                                 .setChunk(chunk)
+                                .setStayAtSite(staysAtSite)
                                 .build();
                         taskGroup.start(() -> chunkDispatcher.merge(request, () -> attempts.apply(chunk)));
                     });
             taskGroup.awaitAll();
         }
+    }
+
+    private Collection<List<Member>> sitesBesides(String site) {
+        return catalog.federation().members().stream()
+                .filter(node -> !node.site().equals(site))
+                .collect(Collectors.groupingBy(Member::site, TreeMap::new, Collectors.toList()))
+                .values();
     }
 
     private static JobShare share(JobPlan plan) {

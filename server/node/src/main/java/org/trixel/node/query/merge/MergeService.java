@@ -20,8 +20,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.ChunkMerge;
 import org.trixel.compute.task.TooManyGroups;
 import org.trixel.job.group.Chunk;
@@ -41,6 +43,7 @@ import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.OutstandingRequests;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
+import org.trixel.node.rpc.ReplicaLocator;
 import org.trixel.node.rpc.ScatterGather;
 import org.trixel.node.rpc.StragglerDetector;
 import org.trixel.node.rpc.TileReplicaLocator;
@@ -155,7 +158,9 @@ public final class MergeService {
             Consumer<JobFrame.Builder> out,
             ProgressSigns signs) {
         int index = request.getChunk();
-        ChunkTask own = new ChunkTask(plan, Duration.ofMillis(request.getTimeoutMillis()), traffic, out);
+        boolean staysAtSite = request.getStayAtSite();
+        Duration timeout = staysAtSite ? Duration.ZERO : Duration.ofMillis(request.getTimeoutMillis());
+        ChunkTask own = new ChunkTask(plan, timeout, staysAtSite, traffic, out);
         ChunkOfJob key = new ChunkOfJob(plan.reference(), index);
         signs.follow(() -> own.steps() + aheadTasks.getOrDefault(key, own).steps());
         signs.explainStallsBy(() -> aheadTasks.getOrDefault(key, own).obstacle.get());
@@ -165,7 +170,7 @@ public final class MergeService {
                     // It may have been computed before, and its counts lost with it.
                     traffic.noteGap();
                 }
-                computeAhead(plan, index, file);
+                computeAhead(plan, index, staysAtSite, file);
             });
             if (request.getKeepOnly() || (chunk.isPresent() && replay(chunk.get(), traffic, out))) {
                 return;
@@ -191,7 +196,7 @@ public final class MergeService {
      * This work outlives a caller that goes away, and nobody can cancel it, so it gives up if it makes no progress. It
      * never waits for a missing replica either: how long to wait is for whoever fetches to say.
      */
-    private void computeAhead(JobPlan plan, int index, Consumer<JobFrame> file) {
+    private void computeAhead(JobPlan plan, int index, boolean staysAtSite, Consumer<JobFrame> file) {
         JobTrafficCounter traffic = new JobTrafficCounter(network, plan.record().getId());
         IdleTimeout idleTimeout = new IdleTimeout(maxAheadStandstill);
         Consumer<JobFrame.Builder> out =
@@ -199,7 +204,7 @@ public final class MergeService {
         BlockingQueue<Boolean> ended = new LinkedBlockingQueue<>();
         try (var _ = plans.hold(plan);
                 TaskGroup taskGroup = new TaskGroup(1)) {
-            ChunkTask task = new ChunkTask(plan, Duration.ZERO, traffic, out);
+            ChunkTask task = new ChunkTask(plan, Duration.ZERO, staysAtSite, traffic, out);
             ChunkOfJob key = new ChunkOfJob(plan.reference(), index);
             taskGroup.start(() -> {
                 try {
@@ -239,6 +244,7 @@ public final class MergeService {
     private final class ChunkTask {
         private final JobPlan plan;
         private final Duration timeout;
+        private final boolean staysAtSite;
         private final JobTrafficCounter traffic;
         private final Consumer<JobFrame.Builder> out;
         private final JobShare share;
@@ -248,9 +254,15 @@ public final class MergeService {
         /** What it waits for, if it does not advance. */
         private volatile Supplier<Optional<TrixelException>> obstacle = Optional::empty;
 
-        ChunkTask(JobPlan plan, Duration timeout, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
+        ChunkTask(
+                JobPlan plan,
+                Duration timeout,
+                boolean staysAtSite,
+                JobTrafficCounter traffic,
+                Consumer<JobFrame.Builder> out) {
             this.plan = plan;
             this.timeout = timeout;
+            this.staysAtSite = staysAtSite;
             this.traffic = traffic;
             this.out = out;
             share = plan.share(plan.estimate().cells());
@@ -311,8 +323,8 @@ public final class MergeService {
             ScanRequest template = scanRequest(chunk).build();
             ScatterGather.Task<Tile> probe = (node, tiles, answers) ->
                     scan(node, template, tiles, partial -> answers.accept(partial.getItemsList(), () -> {}));
-            TileReplicaLocator<Tile> replicas = new TileReplicaLocator<>(
-                    catalog, tile -> tile, tile -> plan.batches(plan.job().driver(), tile.period()));
+            ReplicaLocator<Tile> replicas =
+                    replicas(tile -> plan.batches(plan.job().driver(), tile.period()));
             List<Tile> lacking = new ScatterGather<>(network, replicas, probe, lack.idleTimeout(), traffic::countRetry)
                     .hedgedBy(stragglerDetector())
                     .dividedBy(tile -> catalog.tileMap().leaves(tile, chunk::mayTouch))
@@ -332,7 +344,13 @@ public final class MergeService {
             return ScanRequest.newBuilder()
                     .setJob(plan.reference())
                     .addAllChunk(Longs.asList(chunk.toLongs()))
+                    .setStayAtSite(staysAtSite)
                     .setJobCells(plan.estimate().cells());
+        }
+
+        private ReplicaLocator<Tile> replicas(Function<Tile, List<StoredBatch>> batchesOf) {
+            ReplicaLocator<Tile> all = new TileReplicaLocator<>(catalog, tile -> tile, batchesOf);
+            return staysAtSite ? all.only(network::isAtThisSite) : all;
         }
 
         private void scan(Member node, ScanRequest template, List<Tile> tiles, Consumer<Answer> partials) {
@@ -532,10 +550,11 @@ public final class MergeService {
             }
 
             private void scanWave(List<Tile> tiles) {
-                TileReplicaLocator<Tile> replicas = new TileReplicaLocator<>(
-                        catalog,
-                        tile -> tile,
+                ReplicaLocator<Tile> replicas = replicas(
                         tile -> account.call(() -> plan.batches(plan.job().driver(), tile.period())));
+                if (staysAtSite) {
+                    failIfKnownToLack(tiles, replicas);
+                }
                 IdleTimeout idleTimeout = new IdleTimeout(timeout);
                 ScatterGather<Tile> scans = new ScatterGather<>(
                                 network, replicas, this::ask, idleTimeout, traffic::countRetry)
@@ -545,6 +564,18 @@ public final class MergeService {
                         .dividedBy(this::leavesOf);
                 run.wave = Optional.of(new Wave(scans, idleTimeout));
                 List<Tile> lacking = scans.run(tiles);
+                if (!lacking.isEmpty()) {
+                    throw UnavailableTiles.tiles(lacking, plan.job(), timeout);
+                }
+            }
+
+            /** Saves scanning the other tiles for a chunk that must move to another site anyway. */
+            private void failIfKnownToLack(List<Tile> tiles, ReplicaLocator<Tile> replicas) {
+                List<Tile> lacking = tiles.stream()
+                        .flatMap(tile -> catalog.tileMap().leaves(tile, chunk::mayTouch).stream())
+                        .filter(leaf -> replicas.best(leaf, network, node -> !network.isSuspect(node))
+                                .isEmpty())
+                        .toList();
                 if (!lacking.isEmpty()) {
                     throw UnavailableTiles.tiles(lacking, plan.job(), timeout);
                 }

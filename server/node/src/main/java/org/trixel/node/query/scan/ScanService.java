@@ -151,6 +151,7 @@ public final class ScanService {
         private final JobShare share;
         private final JobTrafficCounter traffic;
         private final Consumer<JobFrame.Builder> out;
+        private final TrixelSummaryService.Gatherer summaries;
         private final List<Tile> tiles;
         private final boolean isByTrixel;
         private final TileQueue queue;
@@ -163,6 +164,7 @@ public final class ScanService {
             quantileQuery = request.getQuantileQuery().toByteArray();
             mayShareValues = network.isAtThisSite(caller);
             share = plan.share(request.getJobCells());
+            summaries = trixelSummaryService.new Gatherer(plan, !request.getStayAtSite(), traffic);
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
             isByTrixel = ChunkScan.reusesLayouts(plan.job());
             queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
@@ -317,9 +319,7 @@ public final class ScanService {
                         TimeRange times = chunk.times().intersection(tile.period());
                         reduced.put(
                                 join.alias(),
-                                driving.isEmpty()
-                                        ? List.of()
-                                        : trixelSummaryService.gather(plan, join, coarse.get(), times, traffic));
+                                driving.isEmpty() ? List.of() : summaries.gather(join, coarse.get(), times));
                     } else {
                         partners.put(join.alias(), driving.isEmpty() ? List.of() : partners(join, loader));
                     }

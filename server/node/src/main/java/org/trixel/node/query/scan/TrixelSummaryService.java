@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
@@ -39,6 +41,7 @@ import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.Answers;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -46,10 +49,13 @@ import org.trixel.protocol.v1.SummariseRequest;
 
 /**
  * Serves {@code trixel} joins whose trixel is larger than the driving tile, and whose partners therefore lie in many
- * tiles on other nodes. It is a distributed pre-aggregation: a scan calls {@link #gather}, which asks a holder of each
+ * tiles on other nodes. It is a distributed pre-aggregation: a scan has a {@link Gatherer} ask a holder of each
  * tile that overlaps the trixel, and that holder's {@link #summarise} reduces the tile's partners to exact aggregate
- * states. Only those summaries travel, never cells. They are cached, since all the driving tiles of a trixel and period
- * need the same ones. Thread-safe.
+ * states. They are cached, since all the driving tiles of a trixel and period need the same ones.
+ *
+ * <p>Summaries stay within a site, so the work moves to a site that has all of a trixel's tiles. Only if there is none
+ * do they cross. One that is in effect cells crosses only as the halo of a job that exchanges halos.
+ * Thread-safe.
  */
 public final class TrixelSummaryService {
     /** Besides its content: its tile while that is asked for, and its reader. */
@@ -114,20 +120,44 @@ public final class TrixelSummaryService {
         };
     }
 
-    /** One summary from each tile that has partners for driving cells in this trixel at these times. */
-    List<byte[]> gather(JobPlan plan, Join join, Trixel trixel, TimeRange drivingTimes, JobTrafficCounter traffic) {
-        TimeRange times = join.dataset().schema().isTimeless()
-                ? TimeRange.ALWAYS
-                : drivingTimes.widenedBy(plan.reach(join).millis());
-        Key key = new Key(plan.reference(), join.alias(), trixel, times);
-        List<byte[]> summaries = recent.getIfPresent(key);
-        if (summaries == null) {
-            summaries = fetch(plan, join, key, traffic);
-            recent.put(key, summaries);
-        } else {
-            MemoryAccount.current().add(MemoryUse.HALOS, bytesOf(summaries));
+    /** Gathers the summaries for one {@code Scan} call. Thread-safe. */
+    final class Gatherer {
+        private final JobPlan plan;
+        private final boolean mayCrossSites;
+        private final JobTrafficCounter traffic;
+
+        /** Otherwise every driving tile of a trixel would ask again for all that there is of it. */
+        private final Set<Key> incomplete = ConcurrentHashMap.newKeySet();
+
+        Gatherer(JobPlan plan, boolean mayCrossSites, JobTrafficCounter traffic) {
+            this.plan = plan;
+            this.mayCrossSites = mayCrossSites;
+            this.traffic = traffic;
         }
-        return summaries;
+
+        /** One summary from each tile that has partners for driving cells in this trixel at these times. */
+        List<byte[]> gather(Join join, Trixel trixel, TimeRange drivingTimes) {
+            TimeRange times =
+                    join.dataset().schema().isTimeless() ? TimeRange.ALWAYS : drivingTimes.widenedBy(plan.reach(join).millis());
+            Key key = new Key(plan.reference(), join.alias(), trixel, times);
+            List<byte[]> cached = recent.getIfPresent(key);
+            if (cached != null) {
+                MemoryAccount.current().add(MemoryUse.HALOS, bytesOf(cached));
+                return cached;
+            }
+            Optional<List<byte[]>> summaries =
+                    incomplete.contains(key) ? Optional.empty() : fetch(plan, join, key, mayCrossSites, traffic);
+            if (summaries.isEmpty()) {
+                incomplete.add(key);
+                throw new TrixelException(
+                        ErrorCode.DATA_UNAVAILABLE,
+                        "Not all of trixel %s is at hand, for join '%s'.",
+                        trixel.id(),
+                        join.alias());
+            }
+            recent.put(key, summaries.get());
+            return summaries.get();
+        }
     }
 
     private static long bytesOf(List<byte[]> summaries) {
@@ -168,7 +198,9 @@ public final class TrixelSummaryService {
         return tiles;
     }
 
-    private List<byte[]> fetch(JobPlan plan, Join join, Key key, JobTrafficCounter traffic) {
+    /** Empty if some tile gave none. */
+    private Optional<List<byte[]>> fetch(
+            JobPlan plan, Join join, Key key, boolean mayCrossSites, JobTrafficCounter traffic) {
         List<byte[]> summaries = new ArrayList<>();
         MemoryAccount account = MemoryAccount.current();
         ScatterGather.Task<Tile> task = (node, tiles, answers) -> {
@@ -179,29 +211,27 @@ public final class TrixelSummaryService {
                     .setTimes(ModelWire.encode(key.times()))
                     .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
                     .build();
-            traffic.ask(
-                    node,
-                    PeersGrpc.getSummariseMethod(),
-                    request,
-                    frame -> answers.accept(frame.getPartial().getItemsList(), () -> {
-                        account.add(
-                                MemoryUse.HALOS,
-                                BYTES_PER_SUMMARY
-                                        + frame.getPartial().getContent().size());
-                        summaries.add(frame.getPartial().getContent().toByteArray());
-                    }));
+            traffic.ask(node, PeersGrpc.getSummariseMethod(), request, frame -> {
+                Answer answer = frame.hasHalo() ? frame.getHalo().getAnswers(0) : frame.getPartial();
+                answers.accept(answer.getItemsList(), () -> {
+                    account.add(
+                            MemoryUse.HALOS,
+                            BYTES_PER_SUMMARY + answer.getContent().size());
+                    summaries.add(answer.getContent().toByteArray());
+                });
+            });
         };
         TileReplicaLocator<Tile> replicas =
                 new TileReplicaLocator<>(catalog, tile -> tile, tile -> plan.partnerBatches(join, tile, key.times()));
         List<Tile> lacking = new ScatterGather<>(
-                        network, replicas, task, new IdleTimeout(Duration.ZERO), traffic::countRetry)
+                        network,
+                        mayCrossSites ? replicas : replicas.only(network::isAtThisSite),
+                        task,
+                        new IdleTimeout(Duration.ZERO),
+                        traffic::countRetry)
                 .dividedBy(tile -> catalog.tileMap().leaves(tile, key::overlaps))
                 .run(baseTiles(plan, join, key));
-        if (!lacking.isEmpty()) {
-            throw new TrixelException(
-                    ErrorCode.DATA_UNAVAILABLE, "No node has %s, for join '%s'.", lacking.getFirst(), join.alias());
-        }
-        return summaries;
+        return lacking.isEmpty() ? Optional.of(summaries) : Optional.empty();
     }
 
     public void summarise(Member caller, SummariseRequest request, Consumer<JobFrame> replies) {
@@ -211,11 +241,11 @@ public final class TrixelSummaryService {
         JobShare share = plan.share(plan.estimate().cells());
         try (var _ = plans.hold(plan);
                 var _ = ProgressSigns.toPeer(() -> cpu.stepsOf(share), out)) {
-            summarise(plan, request, out);
+            summarise(plan, caller, request, out);
         }
     }
 
-    private void summarise(JobPlan plan, SummariseRequest request, Consumer<JobFrame.Builder> out) {
+    private void summarise(JobPlan plan, Member caller, SummariseRequest request, Consumer<JobFrame.Builder> out) {
         Join join = plan.job().joins().stream()
                 .filter(each -> each.alias().equals(request.getAlias()))
                 .findFirst()
@@ -236,8 +266,20 @@ public final class TrixelSummaryService {
                                         return loader.attempt(() ->
                                                 TrixelSummary.of(join, trixel, loader.ownedPartners(join, times)));
                                     })))
-                    .ifPresent(summary -> out.accept(JobFrame.newBuilder()
-                            .setPartial(answer.setContent(UnsafeByteOperations.unsafeWrap(summary)))));
+                    .flatMap(summary -> frameOf(summary, answer, plan, join, caller))
+                    .ifPresent(out);
         }
+    }
+
+    /** Empty if the summary may not go to the caller. */
+    private Optional<JobFrame.Builder> frameOf(
+            TrixelSummary.Serialised summary, Answer.Builder answer, JobPlan plan, Join join, Member caller) {
+        answer.setContent(UnsafeByteOperations.unsafeWrap(summary.bytes()));
+        if (summary.isReduced() || network.isAtThisSite(caller)) {
+            return Optional.of(JobFrame.newBuilder().setPartial(answer));
+        }
+        return plan.job().exchangesHalo(join)
+                ? Optional.of(JobFrame.newBuilder().setHalo(Answers.newBuilder().addAnswers(answer)))
+                : Optional.empty();
     }
 }
