@@ -16,3 +16,8 @@ The job that showed the bug counted 100.9 MB in one run, and the links 99.8.
 **Cost.** A job with a retry, and a submitted one that is fetched before it is computed, end one round trip between sites later; two seconds later if a node has frozen unnoticed. This was not timed.
 The protocol has three new fields, which an older client ignores. After a tally the counters include the job's earlier fetches. They also include what was in the sockets
 of a node that died: 1.3 MB in one run.
+A tally may open connections, whose handshakes are not counted.
+
+**This is not the megabyte that no job counted (S11).** That came while jobs' counters were 0, and three more tries on 3 x 5 nodes did not show it. They did show that a new connection between sites costs
+12 kB of handshake, and that a restarted site's nodes open about 200 of them, in bursts of up to 0.9 MB a second. So 60 to 85 new connections would explain it, and they are no job's bytes.
+What would open so many later on is not known. The checks of a slow node's neighbours are one guess.

@@ -137,8 +137,9 @@ public final class TrixelSummaryService {
 
         /** One summary from each tile that has partners for driving cells in this trixel at these times. */
         List<byte[]> gather(Join join, Trixel trixel, TimeRange drivingTimes) {
-            TimeRange times =
-                    join.dataset().schema().isTimeless() ? TimeRange.ALWAYS : drivingTimes.widenedBy(plan.reach(join).millis());
+            TimeRange times = join.dataset().schema().isTimeless()
+                    ? TimeRange.ALWAYS
+                    : drivingTimes.widenedBy(plan.reach(join).millis());
             Key key = new Key(plan.reference(), join.alias(), trixel, times);
             List<byte[]> cached = recent.getIfPresent(key);
             if (cached != null) {
