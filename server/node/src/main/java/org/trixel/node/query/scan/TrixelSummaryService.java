@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.match.reduce.TrixelSummary;
@@ -224,13 +225,17 @@ public final class TrixelSummaryService {
         };
         TileReplicaLocator<Tile> replicas =
                 new TileReplicaLocator<>(catalog, tile -> tile, tile -> plan.partnerBatches(join, tile, key.times()));
+        // A step whose bounds hold these times may be owned by a leaf of another period.
+        Predicate<Tile> isSource = join.eligibility() instanceof TimeEligibility.Bounds
+                ? leaf -> key.overlaps(leaf.trixel())
+                : key::overlaps;
         List<Tile> lacking = new ScatterGather<>(
                         network,
                         mayCrossSites ? replicas : replicas.only(network::isAtThisSite),
                         task,
                         new IdleTimeout(Duration.ZERO),
                         traffic::countRetry)
-                .dividedBy(tile -> catalog.tileMap().leaves(tile, key::overlaps))
+                .dividedBy(tile -> catalog.tileMap().leaves(tile, isSource))
                 .run(baseTiles(plan, join, key));
         return lacking.isEmpty() ? Optional.of(summaries) : Optional.empty();
     }
