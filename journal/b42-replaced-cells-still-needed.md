@@ -11,6 +11,8 @@ the node asks the record whether a visible unit may have cells there at the job'
 Nothing is asked while the piece is there, so cached batches are no larger, and a wrong extent could matter only after a loss.
 
 A coarse `trixel` join by bounds used to summarise the steps of some buckets around its times, and so needed them. It now takes only those whose bounds overlap the driving times.
+An independent tester found that this first gave wrong answers: the leaves of a split tile were chosen by the driving times too, so a step that was dated outside those was left out, with no error.
+Such a join now asks every leaf in the trixel, whatever its period (`test_a_coarse_join_by_bounds_finds_steps_in_leaves_of_other_times` in `growth/test_split_answers.py`).
 
 An extent is a range of times and a set of base trixels. So a granule that is in the trixel at one time, and elsewhere at the job's, still makes the piece needed, until it is ingested again too.
 

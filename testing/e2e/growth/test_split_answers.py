@@ -209,3 +209,21 @@ def test_ingests_after_the_splits(mirror, history, seed):
         joined("even", "land", match="cell"),
     ]
     assert_no_cells_moved(mirror.check_all(map(by_degrees, jobs)))
+
+
+def test_a_coarse_join_by_bounds_finds_steps_in_leaves_of_other_times(mirror):
+    """The driving cells are in a bucket's last hours. One step is dated earlier in it, and one in the next bucket."""
+    lat, lon, end = np.arange(-85, 90, 10), np.arange(-175, 180, 10), 9672
+
+    def load(name, hours, **layout):
+        ones = {"v": np.ones((len(hours), len(lat), len(lon)))}
+        mirror.load(name, write_grid(mirror.folder / f"{name}.nc", lat, lon, hours, ones, **layout))
+
+    load("evening", [end - 3])
+    load("sums", [end - 18, end], bounds=[[end - 24, end]] * 2)
+    split(mirror.cluster, (end - 1, end), (0, 8), at="25,-80")
+    split(mirror.cluster, (end, end + 1), (1, 1), at="25,-80")
+    join = {"sums": {"match": "trixel", "level": 0, "within": "bounds", "reduce": "sum"}}
+    mirror.check(
+        {"from": "evening", "join": join, "time": ["2017-01-01", "2018-01-01"], "compute": {"x": "sum(sums.v)"}}
+    )
