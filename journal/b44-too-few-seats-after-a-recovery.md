@@ -12,6 +12,7 @@ A recovery keeps the most advanced log of any node, so it finds the entry after 
 
 Growing to 15 seats at once is not possible: Ratis adds only seats that answer. Growing by one at a time passes through the same weak quorums.
 Jobs do not wait, since a few survivors must be able to answer. So a job that is confirmed in such a time may have to be submitted again after a second recovery.
+An independent tester showed that, and the same of creating and dropping a dataset, which raise no version for a witness to report. It is a [known issue](../README.md#known-issues) (`known/test_too_few_seats.py`).
 
 **Test.** `test_a_recovered_catalog_acknowledges_no_change_that_one_site_could_take_along`, in `faults/test_recover.py`.
 
