@@ -1,15 +1,17 @@
 """Cutting pieces down to a split tile's leaves stays within a node's memory, however much larger they become."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 import xarray as xr
 
 from harness.bare import BareClient, error_code, grpc, refusal, tile_map
-from harness.cluster import Cluster
+from harness.cluster import Cluster, eventually
 from harness.costly import create, split_request
 from harness.mirror import Mirror
 from harness.pieces import BUCKET, PERIOD, T0, TIMEOUT_MILLIS, create_grid
-from harness.streams import Stream, describe, grid_source, slab
+from harness.streams import Request, Stream, describe, grid_source, slab
 
 SIDE = 700
 LEVELS, STEPS = 240, 32
@@ -22,11 +24,22 @@ def cluster_options():
 
 
 def ingest(bare, dataset, bucket, values):
-    """One step, in the middle of the bucket."""
-    with Stream(bare, dataset) as stream:
-        slabs = [slab(values[start : start + SLAB_CELLS]) for start in range(0, len(values), SLAB_CELLS)]
-        stream.stage(grid_source(dataset, [PERIOD.start + bucket * BUCKET + BUCKET // 2]), *slabs)
-        stream.commit()
+    """One step, in the middle of the bucket. As a client must, it asks until it is accepted. Then nothing may fail."""
+    source = grid_source(dataset, [PERIOD.start + bucket * BUCKET + BUCKET // 2])
+    slabs = [slab(values[start : start + SLAB_CELLS]) for start in range(0, len(values), SLAB_CELLS)]
+
+    def attempt():
+        with Stream(bare, dataset) as stream:
+            try:
+                stream.receive()
+            except grpc.RpcError as error:
+                assert error_code(error) == "OVERLOADED", error
+                return None
+            stream.send(source, *slabs, Request(end=Request.End()))
+            assert stream.receive().HasField("staged")
+            return stream.commit()
+
+    eventually(attempt, f"the node takes an ingest into {dataset.name}")
 
 
 def count_and_max(mirror, name):
@@ -37,16 +50,34 @@ def count_and_max(mirror, name):
 
 
 @pytest.fixture(scope="module")
-def roomy(tmp_path_factory):
-    """Only a node with a large heap makes batches of as many values as `stage_dense` sends."""
-    folder = tmp_path_factory.mktemp("roomy")
-    with Cluster(folder / "cluster", sites=1, nodes_per_site=1, heap="8g") as cluster, BareClient(cluster) as bare:
+def dense(tmp_path_factory, seed):
+    """A node of 1 GiB that holds pieces too large to cut, and what it said to an ingest of one into a split tile.
+
+    Only a node with a large heap makes batches of as many values as `stage_dense` sends, so it had one until then.
+    The same piece went to buckets 0 and 5, which are whole, and to 7, which was split before the commit.
+    """
+    folder = tmp_path_factory.mktemp("dense")
+    shape = {"sites": 1, "nodes_per_site": 1}
+    with Cluster(folder / "cluster", **shape, heap="8g") as cluster, BareClient(cluster) as bare:
         latitudes = [degrees * 10**6 + 100 * row for degrees in (10, 12) for row in range(16)]
         variable = {"name": "v", "dimensions": [{"name": "level", "values": range(LEVELS)}]}
-        for name in ("dense", "overtaken"):
-            create_grid(bare, name, latitudes, range(20_000_000, 20_006_400, 100), [variable])
-        yield Mirror(cluster, folder), bare
+        create_grid(bare, "dense", latitudes, range(20_000_000, 20_006_400, 100), [variable])
+        dataset = describe(bare, "dense")
+        for bucket in (0, 5, 7):
+            with Stream(bare, dataset) as stream:
+                stage_dense(stream, dataset, bucket, seed)
+                if bucket == 7:
+                    list(bare.clients.SplitTiles(split_request(bucket, levels=4)))
+                stream.commit()
+
+        list(bare.clients.SplitTiles(split_request(3, levels=4)))
+        with Stream(bare, dataset) as stream, pytest.raises(grpc.RpcError) as refused:
+            stage_dense(stream, dataset, 3, seed)
         assert cluster.times_logged("OutOfMemoryError") == 0
+
+    with Cluster(folder / "cluster", **shape, heap="1g") as cluster:
+        yield Mirror(cluster, folder), refused.value
+        assert all(map(cluster.is_running, cluster.names())) and cluster.times_logged("OutOfMemoryError") == 0
 
 
 def stage_dense(stream, dataset, bucket, seed):
@@ -62,35 +93,20 @@ def stage_dense(stream, dataset, bucket, seed):
     stream.stage(grid_source(dataset, T0 + bucket * BUCKET + np.arange(STEPS)), *(step() for _ in range(STEPS)))
 
 
-def test_a_piece_too_large_once_cut_cancels_its_split_and_is_refused_after_one(roomy, seed):
-    _, bare = roomy
-    dense = describe(bare, "dense")
-    with Stream(bare, dense) as stream:
-        stage_dense(stream, dense, 0, seed)
-        stream.commit()
-    code, message = refusal(bare.clients.SplitTiles, split_request(0, levels=4))
+def test_a_piece_too_large_once_cut_cancels_its_split_and_is_refused_after_one(dense):
+    mirror, refused = dense
+    with BareClient(mirror.cluster) as bare:
+        code, message = refusal(bare.clients.SplitTiles, split_request(0, levels=4))
     assert code == "DATA_UNAVAILABLE" and "cancelled" in message
-
-    list(bare.clients.SplitTiles(split_request(3, levels=4)))
-    with Stream(bare, dense) as stream, pytest.raises(grpc.RpcError) as refused:
-        stage_dense(stream, dense, 3, seed)
-    assert error_code(refused.value) == "LIMIT_EXCEEDED" and "fewer --variables" in refused.value.details()
+    assert error_code(refused) == "LIMIT_EXCEEDED" and "fewer --variables" in refused.details()
 
 
-def test_a_piece_too_large_once_cut_is_read_though_its_split_overtook_its_commit(roomy, seed):
-    """The same piece goes to a bucket that is not split, and one that is split before the commit."""
-    mirror, bare = roomy
-    dataset = describe(bare, "overtaken")
-    for bucket in (5, 7):
-        with Stream(bare, dataset) as stream:
-            stage_dense(stream, dataset, bucket, seed)
-            if bucket == 7:
-                list(bare.clients.SplitTiles(split_request(bucket, levels=4)))
-            stream.commit()
+def test_a_piece_too_large_once_cut_is_read_though_its_split_overtook_its_commit(dense):
+    mirror, _ = dense
 
     def totals(*days):
-        compute = {"n": "count(overtaken.v)", "sum": "sum(overtaken.v)"}
-        job = {"from": "overtaken", "time": list(days), "select": {"overtaken": {"level": 200}}, "compute": compute}
+        compute = {"n": "count(dense.v)", "sum": "sum(dense.v)"}
+        job = {"from": "dense", "time": list(days), "select": {"dense": {"level": 200}}, "compute": compute}
         result = xr.load_dataset(mirror.run(job)["output"])
         return result["n"].item(), result["sum"].item()
 
@@ -105,9 +121,11 @@ def test_ingests_that_every_leaf_has_in_its_halo_are_cut_in_parts(bare, mirror, 
     """The split comes first, so nothing refuses it. The leaves' pieces are together 1.3 GB."""
     list(bare.clients.SplitTiles(split_request(10, parts=128)))
     values = random.random(SIDE * SIDE)
-    for name in ["wide0", "wide1", "wide2"]:
-        ingest(bare, create(bare, name, SIDE, SIDE, 100, halo_hours=48), 10, values)
-        assert count_and_max(mirror, name) == (len(values), values.max())
+    datasets = [create(bare, f"wide{index}", SIDE, SIDE, 100, halo_hours=48) for index in range(3)]
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(lambda dataset: ingest(bare, dataset, 10, values), datasets))
+    for dataset in datasets:
+        assert count_and_max(mirror, dataset.name) == (len(values), values.max())
     assert_healthy()
 
 

@@ -25,7 +25,7 @@ MIB = 1 << 20
 HEAP_MIB = 768
 # The old generation is two thirds of the heap. A node that fills it collects garbage for minutes, but seldom dies.
 MAX_LIVE_MIB = 0.6 * HEAP_MIB
-GRANULES = 9_000
+GRANULES = 8_000
 MIN_SAMPLES = 4
 WHOLE_GLOBE = RAIN | {"group": BY_REGIONS["group"], "compute": {"m": "mean(rain.v)"}}
 MANY_SUMS = WHOLE_GLOBE | {"compute": {f"s{n}": f"sum(rain.v * {n + 1})" for n in range(110)}}
