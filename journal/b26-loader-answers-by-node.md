@@ -24,9 +24,13 @@ The seals of a commit could add 0.2 GiB to the budgets of a node of 1 GiB, which
 
 **Tests.** `hostile/test_retired_loader.py` and `AuthInterceptorTest`. The tests that used a loader's calls to overload a node now do so with streams and job texts.
 
+**What the fix broke.** An independent tester found that default nodes now refused grids that a loader took, such as ERA5 with 11 variables on 37 levels and a halo of 100 km.
+A whole row had to fit in a batch with its halo copies, and was measured as float64. Now a grid's row is halved by columns, as a swath's was (`BandPart`), and is measured by the type that it has.
+`hostile/test_wide_rows.py` shows both. A row that is larger than a batch as it is sent, and a file of over 100,000 steps, are still refused: see the README's known issues.
+
 **Cost.**
 - A bulk load took [1.15 to 1.5 times as long](streaming-ingest.md) when streamed, and two to four times the entry node's processor time. Its cutting gives way to jobs. The figures for loads and
   ingests in [performance.md](../docs/performance.md) are of loaders, and were not measured again.
 - [The stream's limits](../docs/streaming-ingest.md#limits) hold for everyone. A node of 1 GiB takes one large ingest at a time, in batches of 16 MiB, and others wait or go to another node.
-  A row that does not fit in a batch needs nodes with a larger heap. An ingest that fails over sends all its cells again.
+  A row that does not fit in a batch as it is sent needs nodes with a larger heap. An ingest that fails over sends all its cells again.
 - The clients' protocol lost four calls. No stored format changed.

@@ -89,18 +89,18 @@ def test_64_joins_are_computed(mirror, assert_healthy):
 
 
 def test_a_small_job_on_a_very_fine_timeless_grid_is_computed(mirror, assert_healthy):
-    """The grid is so wide that it is cut into patches of four rows: 200,000 of them, all in one tile."""
-    lat, lon = 10 + 2e-6 * np.arange(400), 10 + 2e-6 * np.arange(129_600)
+    """The grid is so wide that it is cut into patches of one row: 810,000 of them, all in one tile."""
+    lat, lon = 10 + 2e-6 * np.arange(40), 10 + 2e-6 * np.arange(1_296_000)
     values = np.broadcast_to((np.arange(len(lon)) // 7 % 2).astype(np.int8), (len(lat), len(lon)))
     path = write_grid(mirror.folder / "fine.nc", lat, lon, None, {"v": Stored(values)})
     mirror.cluster.call("dataset", "create", "fine", like=path).succeeded()
     mirror.cluster.call("ingest", "fine", path).succeeded()
 
-    region = {"south": 10, "north": 10.00005, "west": 10.14, "east": 10.1402}
+    region = {"south": 10, "north": 10.00005, "west": 11, "east": 11.0002}
     job = {"from": "fine", "join": {"p": {"dataset": "fine", "match": "cell"}}, "compute": {"s": "sum(fine.v + p.v)"}}
     for report in concurrently(lambda _: mirror.run(job | {"region": region}, ".csv"), range(3)):
         assert report["cells_scanned"] == 2500
-        assert float(report["output"].read_text().split()[-1]) == 2 * values[:25, 70_000:70_100].sum()
+        assert float(report["output"].read_text().split()[-1]) == 2 * values[:25, 500_000:500_100].sum()
     assert_too_large(mirror, job, "'region'")
     assert_healthy()
 

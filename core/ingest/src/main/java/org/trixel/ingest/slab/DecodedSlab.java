@@ -58,6 +58,13 @@ final class DecodedSlab {
         return cells - next;
     }
 
+    /** What the values of one cell take. */
+    long valueBytes() {
+        return layers.stream()
+                .mapToLong(layer -> layer.isFloat64() ? Double.BYTES : Float.BYTES)
+                .sum();
+    }
+
     /** Allocates an array for some cells of a layer, with the type and packing that the layer has in this slab. */
     LayerValues allocate(int layer, int cells) {
         Layer of = layers.get(layer);

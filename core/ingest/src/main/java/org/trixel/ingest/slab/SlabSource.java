@@ -19,6 +19,7 @@ import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.piece.cut.CutterLimits;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.Slab;
 import org.trixel.protocol.v1.SlabSourceProto;
@@ -38,6 +39,7 @@ public final class SlabSource implements CellSource {
     private final Schema schema;
     private final List<IngestUnit> units;
     private final Experiment experiment;
+    private final CutterLimits limits;
     private final Supplier<Slab> slabs;
 
     private @Nullable DecodedSlab slab;
@@ -53,7 +55,8 @@ public final class SlabSource implements CellSource {
      *
      * @param slabs blocks until the next slab has arrived
      */
-    public SlabSource(SlabSourceProto header, Supplier<Slab> slabs) {
+    public SlabSource(SlabSourceProto header, CutterLimits limits, Supplier<Slab> slabs) {
+        this.limits = limits;
         this.name = Ascii.truncate(header.getName().isEmpty() ? "A source" : header.getName(), MAX_NAME_LENGTH, "...");
         this.rows = header.getRows();
         this.columns = header.getColumns();
@@ -98,6 +101,7 @@ public final class SlabSource implements CellSource {
             }
             DecodedSlab from = slab;
             if (filled == 0) {
+                limits.checkFits(cells, from.valueBytes(), !(schema.geometry() instanceof RectilinearGrid));
                 bandValues = IntStream.range(0, layers)
                         .mapToObj(layer -> from.allocate(layer, cells))
                         .toList();

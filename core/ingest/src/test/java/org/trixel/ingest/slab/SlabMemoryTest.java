@@ -15,6 +15,7 @@ import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
+import org.trixel.piece.cut.CutterLimits;
 import org.trixel.protocol.v1.Slab;
 import org.trixel.protocol.v1.SlabSourceProto;
 import org.trixel.testing.fixtures.ArraySource;
@@ -24,7 +25,7 @@ class SlabMemoryTest {
     @Test
     void aSlabsMessageIsNotKept() {
         List<WeakReference<Slab>> messages = new ArrayList<>();
-        SlabSource source = new SlabSource(headerOfFourCells(), () -> {
+        SlabSource source = new SlabSource(headerOfFourCells(), CutterLimits.NONE, () -> {
             Slab slab = zeros(4);
             messages.add(new WeakReference<>(slab));
             return slab;
@@ -39,7 +40,7 @@ class SlabMemoryTest {
 
     @Test
     void aSlabWithMoreCellsThanItsSourceIsRefusedAtOnce() {
-        SlabSource source = new SlabSource(headerOfFourCells(), () -> zeros(1_000_000));
+        SlabSource source = new SlabSource(headerOfFourCells(), CutterLimits.NONE, () -> zeros(1_000_000));
         assertThatThrownBy(() -> source.fetch(0, 0, 1)).hasMessageContaining("past the source's last cell");
     }
 

@@ -17,6 +17,7 @@ import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
+import org.trixel.piece.cut.CutterLimits;
 import org.trixel.protocol.v1.Slab;
 import org.trixel.testing.fixtures.ArraySource;
 
@@ -52,7 +53,7 @@ class SlabRoundTripTest {
         Queue<Slab> slabs = new ArrayDeque<>();
         writer.forEachSlab(slabs::add);
         assertThat(slabs).extracting(Slab::getIsCompressed).contains(true, false);
-        SlabSource received = new SlabSource(writer.header(), slabs::remove);
+        SlabSource received = new SlabSource(writer.header(), CutterLimits.NONE, slabs::remove);
 
         assertThat(received.schema()).isEqualTo(sent.schema());
         assertThat(received.units()).isEqualTo(sent.units());

@@ -30,7 +30,7 @@ record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLim
     private static final int MAX_POINT_BAND_CELLS = 2 << 20;
 
     /** Positions and times as read, and the indexes that sort them. */
-    private static final int BYTES_PER_POINT = 32;
+    static final int BYTES_PER_POINT = 32;
 
     CutBudget {
         checkArgument(batchBytes > 0, "A budget must be positive");
@@ -72,13 +72,14 @@ record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLim
                         + " give the nodes a larger heap.");
     }
 
-    /** The batch's budget goes by float32, which is usual. The {@link CutterLimits} must hold for float64 too. */
+    /**
+     * The batch's budget goes by float32, which is usual. The {@link CutterLimits} must hold for float64 too, but
+     * only its source knows whether a single row of those comes.
+     */
     private int rowsWithin(int maxCells, int positionBytes, int columns) {
         long usualCells = batchBytes / Math.max(1, (long) Float.BYTES * layers + positionBytes) / copies;
         long limitedCells = cutterLimits.bandBytes() / Math.max(1, (long) Double.BYTES * layers + positionBytes);
-        if (limitedCells < columns) {
-            throw rowTooLarge();
-        }
+        cutterLimits.checkFits(columns, (long) Float.BYTES * layers, positionBytes > 0);
         // Half leaves room for ordinary halos, so that few bands need to be cut twice.
         long cells = Math.min(maxCells, Math.min(usualCells, limitedCells / 2));
         return (int) Math.max(1, cells / Math.max(1, columns));

@@ -23,6 +23,13 @@ public interface CutterLimits {
     /** The most memory that one band may take as it is read, and again once it is encoded, halo copies included. */
     long bandBytes();
 
+    /** Refuses a band that would take too much as it is read. A cell's values take {@code valueBytes} together. */
+    default void checkFits(int cells, long valueBytes, boolean hasPositions) {
+        if (cells * (valueBytes + (hasPositions ? CutBudget.BYTES_PER_POINT : 0)) > bandBytes()) {
+            throw CutBudget.rowTooLarge();
+        }
+    }
+
     /** Runs work that keeps a core busy. That work never waits for a source's {@code fetch} or for the sink. */
     <T> T compute(Supplier<T> work);
 }

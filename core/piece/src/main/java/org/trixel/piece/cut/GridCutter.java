@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.time.TimeRange;
+import org.trixel.piece.GridPatch;
 import org.trixel.piece.PatchSteps;
 
 /**
@@ -25,7 +26,7 @@ import org.trixel.piece.PatchSteps;
 final class GridCutter implements UnitCutter {
     /** Says which trixels get the cells of a band. */
     interface Selector {
-        List<PatchSelection> select(CellSource source, SourceBand band, UnaryOperator<PatchSelection> charge);
+        List<PatchSelection> select(CellSource source, BandPart part, UnaryOperator<PatchSelection> charge);
     }
 
     private final Selector selector;
@@ -34,9 +35,9 @@ final class GridCutter implements UnitCutter {
     private final CutBudget budget;
     private final BatchBuilder batches;
 
-    private final Map<SourceBand, List<PatchSelection>> cachedSelections = new HashMap<>();
-    private final Map<SourceBand, StagedBand> staged = new LinkedHashMap<>();
-    private final Set<SourceBand> halved = new HashSet<>();
+    private final Map<BandPart, List<PatchSelection>> cachedSelections = new HashMap<>();
+    private final Map<BandPart, StagedBand> staged = new LinkedHashMap<>();
+    private final Set<BandPart> halved = new HashSet<>();
     private long cachedBytes;
     private long stagedBytes;
 
@@ -65,7 +66,7 @@ final class GridCutter implements UnitCutter {
             PatchSteps.Entry entry = new PatchSteps.Entry(firstUnit + unit, units.get(unit));
             for (SourceBand band : SourceBand.covering(source.rows(), bandRows)) {
                 source.fetch(unit, band.firstRow(), band.rowCount());
-                cells += stage(source, unit, entry, band);
+                cells += stage(source, unit, entry, BandPart.whole(band, source.columns()));
             }
         }
         return cells;
@@ -78,49 +79,49 @@ final class GridCutter implements UnitCutter {
         stagedBytes = 0;
     }
 
-    private long stage(CellSource source, int unit, PatchSteps.Entry entry, SourceBand band) {
+    private long stage(CellSource source, int unit, PatchSteps.Entry entry, BandPart part) {
         Optional<List<PatchSelection>> selections =
-                halved.contains(band) ? Optional.empty() : selectionsOf(source, band);
+                halved.contains(part) ? Optional.empty() : selectionsOf(source, part);
         if (selections.isPresent()) {
-            return stage(source, unit, entry, band, selections.get());
+            return stage(source, unit, entry, part, selections.get());
         }
-        halved.add(band);
-        return band.halves().stream()
+        halved.add(part);
+        return part.halves(GridPatch.COLUMNS).stream()
                 .mapToLong(half -> stage(source, unit, entry, half))
                 .sum();
     }
 
     private long stage(
-            CellSource source, int unit, PatchSteps.Entry entry, SourceBand band, List<PatchSelection> selections) {
+            CellSource source, int unit, PatchSteps.Entry entry, BandPart part, List<PatchSelection> selections) {
         Set<TimeRange> buckets = bucketsOf.apply((IngestUnit.Step) entry.unit());
-        BandFrames frames = budget.cutterLimits().compute(() -> new BandFrames(source, unit, band, selections));
+        BandFrames frames = budget.cutterLimits().compute(() -> new BandFrames(source, unit, part.band(), selections));
         long bytes = frames.heapBytes() * buckets.size();
         if (stagedBytes + bytes > budget.stageBytes()) {
             finish();
             batches.flushIfHalfFull();
         }
-        if (!staged.containsKey(band)) {
-            staged.put(band, new StagedBand(selections));
-            stagedBytes += cachedSelections.containsKey(band) ? 0 : heapBytesOf(selections);
+        if (!staged.containsKey(part)) {
+            staged.put(part, new StagedBand(selections));
+            stagedBytes += cachedSelections.containsKey(part) ? 0 : heapBytesOf(selections);
         }
-        staged.get(band).add(entry, frames, buckets);
+        staged.get(part).add(entry, frames, buckets);
         stagedBytes += bytes;
-        return staged.get(band).cells();
+        return staged.get(part).cells();
     }
 
     /** Steps visit the bands in a cycle, so evicting old maps for new ones would never give a hit. */
-    private Optional<List<PatchSelection>> selectionsOf(CellSource source, SourceBand band) {
+    private Optional<List<PatchSelection>> selectionsOf(CellSource source, BandPart part) {
         List<PatchSelection> known =
-                staged.containsKey(band) ? staged.get(band).selections() : cachedSelections.get(band);
+                staged.containsKey(part) ? staged.get(part).selections() : cachedSelections.get(part);
         if (known != null) {
             return Optional.of(known);
         }
         Optional<List<PatchSelection>> made =
-                BandAllowance.within(budget, charge -> selector.select(source, band, charge));
+                BandAllowance.within(budget, charge -> selector.select(source, part, charge));
         made.ifPresent(selections -> {
             long bytes = heapBytesOf(selections);
             if (cachedBytes + bytes <= budget.batchBytes()) {
-                cachedSelections.put(band, selections);
+                cachedSelections.put(part, selections);
                 cachedBytes += bytes;
             }
         });

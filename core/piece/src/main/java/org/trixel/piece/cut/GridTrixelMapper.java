@@ -38,17 +38,19 @@ final class GridTrixelMapper {
         this.level = level;
     }
 
-    /** In the order of their rows. Each is passed through {@code charge} as it is made. */
-    List<PatchSelection> select(SourceBand band, UnaryOperator<PatchSelection> charge) {
+    /** In the order of their rows. Each is passed through {@code charge} as it is made. No patch may straddle the part's sides. */
+    List<PatchSelection> select(BandPart part, UnaryOperator<PatchSelection> charge) {
+        SourceBand band = part.band();
+        int columns = part.endColumn() - part.firstColumn();
         int firstStrip = band.firstRow() / GridPatch.ROWS;
         int strips = Math.ceilDiv(band.endRow(), GridPatch.ROWS) - firstStrip;
-        int perStrip = Math.ceilDiv(grid.columns(), GridPatch.COLUMNS);
+        int perStrip = Math.ceilDiv(columns, GridPatch.COLUMNS);
         return ParallelLoop.collect(
                 strips * perStrip,
-                (long) band.rowCount() * grid.columns(),
+                (long) band.rowCount() * columns,
                 index -> new Rectangle(
                                 (firstStrip + index / perStrip) * GridPatch.ROWS,
-                                index % perStrip * GridPatch.COLUMNS,
+                                part.firstColumn() + index % perStrip * GridPatch.COLUMNS,
                                 /* hasHalos= */ true)
                         .select(band).stream().map(charge).toList());
     }

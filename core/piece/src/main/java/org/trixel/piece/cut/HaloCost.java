@@ -30,8 +30,8 @@ public final class HaloCost {
     private static final long MAX_PIECES_OF_A_STEP = 1 << 18;
 
     /**
-     * A grid is cut at least a row at a time, with all the copies of that row. This is half of what a node of 1 GiB has
-     * for that. A halo that does not even double a row is not to blame for its size.
+     * A row of a grid whose copies take more is cut slowly, a few columns at a time, and may not fit even
+     * so. A halo that does not even double a row is not to blame for its size.
      */
     private static final long MAX_ROW_BYTES = 12 << 20;
 

@@ -87,7 +87,7 @@ public final class PieceCutter {
                 GridTrixelMapper map = new GridTrixelMapper(grid, rule, tiling.level());
                 int bandRows = budget.gridBandRows(grid.columns());
                 yield new GridCutter(
-                        (_, band, charge) -> map.select(band, charge), bandRows, bucketsOf, budget, batches);
+                        (_, part, charge) -> map.select(part, charge), bandRows, bucketsOf, budget, batches);
             }
             case Geometry.CurvilinearGrid grid ->
                 new GridCutter(points::select, budget.pointBandRows(grid.columns()), bucketsOf, budget, batches);

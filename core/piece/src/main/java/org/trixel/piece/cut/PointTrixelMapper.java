@@ -32,9 +32,9 @@ record PointTrixelMapper(HaloRule rule, int level, int patchCells) {
     }
 
     /** For a band of a curvilinear grid. */
-    List<PatchSelection> select(CellSource source, SourceBand band, UnaryOperator<PatchSelection> charge) {
-        CellPositions positions = source.positions(band.firstRow(), band.rowCount());
-        long firstIndex = (long) band.firstRow() * source.columns();
+    List<PatchSelection> select(CellSource source, BandPart part, UnaryOperator<PatchSelection> charge) {
+        CellPositions positions = part.positionsIn(source);
+        long firstIndex = (long) part.band().firstRow() * source.columns();
         return map(positions, share -> List.of(charge.apply(share.select(share.cells(), positions, firstIndex))));
     }
 

@@ -16,11 +16,8 @@ record SourceBand(int firstRow, int rowCount) {
                 .iterator();
     }
 
-    /** For a band that takes too much memory. The cut lies between two rows of patches if it can. */
+    /** For a band of several rows that takes too much memory. The cut lies between two rows of patches if it can. */
     List<SourceBand> halves() {
-        if (rowCount == 1) {
-            throw CutBudget.rowTooLarge();
-        }
         int upper =
                 rowCount > GridPatch.ROWS ? Math.ceilDiv(rowCount / 2, GridPatch.ROWS) * GridPatch.ROWS : rowCount / 2;
         return List.of(new SourceBand(firstRow, upper), new SourceBand(firstRow + upper, rowCount - upper));

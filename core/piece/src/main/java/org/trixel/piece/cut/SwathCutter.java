@@ -34,50 +34,26 @@ record SwathCutter(PointTrixelMapper map, Tiling tiling, CutBudget budget, Batch
         long cells = 0;
         for (SourceBand band : SourceBand.covering(source.rows(), budget.pointBandRows(source.columns()))) {
             source.fetch(0, band.firstRow(), band.rowCount());
-            cells += add(source, band, granule);
+            cells += add(source, BandPart.whole(band, source.columns()), granule);
         }
         return cells;
     }
 
-    private long add(CellSource source, SourceBand band, PatchSteps granule) {
-        return add(source, band, granule, 0, source.columns());
-    }
-
-    /**
-     * What takes too much memory is halved: first by rows, and then by columns, since a swath's rows are not known when
-     * its halo is accepted. So only a band of one row is ever asked for some of its columns.
-     */
-    private long add(CellSource source, SourceBand band, PatchSteps granule, int firstColumn, int endColumn) {
-        Optional<List<Placement>> placements = place(source, band, firstColumn, endColumn);
+    private long add(CellSource source, BandPart part, PatchSteps granule) {
+        Optional<List<Placement>> placements = place(source, part);
         if (placements.isPresent()) {
-            return add(source, band, granule, placements.get());
+            return add(source, part.band(), granule, placements.get());
         }
-        if (band.rowCount() > 1) {
-            return band.halves().stream()
-                    .mapToLong(half -> add(source, half, granule))
-                    .sum();
-        }
-        if (endColumn - firstColumn == 1) {
-            throw CutBudget.rowTooLarge();
-        }
-        int middle = (firstColumn + endColumn) >>> 1;
-        return add(source, band, granule, firstColumn, middle) + add(source, band, granule, middle, endColumn);
+        return part.halves(/* minColumns= */ 1).stream()
+                .mapToLong(half -> add(source, half, granule))
+                .sum();
     }
 
-    private Optional<List<Placement>> place(CellSource source, SourceBand band, int firstColumn, int endColumn) {
-        CellPositions all = source.positions(band.firstRow(), band.rowCount());
-        CellPositions positions = endColumn - firstColumn == source.columns() ? all : only(all, firstColumn, endColumn);
-        long firstIndex = (long) band.firstRow() * source.columns();
+    private Optional<List<Placement>> place(CellSource source, BandPart part) {
+        CellPositions positions = part.positionsIn(source);
+        long firstIndex = (long) part.band().firstRow() * source.columns();
         return BandAllowance.within(
                 budget, charge -> map.map(positions, share -> place(share, positions, firstIndex, charge)));
-    }
-
-    /** The other cells count as dropped, so that all keep their indexes. */
-    private static CellPositions only(CellPositions all, int from, int to) {
-        int[] latitudes = new int[all.latitudes().length];
-        Arrays.fill(latitudes, CellPositions.DROPPED);
-        System.arraycopy(all.latitudes(), from, latitudes, from, to - from);
-        return new CellPositions(latitudes, all.longitudes(), all.times());
     }
 
     private long add(CellSource source, SourceBand band, PatchSteps granule, List<Placement> placements) {

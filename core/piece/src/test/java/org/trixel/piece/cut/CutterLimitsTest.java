@@ -27,7 +27,7 @@ class CutterLimitsTest {
         }
     }
 
-    /** The least allowance that takes one row has every band halved, many of them down to that. */
+    /** The least allowance that takes one row has every band halved, many of them down to that or to a part of it. */
     @Property(tries = 60, shrinking = ShrinkingMode.OFF)
     void halvingBandsChangesNoTilesCells(@ForAll long seed) {
         Scenario scenario = Scenario.random(seed);

@@ -40,8 +40,8 @@ class GridTrixelMapperTest {
 
     private static Set<Share> mapped(RectilinearGrid grid, HaloRule rule, int level) {
         Set<Share> shares = new HashSet<>();
-        for (PatchSelection selection :
-                new GridTrixelMapper(grid, rule, level).select(new SourceBand(0, grid.rows()), made -> made)) {
+        for (PatchSelection selection : new GridTrixelMapper(grid, rule, level)
+                .select(BandPart.whole(new SourceBand(0, grid.rows()), grid.columns()), made -> made)) {
             for (int cell : selection.indexes(0, new int[selection.shape().cellCount()])) {
                 shares.add(new Share(selection.trixel().id(), selection.isInside(), cell));
             }

@@ -123,7 +123,7 @@ final class StreamingIngestService {
                     .setAccepted(IngestReply.Accepted.getDefaultInstance())
                     .build());
             SlowClientGuard requests = new SlowClientGuard(call, reservation::isContended);
-            receiveCells(requests, pipeline, start.getMaxCells());
+            receiveCells(requests, pipeline, limitsOf(memoryPlan), start.getMaxCells());
             return commit(requests, pipeline, call, calls);
         }
     }
@@ -132,8 +132,8 @@ final class StreamingIngestService {
         return new DatasetId(start.getDataset(), start.getGeneration());
     }
 
-    private IngestPipeline newPipeline(Dataset dataset, IngestMemoryPlan memoryPlan, NodeIngestCalls calls) {
-        CutterLimits cutterLimits = new CutterLimits() {
+    private CutterLimits limitsOf(IngestMemoryPlan memoryPlan) {
+        return new CutterLimits() {
             @Override
             public long bandBytes() {
                 return memoryPlan.bandBytes();
@@ -144,9 +144,12 @@ final class StreamingIngestService {
                 return cpu.compute(cpu.maintenance(), work::get);
             }
         };
+    }
+
+    private IngestPipeline newPipeline(Dataset dataset, IngestMemoryPlan memoryPlan, NodeIngestCalls calls) {
         IngestPipeline.Settings settings = new IngestPipeline.Settings(
                 memoryPlan.batchBytes(),
-                cutterLimits,
+                limitsOf(memoryPlan),
                 memoryPlan.manifestBytes(),
                 PARCELS_IN_FLIGHT,
                 renewalPeriod,
@@ -154,10 +157,12 @@ final class StreamingIngestService {
         return new IngestPipeline(calls, dataset, catalog.view().federation().tiling(), settings);
     }
 
-    private static void receiveCells(SlowClientGuard requests, IngestPipeline pipeline, long maxCells) {
+    private static void receiveCells(
+            SlowClientGuard requests, IngestPipeline pipeline, CutterLimits limits, long maxCells) {
         for (IngestRequest next = requests.next(); !next.hasEnd(); next = requests.next()) {
             SlabSource source = new SlabSource(
                     expect(next, StepCase.SOURCE).getSource(),
+                    limits,
                     () -> expect(requests.next(), StepCase.SLAB).getSlab());
             // The catalog would refuse it too, but only after every piece had repeated it.
             source.units().forEach(unit -> {
