@@ -18,6 +18,7 @@ Those are with the parallel collector of local clusters. Only a weaker mixture w
 
 Even in 768 MiB the node only struggled, so a test that asked whether it survives passed without the fix. `hostile/test_mixed_overload.py` therefore
 weighs the live heap. Without the fix it fails at 470 MiB, of 461 allowed; with it, three runs peaked at 270, 327 and 365 MB.
+Once loaders were retired, it passed without the fix too, at 368 MiB, as an independent tester found. With cuts into 32 parts and repeated creations it fails again (462, 473 and 482 MiB), and peaks at 385 MiB with the fix.
 
 ## Options
 

@@ -26,7 +26,7 @@ HEAP_MIB = 768
 # The old generation is two thirds of the heap. A node that fills it collects garbage for minutes, but seldom dies.
 MAX_LIVE_MIB = 0.6 * HEAP_MIB
 GRANULES = 8_000
-MIN_SAMPLES = 4
+MIN_SAMPLES = 6
 WHOLE_GLOBE = RAIN | {"group": BY_REGIONS["group"], "compute": {"m": "mean(rain.v)"}}
 MANY_SUMS = WHOLE_GLOBE | {"compute": {f"s{n}": f"sum(rain.v * {n + 1})" for n in range(110)}}
 
@@ -92,7 +92,8 @@ def flood_with_jobs(flood):
 
 
 def flood_with_ingests(flood, bare, random):
-    grid, cells = costly.create(bare, "streamed", 2000, 2000, 100), slab(random.random(500_000))
+    grid, cells = costly.create(bare, "streamed", 2000, 2000, 100, halo_hours=48), slab(random.random(500_000))
+    list(bare.clients.SplitTiles(costly.split_request(2, parts=32)))
     small = costly.create(bare, "small", 100, 100, 100)
 
     def stream(sender, start):
@@ -103,7 +104,13 @@ def flood_with_ingests(flood, bare, random):
         with Stream(sender, small, max_cells=10_000) as ingest:
             ingest.stage(grid_source(small, [T0]), slab(np.arange(10_000) / 7))
 
+    def create_again(sender):
+        """It is refused, but only once it has been parsed and checked."""
+        costly.create(sender, "large0", 200_000, 400_000, 1)
+
     flood.add(3, stream_little)
+    flood.add(2, create_again)
+    flood.add(2, lambda sender: stream(sender, T0 + 2 * BUCKET))
     flood.add(2, lambda sender: stream(sender, T0 + BUCKET))
     flood.add(1, lambda sender: stream(sender, T0))
 
