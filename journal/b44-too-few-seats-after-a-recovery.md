@@ -11,9 +11,10 @@ The next recovery kept the version before it, and a job read the old values with
 A recovery keeps the most advanced log of any node, so it finds the entry after any promised loss.
 
 Growing to 15 seats at once is not possible: Ratis adds only seats that answer. Growing by one at a time passes through the same weak quorums.
-Jobs do not wait, since a few survivors must be able to answer. So a job that is confirmed in such a time may have to be submitted again after a second recovery.
-An independent tester showed that, and the same of creating and dropping a dataset, which raise no version for a witness to report. It is a [known issue](../README.md#known-issues) (`known/test_too_few_seats.py`).
 
-**Test.** `test_a_recovered_catalog_acknowledges_no_change_that_one_site_could_take_along`, in `faults/test_recover.py`.
+At first only ingests and deletes waited. An independent tester then lost a confirmed job, and the creation and the drop of a dataset. So nodes now report their index in the log, and `submit`, those two and `retention` wait too.
+`run` does not, since a few survivors must be able to answer. Nor do changes that hold no data and can be repeated, such as a drain, which may be needed to mend the federation.
 
-**Cost.** Until all seats are back, each ingest or delete pings every node, and a delete needs as many nodes as an ingest does.
+**Tests.** `test_a_recovered_catalog_acknowledges_no_change_that_one_site_could_take_along` and the test after it, in `faults/test_recover.py`.
+
+**Cost.** Until all seats are back, each of those commands pings every node, and needs as many nodes as an ingest does. A ping's answer has a new field.

@@ -81,3 +81,33 @@ def test_a_recovered_catalog_acknowledges_no_change_that_one_site_could_take_alo
         cluster.wipe(survivor)
         cluster.json("recover", "--lost", survivor, lost)
         mirror.check(total_of("rain"))
+
+
+def test_jobs_and_changes_to_datasets_are_refused_or_survive_a_second_recovery(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes_per_site=1) as cluster:
+        mirror = Mirror(cluster, tmp_path)
+        rain = write_globe(tmp_path / "rain.nc", 10)
+        mirror.create("rain", rain)
+        mirror.create("old", rain)
+        survivor, returning, lost = cluster.names()
+        cluster.await_full_replication()
+        cluster.wipe(returning, lost)
+        cluster.json("recover", "--lost", returning, lost)
+        cluster.start(returning)
+        mirror.ingest("rain", rain)
+
+        cluster.kill(returning)
+        job = cluster.call("submit", mirror.write(total_of("rain")), json=True, timeout="3s")
+        drop = cluster.call("dataset", "drop", "old", yes=True, timeout="3s")
+        create = cluster.call("dataset", "create", "new", like=rain, timeout="3s")
+        mirror.check(total_of("rain"))
+        cluster.wipe(survivor)
+        cluster.start(returning)
+        cluster.json("recover", "--lost", survivor, lost)
+
+        names = {dataset["name"] for dataset in cluster.json("dataset", "list")["datasets"]}
+        assert drop.status != 0 or "old" not in names, names
+        assert create.status != 0 or "new" in names, names
+        if job.status == 0:
+            result = cluster.call("result", job.json()["job"], "-o", tmp_path / "out.csv")
+            assert result.status == 0, result

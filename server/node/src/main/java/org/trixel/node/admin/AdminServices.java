@@ -15,6 +15,7 @@ import org.trixel.node.maintenance.MaintenanceServices;
 import org.trixel.node.maintenance.rebalance.CompletenessCollector;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.InlineAttempt;
 import org.trixel.protocol.v1.ClientsGrpc;
@@ -32,6 +33,7 @@ import org.trixel.protocol.v1.Pong;
 public final class AdminServices {
     private final PeerNetwork network;
     private final Catalog catalog;
+    private final Witnesses witnesses;
     private final CpuScheduler cpu;
     private final DataServices data;
     private final MaintenanceServices maintenance;
@@ -44,6 +46,7 @@ public final class AdminServices {
             MaintenanceServices maintenance) {
         this.network = network;
         this.catalog = catalog;
+        this.witnesses = new Witnesses(network, catalog.view());
         this.cpu = cpu;
         this.data = data;
         this.maintenance = maintenance;
@@ -62,7 +65,7 @@ public final class AdminServices {
         routes.unary(ClientsGrpc.getRecoverMethod(), OPERATOR, catalog::recover);
         routes.unary(ClientsGrpc.getCreateDatasetMethod(), CLIENT, this::createDataset);
         routes.unary(ClientsGrpc.getDescribeDatasetsMethod(), CLIENT, this::describeDatasets);
-        new RetentionService(catalog).route(routes);
+        new RetentionService(catalog, witnesses).route(routes);
     }
 
     private Pong pong() {
@@ -70,6 +73,7 @@ public final class AdminServices {
                 .setReady(catalog.isReady())
                 .setSite(network.self().site())
                 .setVersion(catalog.view().version())
+                .setIndex(catalog.view().index())
                 .setLagNanos(network.lag().toNanos())
                 .setTimeoutStretch((float) network.health().factor())
                 .setLargeJobsWaiting(cpu.largeJobsWaiting())
@@ -82,10 +86,9 @@ public final class AdminServices {
             maintenance.widening().checkHalo(dataset, dataset.ingestHalo(), request.getForce());
             return dataset;
         };
-        catalog.create(
-                UUID.fromString(request.getId()),
-                InlineAttempt.orElse(check, () -> cpu.compute(cpu.maintenance(), check::get)),
-                Duration.ofMillis(request.getTimeoutMillis()));
+        Dataset checked = InlineAttempt.orElse(check, () -> cpu.compute(cpu.maintenance(), check::get));
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        witnesses.confirmDone(timeout, () -> catalog.create(UUID.fromString(request.getId()), checked, timeout));
         return Empty.getDefaultInstance();
     }
 

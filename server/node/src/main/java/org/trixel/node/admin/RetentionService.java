@@ -8,6 +8,7 @@ import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.Witnesses;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.DropRequest;
@@ -18,19 +19,22 @@ import org.trixel.protocol.v1.RetentionStatus;
  * Serves {@code trixel dataset drop}, and {@code trixel retention}, which shows or changes how long versions and jobs
  * are kept. Both only write to the catalog: garbage collection frees the space later.
  */
-record RetentionService(Catalog catalog) {
+record RetentionService(Catalog catalog, Witnesses witnesses) {
     void route(RpcRoutes routes) {
         routes.unary(ClientsGrpc.getDropDatasetMethod(), OPERATOR, this::drop);
         routes.settings(ClientsGrpc.getRetainMethod(), RetainRequest::hasWanted, this::retain);
     }
 
     private Committed drop(DropRequest request) {
-        long version = catalog.retention()
-                .drop(
-                        UUID.fromString(request.getId()),
-                        request.getDataset(),
-                        request.getSeenVersion(),
-                        Duration.ofMillis(request.getTimeoutMillis()));
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        long version = witnesses.confirm(
+                timeout,
+                () -> catalog.retention()
+                        .drop(
+                                UUID.fromString(request.getId()),
+                                request.getDataset(),
+                                request.getSeenVersion(),
+                                timeout));
         return Committed.newBuilder().setVersion(version).build();
     }
 
@@ -40,7 +44,7 @@ record RetentionService(Catalog catalog) {
             RetentionStatus wanted = request.getWanted();
             RetentionPolicy policy = new RetentionPolicy(
                     Duration.ofMillis(wanted.getVersionsMillis()), Duration.ofMillis(wanted.getJobsMillis()));
-            catalog.retention().setPolicy(policy, wanted.getChanges(), timeout);
+            witnesses.confirmDone(timeout, () -> catalog.retention().setPolicy(policy, wanted.getChanges(), timeout));
         } else {
             catalog.sync(timeout);
         }

@@ -18,6 +18,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.Witnesses;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.BatchManifest;

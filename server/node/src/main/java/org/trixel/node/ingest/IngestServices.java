@@ -9,6 +9,7 @@ import org.trixel.catalog.Catalog;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.IngestMemory;
 import org.trixel.node.scheduler.memory.ParentBudget;
@@ -69,10 +70,7 @@ public final class IngestServices {
 
     private Committed delete(DeleteRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        // So that a delete which could not be acknowledged seldom takes effect.
-        witnesses.awaitSafe(catalog.view().version(), timeout);
-        long version = catalog.delete(request, timeout);
-        witnesses.awaitSafe(version, timeout);
+        long version = witnesses.confirm(timeout, () -> catalog.delete(request, timeout));
         return Committed.newBuilder().setVersion(version).build();
     }
 }

@@ -15,6 +15,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.DuplexStream;
+import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.IngestMemory;
 import org.trixel.piece.cut.CutterLimits;
@@ -79,7 +80,7 @@ final class StreamingIngestService {
         NodeIngestCalls calls = new NodeIngestCalls(
                 catalog, verifier, replicator, committer, health, Duration.ofMillis(start.getTimeoutMillis()));
         Committed outcome = settleEarlierAttempt(start, calls).orElseGet(() -> attempt(start, call, calls));
-        witnesses.awaitSafe(outcome.getVersion(), calls.maxWait());
+        witnesses.awaitSafe(calls.maxWait());
         call.reply(IngestReply.newBuilder()
                 .setCommitted(IngestReply.Committed.newBuilder()
                         .setVersion(outcome.getVersion())

@@ -27,6 +27,7 @@ import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.OneAtATime;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
+import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.MemoryPool;
@@ -98,7 +99,8 @@ public final class JobCoordinator {
 
     /** Confirms a job and returns its snapshot. A detached job is then computed ahead, in the background. */
     public Confirmation submit(SubmitRequest request) {
-        JobPlan plan = admission.confirm(request, _ -> {});
+        JobPlan plan = new Witnesses(network, catalog)
+                .confirm(Duration.ofMillis(request.getTimeoutMillis()), () -> admission.confirm(request, _ -> {}));
         LOG.debug("Job {} reads version {}", request.getId(), plan.snapshot());
         if (plan.record().getDetached()) {
             Thread.startVirtualThread(() -> computeAhead(plan));

@@ -1,17 +1,17 @@
-package org.trixel.node.ingest;
+package org.trixel.node.rpc;
 
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
-import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
@@ -23,24 +23,40 @@ import org.trixel.protocol.v1.Pong;
  * Pings the nodes on which an acknowledgement would rest. The catalog cannot do that, since its state machine knows
  * only the log. Thread-safe.
  */
-record Witnesses(PeerNetwork network, CatalogView catalog) {
+public record Witnesses(PeerNetwork network, CatalogView catalog) {
     private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
     private static final Duration PAUSE = Duration.ofMillis(100);
 
     /** Those that answer, and have registered their present start. Of any other, the disk may be gone. */
-    Set<Member> aliveAmong(Collection<Member> nodes) {
+    public Set<Member> aliveAmong(Collection<Member> nodes) {
         return answering(nodes, Pong::getReady);
     }
 
+    /** Makes a change that a user will rely on. It waits before it too, so that one which fails seldom takes effect. */
+    public <T> T confirm(Duration timeout, Supplier<T> change) {
+        awaitSafe(timeout);
+        T outcome = change.get();
+        awaitSafe(timeout);
+        return outcome;
+    }
+
+    /** As {@link #confirm}, for a change with no outcome. */
+    public void confirmDone(Duration timeout, Runnable change) {
+        awaitSafe(timeout);
+        change.run();
+        awaitSafe(timeout);
+    }
+
     /**
-     * Returns once no promised loss can take every copy of a version's log entry. Raft's quorum sees to that, unless a
-     * recovery has left fewer seats than the plan has. Then the nodes that have applied it must meet the copy rule, so
-     * that a further recovery would find it.
+     * Returns once no promised loss can take every copy of the entries that this node has applied. Raft's quorum sees to
+     * that, unless a recovery has left fewer seats than the plan has. Then the nodes that have applied them must meet the
+     * copy rule, so that a further recovery would find them.
      */
-    void awaitSafe(long version, Duration timeout) {
+    public void awaitSafe(Duration timeout) {
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        long index = catalog.index();
         while (catalog.voters().size() < catalog.seatPlan().seats()) {
-            Set<Member> knowing = answering(catalog.federation().members(), pong -> pong.getVersion() >= version);
+            Set<Member> knowing = answering(catalog.federation().members(), pong -> pong.getIndex() >= index);
             if (catalog.copyRule().isMet(knowing)) {
                 return;
             }
