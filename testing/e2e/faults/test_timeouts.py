@@ -1,11 +1,15 @@
 """`--timeout` bounds the time spent waiting without progress."""
 
+import time
+from pathlib import Path
+
 import numpy as np
 import pytest
 
-from harness.cluster import Cluster
+from harness.bare import BareClient, client
+from harness.cluster import PATIENCE_SECONDS, Cluster, Outcome, eventually
 from harness.files import write_grid
-from harness.known import call_for, load, total_of, write_globe
+from harness.known import call_for, load, running, total_of, write_globe
 from harness.mirror import Mirror
 
 
@@ -56,9 +60,35 @@ def test_frozen_mergers_do_not_stretch_the_timeout_of_a_result(mirror, tmp_path)
     cluster.await_full_replication()
     # A leader calls all nodes, and so might learn that they are frozen.
     last = next(node["name"] for node in cluster.status()["nodes"] if node["site"] == here and not node["leader"])
+    eventually(lambda: not has_a_job_in_hand(cluster, last), "it is idle")
 
     cluster.kill(*(name for name in cluster.names(here) if name != last))
     cluster.freeze(*cluster.names(there))
-    outcome = call_for(12, cluster, "result", job, "-o", tmp_path / "out.nc", "--timeout", "5s", node=last)
-    assert outcome.status is not None, outcome
-    outcome.failed(3)
+    moves = cluster.times_logged("moves on from")
+    with running(cluster, "result", job, "-o", tmp_path / "out.nc", "--timeout", "5s", node=last) as process:
+        eventually(lambda: has_a_job_in_hand(cluster, last) or process.poll() is not None, "the client has started")
+        seconds, slowness = time_to_end(process, cluster, last)
+        Outcome(process.args[1:], process.returncode, *process.communicate()).failed(3)
+
+    assert cluster.times_logged("moves on from") <= moves + 1, "it waited for several frozen mergers"
+    # 3 s for one merger, the timeout, and 3 s to spare: too few for the client's own timer to end it.
+    assert seconds < 11 * slowness, f"{seconds:.1f} s, on a machine that was slowed by {slowness:.1f}"
+
+
+def has_a_job_in_hand(cluster, node):
+    return any(Path(cluster.node(node)["dir"], "active-jobs").read_bytes())
+
+
+def time_to_end(process, cluster, node):
+    """Also gives by how much others' load slowed work meanwhile, or stretched the node's waits: 1 on a quiet machine."""
+    began, worked, stretch = time.monotonic(), time.thread_time(), 1
+    with BareClient(cluster, node) as bare:
+        while process.poll() is None:
+            assert time.monotonic() - began < PATIENCE_SECONDS
+            stretch = max(stretch, bare.clients.Ping(client.Empty()).timeout_stretch)
+            # A busy loop, to see what share of a core a thread gets.
+            next_ping = time.monotonic() + 1
+            while time.monotonic() < next_ping and process.poll() is None:
+                pass
+    seconds = time.monotonic() - began
+    return seconds, max(stretch, seconds / (time.thread_time() - worked))

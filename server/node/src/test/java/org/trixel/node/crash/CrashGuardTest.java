@@ -3,6 +3,7 @@ package org.trixel.node.crash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.trixel.node.KnownBug;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.Crash;
 
@@ -87,6 +89,25 @@ class CrashGuardTest {
         }
 
         assertThatThrownBy(() -> cooled.run("poison", () -> {})).hasMessageContaining("not tried again");
+    }
+
+    @Test
+    void knownBugAnInnocentJobIsRefusedIfPoisonJobsStrikeItsTrialsToo(@TempDir Path folder) {
+        CrashGuard cooled = new CrashGuard(ActiveJobTable.inFolder(folder), Duration.ZERO);
+        cooled.learn(crash("a1", "poison", "innocent"));
+        cooled.learn(crash("a2", "poison", "innocent"));
+        for (String node : List.of("a3", "a4")) {
+            Crash.Builder crash = Crash.newBuilder().setId(node).setNode(node);
+            Runnable report =
+                    () -> assertThatNoException().isThrownBy(() -> crash.addAllJobs(ActiveJobTable.read(folder)));
+            cooled.run("innocent", () -> cooled.run("second poison", report));
+            cooled.learn(List.of(crash.build()));
+        }
+
+        KnownBug.breaks(
+                "S10",
+                "an innocent job can be fetched",
+                catchThrowable(() -> cooled.run("innocent", () -> {})) == null);
     }
 
     @Test

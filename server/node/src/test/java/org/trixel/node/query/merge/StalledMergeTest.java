@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.trixel.compute.ChunkScan;
 import org.trixel.job.Job;
 import org.trixel.model.tile.Tiling;
+import org.trixel.node.KnownBug;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.data.SwathCatalog;
 import org.trixel.node.query.coordinator.JobLimits;
@@ -168,6 +169,26 @@ class StalledMergeTest {
         InterruptibleWaits.sleep(Duration.ofSeconds(3));
 
         assertThat(frames).hasSize(told);
+    }
+
+    @Test
+    void knownBugALargeMergeTimesOutBehindADemotedEndlessOne() {
+        holder = (_, _) -> InterruptibleWaits.sleep(FOR_EVER);
+        var _ = begin(MAP, FOR_EVER, frames::add);
+        AtomicInteger scansOfFirstTurn = new AtomicInteger();
+        takeAllMemory(() -> scansOfFirstTurn.set(scans.get()));
+        Threads.until(() -> scans.get() > scansOfFirstTurn.get());
+
+        JobShare honest = new JobShare("honest", Threads.LARGE);
+        Future<?> wait = calls.compute(() -> memory.computeWithAccount(honest, 32 * MIB, _ -> true));
+        long stepsSeen;
+        do {
+            stepsSeen = honest.steps();
+            // As long as its client would wait, with a timeout of 1 s.
+            InterruptibleWaits.sleep(Duration.ofSeconds(6));
+        } while (!wait.isDone() && honest.steps() > stepsSeen);
+
+        KnownBug.breaks("B36", "a job has signs of progress until it gets its memory", wait.isDone());
     }
 
     /** Returns once the merge has its memory. */
