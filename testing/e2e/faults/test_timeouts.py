@@ -80,7 +80,7 @@ def has_a_job_in_hand(cluster, node):
 
 
 def time_to_end(process, cluster, node):
-    """Also gives by how much others' load slowed work meanwhile, or stretched the node's waits: 1 on a quiet machine."""
+    """Also gives by how much the machine slowed work meanwhile, or stretched the waits: 1 if it was quiet."""
     began, worked, stretch = time.monotonic(), time.thread_time(), 1
     with BareClient(cluster, node) as bare:
         while process.poll() is None:

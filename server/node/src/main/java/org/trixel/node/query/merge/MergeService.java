@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -170,7 +171,7 @@ public final class MergeService {
                     // It may have been computed before, and its counts lost with it.
                     traffic.noteGap();
                 }
-                computeAhead(plan, index, staysAtSite, file);
+                computeAhead(plan, index, own, file);
             });
             if (request.getKeepOnly() || (chunk.isPresent() && replay(chunk.get(), traffic, out))) {
                 return;
@@ -195,8 +196,10 @@ public final class MergeService {
     /**
      * This work outlives a caller that goes away, and nobody can cancel it, so it gives up if it makes no progress. It
      * never waits for a missing replica either: how long to wait is for whoever fetches to say.
+     *
+     * @param next runs if this fails, and takes over the wait for any tile that this lacked
      */
-    private void computeAhead(JobPlan plan, int index, boolean staysAtSite, Consumer<JobFrame> file) {
+    private void computeAhead(JobPlan plan, int index, ChunkTask next, Consumer<JobFrame> file) {
         JobTrafficCounter traffic = new JobTrafficCounter(network, plan.record().getId());
         IdleTimeout idleTimeout = new IdleTimeout(maxAheadStandstill);
         Consumer<JobFrame.Builder> out =
@@ -204,7 +207,7 @@ public final class MergeService {
         BlockingQueue<Boolean> ended = new LinkedBlockingQueue<>();
         try (var _ = plans.hold(plan);
                 TaskGroup taskGroup = new TaskGroup(1)) {
-            ChunkTask task = new ChunkTask(plan, Duration.ZERO, staysAtSite, traffic, out);
+            ChunkTask task = new ChunkTask(plan, Duration.ZERO, next.staysAtSite, traffic, out);
             ChunkOfJob key = new ChunkOfJob(plan.reference(), index);
             taskGroup.start(() -> {
                 try {
@@ -212,6 +215,7 @@ public final class MergeService {
                     task.run(index);
                 } finally {
                     aheadTasks.remove(key, task);
+                    next.shortfall = task.shortfall;
                     ended.add(true);
                 }
             });
@@ -234,6 +238,9 @@ public final class MergeService {
     /** A tile that every holder has failed to scan, the time that is left to wait for it, and the error after that. */
     private record Lack(Tile tile, IdleTimeout idleTimeout, TrixelException error) {}
 
+    /** The tiles for lack of which a try at a chunk failed, and how long it had been without progress by then. */
+    private record Shortfall(Chunk chunk, List<Tile> tiles, Duration waited) {}
+
     /** The tiles that are being asked for. */
     private record Wave(ScatterGather<Tile> scans, IdleTimeout idleTimeout) {}
 
@@ -253,6 +260,8 @@ public final class MergeService {
 
         /** What it waits for, if it does not advance. */
         private volatile Supplier<Optional<TrixelException>> obstacle = Optional::empty;
+
+        private volatile Optional<Shortfall> shortfall = Optional.empty();
 
         ChunkTask(
                 JobPlan plan,
@@ -295,7 +304,7 @@ public final class MergeService {
         private void mergeInTurns(Chunk chunk, Counted counted) {
             long bytes =
                     ChunkMerge.bytesNeeded(plan.job(), chunk) + Math.min(counted.tiles(), TILES_A_WAVE) * BYTES_A_TILE;
-            Optional<Retry> next = Optional.of(new Retry(MergeTurn.FIRST, Optional.empty()));
+            Optional<Retry> next = Optional.of(new Retry(MergeTurn.FIRST, takeEarlierLack(chunk)));
             while (next.isPresent()) {
                 next.get().lack().ifPresent(lack -> awaitTile(chunk, lack));
                 MergeTurn turn = next.get().turn();
@@ -307,6 +316,17 @@ public final class MergeService {
                     }
                 });
             }
+        }
+
+        /** To merge the other tiles again would count as progress, and begin the timeout anew. */
+        private Optional<Lack> takeEarlierLack(Chunk chunk) {
+            Optional<Shortfall> earlier =
+                    shortfall.filter(failed -> failed.chunk().equals(chunk));
+            shortfall = Optional.empty();
+            return earlier.map(failed -> new Lack(
+                    Collections.min(failed.tiles()),
+                    new IdleTimeout(timeout.minus(failed.waited())),
+                    UnavailableTiles.tiles(failed.tiles(), plan.job(), timeout)));
         }
 
         private Optional<TrixelException> noMemory() {
@@ -565,6 +585,7 @@ public final class MergeService {
                 run.wave = Optional.of(new Wave(scans, idleTimeout));
                 List<Tile> lacking = scans.run(tiles);
                 if (!lacking.isEmpty()) {
+                    shortfall = Optional.of(new Shortfall(chunk, lacking, idleTimeout.waited()));
                     throw UnavailableTiles.tiles(lacking, plan.job(), timeout);
                 }
             }

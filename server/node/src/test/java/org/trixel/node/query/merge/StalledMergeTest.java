@@ -126,6 +126,35 @@ class StalledMergeTest {
     }
 
     @Test
+    void theWaitOfATryToComputeAheadCountsAgainstTheTimeoutOfItsFetch() {
+        JobRecord submitted = MAP.toBuilder().setDetached(true).build();
+        holder = (_, _) -> {};
+        assertThatThrownBy(() -> InterruptibleWaits.join(begin(submitted, Duration.ZERO, frames::add)))
+                .hasMessageContaining("trixels 128");
+        int scansWithoutWaiting = scans.getAndSet(0);
+
+        Duration timeout = Duration.ofSeconds(3);
+        holder = (_, _) -> {
+            holder = (_, _) -> {};
+            InterruptibleWaits.sleep(timeout);
+        };
+        assertThatThrownBy(() -> InterruptibleWaits.join(begin(submitted, timeout, frames::add)))
+                .hasMessageContainingAll("After waiting 3s", "trixels 128");
+
+        assertThat(scans).hasValueLessThanOrEqualTo(scansWithoutWaiting);
+    }
+
+    @Test
+    void theFetchOfASubmittedJobEndsWhenItsLostTileIsBack() {
+        holder = (_, _) -> {};
+        Future<?> merge = begin(MAP.toBuilder().setDetached(true).build(), FOR_EVER, frames::add);
+        Threads.until(() -> scans.get() > 12);
+        holder = this::answer;
+
+        assertEndsOnce(merge);
+    }
+
+    @Test
     void anEndlessScanOfASubmittedJobIsStoppedAndItsFetchHearsThatItWorks() {
         holder = (_, replies) -> {
             while (true) {
