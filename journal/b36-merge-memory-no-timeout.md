@@ -22,4 +22,5 @@ then gave no answer and no error, whatever its `--timeout`. Eight jobs that all 
 Each call of a job has one more virtual thread, and sends a frame a second. `Progress` and `FetchRequest` have a new field each, and nodes and clients must be upgraded together. Speed was not measured.
 
 **What is left.** A job that is itself demoted, or needs over half of the memory, may have to wait for the end of an endless one's turn. That is 30 s at first, and longer after each contest. It fails with a clear error if its timeout is shorter.
+An independent tester saw the same behind jobs that do end: of six joins whose tiles took over a minute, two failed with `--timeout 5s`. `StalledMergeTest` has the expected failure.
 While a job is being planned, any work on that node's cores counts as its progress.
