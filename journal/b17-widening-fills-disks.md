@@ -9,6 +9,9 @@
 **Fix.** A node that lacks a supplement and has no room fails its backfill with `DISK_FULL`. The coordinator cancels the widening, and the sweep frees what was stored. The client reports that cause, and not the
 cancellation that its next try meets. The quotas let a cancellation pass. If no holder of some slot finished its backfill, a dataset of over 64 MiB keeps its widening pending, since nobody has checked those supplements' size.
 
+An independent tester found that this let one disk that was full already refuse every widening, against the promise that writes go on unless too many are full. Such a node now says so, and counts as one that is down,
+as long as each of its slots has a holder with room. A disk that the widening itself fills still cancels it.
+
 **Tests.** `HaloWideningTest`, `RepairProgressTest`, `ReserveQuotasTest`, and `faults/test_full_disks.py`, which needs root.
 
-**Cost.** One full disk now refuses a widening for which it has anything to store, since no other node can take its share. Ingests may be refused between the disk's filling and the sweep. A node that is down during the widening finds out only later whether its supplements fit; jobs fetch them meanwhile.
+**Cost.** One disk that a widening fills refuses it, since no other node can take its share. `Backfill` has a reply of its own. Ingests may be refused between the disk's filling and the sweep. A node that is down or already full during the widening finds out only later whether its supplements fit; jobs fetch them meanwhile.

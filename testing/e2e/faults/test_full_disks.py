@@ -1,17 +1,15 @@
 """Full disks cost no more than they must, and are named as the cause."""
 
-import base64
 import json
-import os
 
 import numpy as np
 import pytest
-import yaml
 
-from harness.bare import BareClient, client, error_code, grpc, new_id
+from harness.bare import BareClient, client
 from harness.cluster import Cluster, eventually
 from harness.disks import MIB, SmallDisks
-from harness.known import load, total_of, write_globe
+from harness.known import load, submit_padded, total_of, write_globe
+from harness.mirror import Mirror
 
 RESERVE = SmallDisks.SIZE // 4
 
@@ -29,15 +27,6 @@ def await_refusals(cluster):
         eventually(lambda: submit_padded(bare, 40_000) == "DISK_FULL", "the catalog knows that it is full", pause=1)
 
 
-def submit_padded(bare, size):
-    """Returns the error's code, if there is one."""
-    text = f"# {base64.b64encode(os.urandom(size * 3 // 4)).decode()}\n{yaml.safe_dump(total_of('rain'))}"
-    try:
-        bare.clients.Submit(client.SubmitRequest(id=new_id(), text=text, timeout_millis=60_000))
-    except grpc.RpcError as error:
-        return error_code(error)
-
-
 def test_a_widening_that_does_not_fit_leaves_room_for_ingests(cluster, tmp_path):
     with SmallDisks(cluster):
         small = write_globe(tmp_path / "small.nc", 2, range(24))
@@ -50,6 +39,20 @@ def test_a_widening_that_does_not_fit_leaves_room_for_ingests(cluster, tmp_path)
         assert json.loads(widening.stdout)["error"]["code"] == "DISK_FULL"
         cluster.call("ingest", "other", small, timeout="15s").succeeded()
         eventually(lambda: cluster.segment_bytes() < before + 4 * MIB, "the widening's room is back")
+        cluster.await_full_replication()
+
+
+@pytest.mark.parametrize("cluster", [3], indirect=True)
+def test_a_widening_goes_round_a_disk_that_was_full_already(cluster, tmp_path):
+    mirror, full = Mirror(cluster, tmp_path), cluster.names()[-1]
+    near = {"near": {"dataset": "rain", "match": "radius", "km": 600, "reduce": "sum"}}
+    job = total_of("rain") | {"join": near, "compute": {"total": "sum(near.v)"}}
+    with SmallDisks(cluster, full) as disks:
+        mirror.load("rain", write_globe(tmp_path / "rain.nc", 5))
+        disks.fill(full, leave=RESERVE - 4 * MIB)
+        mirror.alter("rain", halo_km=600)
+        mirror.check(job, node=full)
+        disks.empty(full)
         cluster.await_full_replication()
 
 

@@ -1,5 +1,6 @@
 """For the tests of the bugs that are still open. Each asserts the right behaviour, and is expected to fail."""
 
+import base64
 import contextlib
 import os
 import subprocess
@@ -7,7 +8,9 @@ import time
 
 import numpy as np
 import pytest
+import yaml
 
+from .bare import client, error_code, grpc, new_id
 from .cluster import REPOSITORY, Outcome
 from .files import write_grid
 
@@ -75,6 +78,15 @@ def load(cluster, name, file, **options):
 
 def total_of(name, end="2016-01-02"):
     return {"from": name, "time": ["2016-01-01", end], "compute": {"total": f"sum({name}.v)"}}
+
+
+def submit_padded(bare, size):
+    """Returns the error's code, if there is one."""
+    text = f"# {base64.b64encode(os.urandom(size * 3 // 4)).decode()}\n{yaml.safe_dump(total_of('rain'))}"
+    try:
+        bare.clients.Submit(client.SubmitRequest(id=new_id(), text=text, timeout_millis=60_000))
+    except grpc.RpcError as error:
+        return error_code(error)
 
 
 def only_number(csv):

@@ -1,6 +1,7 @@
 package org.trixel.node.maintenance.repair;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,16 +26,17 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.AlterRequest;
+import org.trixel.protocol.v1.BackfillReply;
 import org.trixel.protocol.v1.BackfillRequest;
-import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Progress;
 
 /**
  * Serves {@code dataset alter}, which widens a dataset's halo while jobs and ingests run. It works like an online
  * schema change, in three steps: a catalog entry makes new ingests use the wider halo; every node backfills halo
- * supplements for the stored batches; and a second entry makes the halo usable by jobs. A node that misses the backfill
- * builds its supplements later by repair, and until then fetches them for each job that needs them.
+ * supplements for the stored batches; and a second entry makes the halo usable by jobs. A node that misses the backfill,
+ * or whose disk was full before it, builds its supplements later by repair, and until then fetches them for each job
+ * that needs them.
  *
  * <p>A request makes usable only the distance or time that it names. It never finishes a widening that another request
  * left pending, which may have been mistyped; and if it names less than is pending, it cancels the rest.
@@ -184,10 +186,11 @@ public final class HaloWidening {
         AtomicInteger done = new AtomicInteger();
         List<Member> members = catalog.view().federation().members();
         Set<Member> failed = ConcurrentHashMap.newKeySet();
+        Set<Member> full = ConcurrentHashMap.newKeySet();
         for (int round = 0; round < SupplementDonors.ROUNDS; round++) {
             BackfillRequest request = backfill.setRound(round).build();
             TaskGroup.forEach(members, member -> {
-                if (!failed.contains(member) && !askToBackfill(member, request)) {
+                if (!failed.contains(member) && !askToBackfill(member, request, full)) {
                     failed.add(member);
                 }
                 synchronized (done) {
@@ -196,8 +199,25 @@ public final class HaloWidening {
                             .build());
                 }
             });
+            checkNotTooManyFull(dataset, failed, full);
         }
         checkEverySlotBackfilled(dataset, failed);
+    }
+
+    /** A disk that was full already counts as a node that is down, as long as its slots have a holder with room. */
+    private void checkNotTooManyFull(Dataset dataset, Set<Member> failed, Set<Member> full) {
+        TileMap map = catalog.view().tileMap();
+        for (int slot = 0; slot < TileMap.SLOTS; slot++) {
+            List<Member> holders = map.holdersOfSlot(slot);
+            if (!Collections.disjoint(holders, full) && failed.containsAll(holders)) {
+                throw new TrixelException(
+                        ErrorCode.DISK_FULL,
+                        "The wider halo of '%s' does not fit, since the disks of %s are full. The widening is cancelled."
+                                + " Free or add space.",
+                        dataset.name(),
+                        holders.stream().filter(full::contains).toList());
+            }
+        }
     }
 
     /** Only a holder can find out whether a tile's supplements are too large, which those of a small dataset are not. */
@@ -218,9 +238,13 @@ public final class HaloWidening {
         }
     }
 
-    private boolean askToBackfill(Member member, BackfillRequest request) {
+    /** @param full gains the member if its disk was full already */
+    private boolean askToBackfill(Member member, BackfillRequest request, Set<Member> full) {
         try {
-            network.call(member, PeersGrpc.getBackfillMethod(), request);
+            if (network.call(member, PeersGrpc.getBackfillMethod(), request).getWasFull()) {
+                full.add(member);
+                return false;
+            }
             return true;
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.LIMIT_EXCEEDED
@@ -238,17 +262,18 @@ public final class HaloWidening {
     }
 
     /** Serves {@code Backfill}: this node's part in one round of a widening that any node coordinates. */
-    public void backfill(BackfillRequest request, Consumer<Empty> replies) {
+    public void backfill(BackfillRequest request, Consumer<BackfillReply> replies) {
         if (request.getRound() == 0) {
             catalog.sync(CATALOG_TIMEOUT);
         }
         IdleTimeout silence = new IdleTimeout(PROGRESS_PERIOD);
-        repairService.backfill(request.getDataset(), ModelWire.decode(request.getHalo()), request.getRound(), () -> {
-            if (silence.isOver()) {
-                replies.accept(Empty.getDefaultInstance());
-                silence.progressed();
-            }
-        });
-        replies.accept(Empty.getDefaultInstance());
+        boolean hadRoom = repairService.backfill(
+                request.getDataset(), ModelWire.decode(request.getHalo()), request.getRound(), () -> {
+                    if (silence.isOver()) {
+                        replies.accept(BackfillReply.getDefaultInstance());
+                        silence.progressed();
+                    }
+                });
+        replies.accept(BackfillReply.newBuilder().setWasFull(!hadRoom).build());
     }
 }

@@ -116,23 +116,33 @@ public final class RepairService implements AutoCloseable {
     /**
      * Stores one round's supplements for a halo that is being widened, as far as their cells are available now. Stops
      * if the widening or the call is cancelled, and fails with {@link ErrorCode#LIMIT_EXCEEDED} if a supplement is too
-     * large to be gathered at all.
+     * large to be gathered at all, or with {@link ErrorCode#DISK_FULL} if they fill the disk.
      *
      * @param onProgress is run at each step, and while this waits for its turn
+     * @return false if it stored none, since the disk was full before the widening
      */
-    public void backfill(String name, Halo halo, int round, Runnable onProgress) {
+    public boolean backfill(String name, Halo halo, int round, Runnable onProgress) {
         Dataset widened = catalog.view()
                 .dataset(name)
                 .orElseThrow(
                         () -> new TrixelException(ErrorCode.UNKNOWN_DATASET, "Dataset '%s' has been dropped.", name));
-        backfills.run(
-                widened,
-                halo,
-                () -> {
-                    onProgress.run();
-                    return pieceFetcher.isWanted(widened.id(), halo);
-                },
-                supplements -> store(supplements, round, name, halo));
+        boolean wasFull = round == 0 && !pieces.hasRoom();
+        try {
+            backfills.run(
+                    widened,
+                    halo,
+                    () -> {
+                        onProgress.run();
+                        return pieceFetcher.isWanted(widened.id(), halo);
+                    },
+                    supplements -> store(supplements, round, name, halo));
+            return true;
+        } catch (TrixelException e) {
+            if (wasFull && e.code() == ErrorCode.DISK_FULL) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     private void store(List<ExpectedPiece> supplements, int round, String name, Halo halo) {

@@ -33,6 +33,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RepairRateLimiter;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.AlterRequest;
+import org.trixel.protocol.v1.BackfillReply;
 import org.trixel.protocol.v1.BackfillRequest;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
@@ -46,13 +47,20 @@ class HaloWideningTest implements PeerNetwork {
 
     private final List<Halo> backfilled = new ArrayList<>();
 
+    /** The nodes that answer. */
+    private Map<Member, Boolean> wereFull = Map.of();
+
     private Runnable duringNextBackfill = () -> {};
     private RacedCatalog catalog;
     private HaloWidening widening;
 
     @BeforeEach
-    @SuppressWarnings("NullAway") // This test stands in for the nodes that backfill, so no RepairService is called.
     void start(@TempDir Path folder) {
+        start(folder, federation);
+    }
+
+    @SuppressWarnings("NullAway") // This test stands in for the nodes that backfill, so no RepairService is called.
+    private void start(Path folder, Federation federation) {
         catalog = new RacedCatalog(folder, federation);
         Schema schema = new Schema(
                 new Geometry.Swath(),
@@ -210,6 +218,21 @@ class HaloWideningTest implements PeerNetwork {
         assertHalos(Halo.DEFAULT, Halo.DEFAULT);
     }
 
+    @Test
+    void aDiskThatWasFullAlreadyStopsAWideningOnlyIfNoOtherHolderHasRoom(@TempDir Path folder) {
+        Member other = new Member("a2", "a", "a2", 3, 4);
+        catalog.close();
+        start(folder, new Federation(List.of(self(), other), Tiling.DEFAULT));
+
+        wereFull = Map.of(self(), false, other, true);
+        widen(kilometres(5));
+        assertHalos(haloOf(5), haloOf(5));
+
+        wereFull = Map.of(other, true);
+        assertThatThrownBy(() -> widen(kilometres(500))).hasMessageContaining("the disks of [a2] are full");
+        assertHalos(haloOf(5), haloOf(5));
+    }
+
     private static AlterRequest.Builder kilometres(long kilometres) {
         return AlterRequest.newBuilder().setHaloMillimetres(kilometres * KM);
     }
@@ -244,9 +267,18 @@ class HaloWideningTest implements PeerNetwork {
         return new Member("a1", "a", "a1", 1, 2);
     }
 
-    /** The node then builds its halo supplements later. */
+    /** A node that is down builds its halo supplements later. */
     @Override
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        Boolean wasFull = wereFull.get(to);
+        if (wasFull != null) {
+            replies.accept(method.parseResponse(BackfillReply.newBuilder()
+                    .setWasFull(wasFull)
+                    .build()
+                    .toByteString()
+                    .newInput()));
+            return;
+        }
         backfilled.add(ModelWire.decode(((BackfillRequest) request).getHalo()));
         Runnable rival = duringNextBackfill;
         duringNextBackfill = () -> {};
