@@ -9,6 +9,6 @@
 **Fix.** Jobs of 4 KiB or more share a quota of 1/16 of the reserve as soon as any voter is full. Ordinary jobs and ingests stay outside it: to refuse them everywhere for one full disk would cost
 more than the one vote that it saves. They take about 1 KiB each, and jobs give that back as they expire.
 
-**Tests.** `ReserveQuotasTest`, and `faults/test_full_disks.py`, which needs root.
+**Tests.** `ReserveQuotasTest`, and `faults/test_full_disks.py`, which needs root. `known/test_used_up_reserve.py` shows what is left.
 
 **Cost.** While one voter is full, long jobs beyond 64 MiB in all are refused with `DISK_FULL`. The state machine decides otherwise than before, so all nodes must be upgraded together, and not while a voter is full.

@@ -12,7 +12,7 @@
 - A supplement takes its source's patches whole where slices would be larger than the source. A halo may have cells too many. So it is hardly larger than the pieces that it draws on, as the limits on compaction assumed.
 - A supplement that is over 64 MiB all the same is not stored, and does not count as missing. Jobs fetch it, within their own memory.
 
-**Tests.** `hostile/test_cutting_down.py` commits such a piece after a split. `PieceSplitterPropertiesTest` compares uncut pieces with cut ones. `SupplementMemoryTest`, `RepairProgressTest`.
+**Tests.** `hostile/test_cutting_down.py` commits such a piece after a split. `PieceSplitterPropertiesTest` compares uncut pieces with cut ones. `SupplementMemoryTest`, `RepairProgressTest`. `known/test_uncut_pieces.py` shows what is left.
 
 **Cost.** Pieces have a second magic, which older nodes take for corruption. An uncut piece is slower to scan (not measured), and its batch is not compacted. A supplement that is not stored is fetched by every job, and needs that
 much of the job's memory. A neighbour still cannot take over 32 MiB of halo from one uncut piece: a widening or an exchange that would is refused.

@@ -9,11 +9,12 @@ from . import pieces
 from .bare import client, new_id, tile_map
 from .cluster import PATIENCE_SECONDS
 from .files import write_grid
-from .pieces import BUCKET, HOME, HOUR, PERIOD, TIMEOUT_MILLIS
-from .streams import describe
+from .pieces import BUCKET, HOME, HOUR, PERIOD, T0, TIMEOUT_MILLIS
+from .streams import describe, grid_source, slab
 
 DAY = ["2016-01-01", "2016-01-02"]
 RAIN = {"from": "rain", "time": DAY}
+LEVELS, STEPS = 240, 32
 SMALL_BOX = {"south": 10, "north": 20, "west": 10, "east": 30}
 BY_REGIONS = RAIN | {"region": SMALL_BOX, "group": {"regions": "any.geojson"}, "compute": {"n": "count(rain.v)"}}
 
@@ -62,6 +63,26 @@ def create(bare, name, rows, columns, spacing, halo_hours=1, levels=()):
     longitudes = range(20_000_000, 20_000_000 + columns * spacing, spacing)
     pieces.create_grid(bare, name, latitudes, longitudes, [{"name": "v", "dimensions": dimensions}], halo)
     return describe(bare, name)
+
+
+def create_dense(bare, name):
+    latitudes = [degrees * 10**6 + 100 * row for degrees in (10, 12) for row in range(16)]
+    variable = {"name": "v", "dimensions": [{"name": "level", "values": range(LEVELS)}]}
+    pieces.create_grid(bare, name, latitudes, range(20_000_000, 20_006_400, 100), [variable])
+    return describe(bare, name)
+
+
+def stage_dense(stream, dataset, bucket, seed):
+    """Half of the rows are constant, and half have a short period, so together they compress a hundredfold.
+
+    The leaf that gets only the second half takes it for noise.
+    """
+    random = np.random.default_rng(seed)
+
+    def step():
+        return slab(*(np.r_[np.ones(1024), np.resize(1 + random.random(61), 1024)] for _ in range(LEVELS)))
+
+    stream.stage(grid_source(dataset, T0 + bucket * BUCKET + np.arange(STEPS)), *(step() for _ in range(STEPS)))
 
 
 def split_request(bucket, levels=0, parts=1):

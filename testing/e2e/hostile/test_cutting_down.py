@@ -2,19 +2,17 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import numpy as np
 import pytest
 import xarray as xr
 
 from harness.bare import BareClient, error_code, grpc, refusal, tile_map
 from harness.cluster import Cluster, eventually
-from harness.costly import create, split_request
+from harness.costly import STEPS, create, create_dense, split_request, stage_dense
 from harness.mirror import Mirror
-from harness.pieces import BUCKET, PERIOD, T0, TIMEOUT_MILLIS, create_grid
-from harness.streams import Request, Stream, describe, grid_source, slab
+from harness.pieces import BUCKET, PERIOD, TIMEOUT_MILLIS
+from harness.streams import Request, Stream, grid_source, slab
 
 SIDE = 700
-LEVELS, STEPS = 240, 32
 SLAB_CELLS = 200_000
 
 
@@ -59,10 +57,7 @@ def dense(tmp_path_factory, seed):
     folder = tmp_path_factory.mktemp("dense")
     shape = {"sites": 1, "nodes_per_site": 1}
     with Cluster(folder / "cluster", **shape, heap="8g") as cluster, BareClient(cluster) as bare:
-        latitudes = [degrees * 10**6 + 100 * row for degrees in (10, 12) for row in range(16)]
-        variable = {"name": "v", "dimensions": [{"name": "level", "values": range(LEVELS)}]}
-        create_grid(bare, "dense", latitudes, range(20_000_000, 20_006_400, 100), [variable])
-        dataset = describe(bare, "dense")
+        dataset = create_dense(bare, "dense")
         for bucket in (0, 5, 7):
             with Stream(bare, dataset) as stream:
                 stage_dense(stream, dataset, bucket, seed)
@@ -78,19 +73,6 @@ def dense(tmp_path_factory, seed):
     with Cluster(folder / "cluster", **shape, heap="1g") as cluster:
         yield Mirror(cluster, folder), refused.value
         assert all(map(cluster.is_running, cluster.names())) and cluster.times_logged("OutOfMemoryError") == 0
-
-
-def stage_dense(stream, dataset, bucket, seed):
-    """Half of the rows are constant, and half have a short period, so together they compress a hundredfold.
-
-    The leaf that gets only the second half takes it for noise.
-    """
-    random = np.random.default_rng(seed)
-
-    def step():
-        return slab(*(np.r_[np.ones(1024), np.resize(1 + random.random(61), 1024)] for _ in range(LEVELS)))
-
-    stream.stage(grid_source(dataset, T0 + bucket * BUCKET + np.arange(STEPS)), *(step() for _ in range(STEPS)))
 
 
 def test_a_piece_too_large_once_cut_cancels_its_split_and_is_refused_after_one(dense):
