@@ -114,6 +114,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | page | bug |
 |---|---|
 | [b01-restored-disk-votes](b01-restored-disk-votes.md) | A restored disk voted, and an acknowledged ingest was lost. |
+| [b01a-frozen-leader](b01a-frozen-leader.md) | A frozen leader could count an acknowledgement that a restored voter had forgotten. |
 | [b02-restored-first-node](b02-restored-first-node.md) | A restored first node led a catalog of its own. |
 | [b03-lost-majority](b03-lost-majority.md) | With one machine lost earlier, the promised loss ended the catalog, and `status` did not warn of it. |
 | [b03a-long-poll-across-a-recovery](b03a-long-poll-across-a-recovery.md) | A returning voter stopped for good after a recovery. |
@@ -149,6 +150,8 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b28-any-user-erases-history](b28-any-user-erases-history.md) | Any user could erase old versions, drop datasets and remove nodes. |
 | [b29-any-user-uses-up-splits](b29-any-user-uses-up-splits.md) | Any user could use up all splits, for good. |
 | [b30-removed-node-keeps-raft](b30-removed-node-keeps-raft.md) | A removed node's certificate could write to the catalog, or delete its logs. |
+| [b30a-false-catalog-spread](b30a-false-catalog-spread.md) | A node that a removed one had misled passed the lie on, and stopped the others. |
+| [catalog-corners](catalog-corners.md) | An empty log's vote was ignored, a wiped founder was not found, and a removed node got a seat. |
 | [b31-keys-of-jobs-kept](b31-keys-of-jobs-kept.md) | The keys of every job's regions were kept. |
 | [b32-unknown-fields-kept](b32-unknown-fields-kept.md) | An ingest stream kept its unknown fields. |
 | [padded-slabs-kept](padded-slabs-kept.md) | A small ingest stream held more than it had reserved. |

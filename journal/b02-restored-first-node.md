@@ -17,6 +17,11 @@ ingest, gave its version to another, and said `fully_replicated`.
 **What no fix can cover.** If the whole machine, its configuration included, is restored from before any other node joined, and no other node can reach it, then all that it can see is what a lone node
 sees after a reboot, which must work. It leads alone until the first call, and what is written through it meanwhile stays on its disk alone. The current `node.yaml`, or an empty `dir`, prevents that.
 
+Take two runs. In the first, a lone node reboots at some moment, and nobody ever joins. In the second, its machine is backed up at that moment, others join and take writes, they are cut off, and the backup is started.
+The node's disk, configuration and memory are the same in both, and no message arrives in either. Its clock shows no more than a longer reboot would. So whatever it does in one run, it does in the other. In the first it must lead
+within some time, or a federation of one could not survive a reboot. So it leads in the second, where the cut may outlast any wait. Only something that the backup does not cover could tell them apart: a counter in
+hardware, an outside service, or an operator's word at every reboot. The same holds for a group of voters that is restored together.
+
 **Tests.** `faults/test_restored_disks.py`: restored files, a restored machine, and the fork that is found later. `known/test_restored_machine.py` shows what is left.
 
 **What it cost.** A lone node starts 6 s later after a reboot. The leader makes a call a second to each silent voter.

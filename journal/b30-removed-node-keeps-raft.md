@@ -23,11 +23,11 @@ nothing, which it passed on, and which stopped a healthy voter. And a call that 
 So peers now say who has left (`RemovalReports`). A node that has not caught up since its start waits for all of a round's answers, and drops those of any node that one of them
 names. It refuses that node's calls, and does not start Ratis until its replica has the removal. `RecheckedCall` checks each request as it arrives, and that a node gives only its own name with its address.
 
-**What remains.** A node that reaches no peer that knows of the removal still trusts the removed node. Nothing on its disk says otherwise, and to wait for a majority would rule out
+**What remains.** [The lie no longer spreads](b30a-false-catalog-spread.md). But a node that reaches no peer that knows of the removal still trusts the removed node. Nothing on its disk says otherwise, and to wait for a majority would rule out
 `recover`. A removed node can also name all others as having left, which keeps such a node out for as long as it goes on. Clients cannot know of removals. All that needs certificates that can be revoked.
 Present members are trusted, as Raft requires, and so is a certificate that has yet to join, since it may join at any time.
 
-**Tests.** `CallerGuardTest`, `RemovalReportsTest`, `AuthInterceptorTest`, `known/test_removed_node.py`. The catalog's tests now give each node a certificate of its own.
+**Tests.** `CallerGuardTest`, `RemovalReportsTest`, `AuthInterceptorTest`, `faults/test_removed_node.py`. The catalog's tests now give each node a certificate of its own.
 
 **Cost.** A voter that missed a node's joining may turn it away for 2 s after the previous leader's last message. `Description` has a new field. A starting node turns its peers' calls away
 until it has asked them once. Beside a frozen peer each of its rounds takes a second, and if only one other answers, it discards five rounds.

@@ -10,7 +10,7 @@ Only the first voter founds, and only if all first voters answer and none knows 
 | The first voter | a first voter is down, cut off or departed; or silent spares could hold a majority | waits | the same |
 | The first voter | any node that it asks has a founding | joins it | the same, and drops its permit |
 | All first voters, with a current `node.yaml` | later nodes are down or cut off | wait | the same |
-| All first voters, with a `node.yaml` from before a join | later nodes, in any state, since nobody asks them | **founded again** | stops |
+| All first voters, with a `node.yaml` from before a join | later nodes, in any state, since nobody asks them | **founded again** | stops, unless [one of them calls](catalog-corners.md) |
 | All first voters, and nobody ever joined | | founded again, with versions from 1 | stops |
 
 With one founder, "all first voters" is one disk. Nothing on that disk can tell the last two rows from a first start.

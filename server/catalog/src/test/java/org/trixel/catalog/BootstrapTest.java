@@ -1,10 +1,15 @@
 package org.trixel.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.catalog.TestFederation.await;
 import static org.trixel.catalog.TestFederation.each;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +71,64 @@ class BootstrapTest {
             nodes.permit("a1").issue();
             nodes.start("a1");
             assertThat(nodes.permit("a1").file()).doesNotExist();
+        }
+    }
+
+    @Test
+    void aWipedFounderWithAnOldConfigurationIsFoundByLaterNodes() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1)) {
+            nodes.found();
+            each(List.of("b1", "c1"), nodes::join);
+            await("all three vote", () -> nodes.voters("b1").size() == 3);
+            nodes.ingest("b1", 0);
+            nodes.stop("a1");
+            nodes.wipe("a1");
+            nodes.catalog("b1").sync(TestFederation.TIMEOUT);
+
+            TestNode founder = nodes.start("a1");
+
+            await("it is ready or has stopped", () -> founder.catalog.isReady() || founder.fatal.isDone());
+            assertThat(founder.fatal).isNotDone();
+            assertThat(nodes.ingest("a1", 1)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void aFirstVoterThatNeverGotAnEntryHelpsToElect() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            int port = nodes.federation.member("a3").raftPort();
+            try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                each(nodes.names(), nodes::start);
+                await(
+                        "it is founded",
+                        () -> !nodes.describe("a1").getBootstrapId().isEmpty());
+                nodes.stop("a3");
+            }
+            nodes.awaitReady(List.of("a1", "a2"));
+            nodes.catalog("a1").create(UUID.randomUUID(), Samples.RAIN, TestFederation.TIMEOUT);
+            nodes.ingest("a1", 0);
+            String leader = nodes.leaderKnownTo("a1");
+            String survivor = nodes.allBut(leader, "a3").getFirst();
+            nodes.stop(leader);
+
+            nodes.start("a3");
+
+            assertThat(nodes.ingest(survivor, 1)).isEqualTo(2);
+        }
+    }
+
+    /** It cannot tell that from a first start without a permit, which must end with an error. */
+    @Test
+    void aWipedFounderWithAnOldConfigurationShouldWaitForLaterNodesThatAreDown() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1)) {
+            nodes.found();
+            nodes.join("b1");
+            each(List.of("a1", "b1"), nodes::stop);
+            nodes.wipe("a1");
+
+            String error = String.valueOf(nodes.start("a1").awaitFatal().getMessage());
+
+            KnownIssue.breaks("it waits", !error.contains("give it the current one"));
         }
     }
 }

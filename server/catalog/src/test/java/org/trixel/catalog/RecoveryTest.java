@@ -313,6 +313,49 @@ class RecoveryTest {
         }
     }
 
+    /** The removed node would stand in for a lost voter, and stop as soon as it had the kept log. */
+    @Test
+    void aNodeWhoseRemovalIsInTheKeptLogAloneGetsNoSeat() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            nodes.found();
+            nodes.join("d1");
+            String leader = nodes.leaderKnownTo("a1");
+            nodes.drain(leader, "d1");
+            List<String> lost = nodes.allBut(leader);
+            List<RatisHook> hooks = refuseEntries(nodes, lost);
+            assertThatThrownBy(() -> nodes.remove(leader, "d1", Duration.ofSeconds(2)))
+                    .isInstanceOf(TrixelException.class);
+            each(lost, nodes::stop);
+            hooks.forEach(RatisHook::close);
+
+            assertThat(recover(nodes, leader, lost).getVotersList()).containsExactly(leader);
+            assertThat(nodes.catalog(leader).view().federation().hasLeft("d1")).isTrue();
+        }
+    }
+
+    /** Its replica has the first recovery's founding entry, and cannot take that back. */
+    @Test
+    void aNodeThatSawOneRecoveryAndMissedASecondShouldJoinIfItHasNoVersionOfItsOwn() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            each(List.of("a2", "a3"), nodes::stop);
+            recover(nodes, "a1", List.of("a2", "a3"));
+            nodes.stop("a1");
+            nodes.start("a2");
+            recover(nodes, "a2", List.of("a1", "a3"));
+            String second = bootstrapOf(nodes, "a2");
+
+            TestNode node = nodes.start("a1");
+
+            await(
+                    "it has joined or stopped",
+                    () -> node.fatal.isDone()
+                            || (node.catalog.isReady()
+                                    && bootstrapOf(nodes, "a1").equals(second)));
+            KnownIssue.breaks("it joins without an empty folder", !node.fatal.isDone());
+        }
+    }
+
     private static RecoverReply recover(TestFederation nodes, String through) {
         return recover(nodes, through, List.of());
     }

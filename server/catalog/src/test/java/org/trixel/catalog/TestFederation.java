@@ -45,6 +45,7 @@ import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.IdentityRecord;
+import org.trixel.catalog.v1.ProofSet;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -219,6 +220,20 @@ final class TestFederation implements AutoCloseable {
         catalog.members()
                 .updateMembers(
                         List.of(catalog.view().federation().member(name)), _ -> new MemberSettings(1, true), TIMEOUT);
+    }
+
+    /** Of a node that is drained. */
+    void remove(String through, String name, Duration timeout) {
+        RatisCatalog catalog = catalog(through);
+        ProofSet.Builder proofs =
+                ProofSet.newBuilder().setLogIndex(catalog.view().index());
+        for (Member member : federation.members()) {
+            proofs.addProofsBuilder()
+                    .getSignatureBuilder()
+                    .setNode(member.name())
+                    .setDisk(catalog.view().diskOf(member).orElseThrow());
+        }
+        catalog.members().leave(List.of(catalog.view().federation().member(name)), proofs.build(), timeout);
     }
 
     VoterSeat seat(String name) {

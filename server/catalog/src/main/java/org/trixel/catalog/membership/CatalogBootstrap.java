@@ -3,6 +3,7 @@ package org.trixel.catalog.membership;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -10,8 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
+import org.trixel.catalog.peer.Hearsay;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.v1.Bootstrap;
@@ -19,6 +22,7 @@ import org.trixel.catalog.v1.Description;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
  * Cluster bootstrap and discovery: finds the catalog that this node belongs to, or creates the federation's first.
@@ -35,6 +39,10 @@ import org.trixel.model.federation.Member;
  * <p>The bootstrap record is synced to disk before any peer hears of it, so a crash half way loses nothing.
  */
 final class CatalogBootstrap {
+    /** For nodes that joined later, and have the catalog now. Their leader calls the initial voters every second. */
+    private static final Duration TIME_TO_BE_CALLED = Duration.ofSeconds(10);
+
+    private final IdleTimeout timeToBeCalled = new IdleTimeout(TIME_TO_BE_CALLED);
     private final CatalogNodeContext node;
     private final BootstrapPermit permit;
     private final List<Member> voters;
@@ -47,7 +55,10 @@ final class CatalogBootstrap {
 
     /** The peers to ask about the bootstrap, and about what they remember of this node's disk. */
     List<Member> whomToAsk(CatalogPeerClient peers) {
-        return node.identity().bootstrap().isEmpty() && mayBootstrap() ? eligibleBut(Set.of()) : peers.contacts();
+        return node.identity().bootstrap().isEmpty() && mayBootstrap()
+                ? Stream.concat(eligibleBut(Set.of()).stream(), node.unknownCallers().stream())
+                        .toList()
+                : peers.contacts();
     }
 
     /** Whether this node can do nothing until a peer {@link #hasNews has news}. */
@@ -70,12 +81,14 @@ final class CatalogBootstrap {
             checkSameBootstrap(Maps.filterKeys(answers, node.voters()::contains).values());
             return true;
         }
-        Optional<Bootstrap> known = answers.values().stream()
-                .filter(answer -> !answer.getBootstrapId().isEmpty())
-                .map(Description::getBootstrap)
+        Optional<Hearsay> known = answers.entrySet().stream()
+                .filter(answer -> !answer.getValue().getBootstrapId().isEmpty())
+                .map(answer -> Hearsay.from(
+                        answer.getKey(), answer.getValue(), answer.getValue().getBootstrap()))
                 .findFirst();
-        known.ifPresent(this::checkFederation);
-        Optional<Bootstrap> bootstrap = known.isPresent() ? known : bootstrapIfSafe(answers);
+        known.map(Hearsay::bootstrap).ifPresent(this::checkFederation);
+        Optional<Hearsay> bootstrap =
+                known.isPresent() ? known : bootstrapIfSafe(answers).map(Hearsay::firstHand);
         if (bootstrap.isPresent()) {
             permit.revoke();
             node.identity().join(bootstrap.get());
@@ -111,6 +124,9 @@ final class CatalogBootstrap {
             return Optional.empty();
         }
         if (InitialVoters.couldBeMajority(node.seedMembers().initialMembers(), eligibleBut(allAnswers.keySet()))) {
+            return Optional.empty();
+        }
+        if (!permit.isValid() && !timeToBeCalled.isOver()) {
             return Optional.empty();
         }
         checkNeverBootstrapped(allAnswers.values());

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -13,6 +14,7 @@ import org.trixel.catalog.peer.CatalogLineage;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.CommandWriter;
+import org.trixel.catalog.peer.Hearsay;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.SurvivingLogs;
@@ -26,6 +28,7 @@ import org.trixel.catalog.v1.Standing;
 import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.v1.RecoverReply;
@@ -72,13 +75,14 @@ public final class RecoveryCoordinator {
         boolean works = takesWrites(health.stretch(PROBE_TIMEOUT));
         Bootstrap own = node.recovery()
                 .successor()
+                .map(Hearsay::bootstrap)
                 .or(node.identity()::bootstrap)
                 .orElseThrow(() -> unfinished("node " + node.self() + " has found no disk that belongs to a catalog"));
         if (!own.getRecovery().getRequest().equals(request.getId())) {
             if (works) {
                 throw hasLeaderError();
             }
-            node.recovery().hearOf(found(own, request));
+            node.recovery().hearOf(Hearsay.firstHand(found(own, request)));
         }
         if (!takesWrites(Duration.ofMillis(request.getTimeoutMillis()))) {
             throw unfinished("the new voters have elected no leader in time");
@@ -97,11 +101,16 @@ public final class RecoveryCoordinator {
 
     /**
      * Nodes without a leader keep asking their peers, and so hear of a recovery. A leader must ask too: the voters that
-     * were named as lost may have been a majority, and only cut off. To be called in a loop.
+     * were named as lost may have been a majority, and only cut off. And a learner calls back a leader that has called it,
+     * in case that it follows a false catalog. To be called in a loop.
      */
     public void watchForSuccessor() throws InterruptedException {
         if (node.voter().filter(RaftVoter::leads).isPresent()) {
             peers.describe(peers.contacts());
+        }
+        Optional<Member> caller = node.takeLeadingCaller();
+        if (caller.isPresent() && !node.removals().doubt(caller.get().name())) {
+            peers.describe(List.of(caller.get()));
         }
         Thread.sleep(WATCH_PAUSE);
     }
@@ -120,6 +129,10 @@ public final class RecoveryCoordinator {
                             + " them, if need be with empty disks, or name those that are gone for good after --lost.",
                     String.join(" ", silent));
         }
+        if (mostAdvanced(answers.values()).getLeaversList().contains(node.self().name())) {
+            // Whoever has that removal would refuse this node's recovery.
+            throw unfinished("node " + node.self() + " is being removed, so another node must do it");
+        }
 
         long number = 1
                 + answers.values().stream()
@@ -137,7 +150,7 @@ public final class RecoveryCoordinator {
 
         LogEnd kept = mostAdvanced(fenced.values());
         List<VoterSeat> seats = RecoveredSeats.choose(
-                node.federation(),
+                membersAfter(kept),
                 node.replica().view().seatPlan(),
                 Maps.transformValues(
                         Maps.filterValues(fenced, Standing::hasBootstrap),
@@ -157,6 +170,17 @@ public final class RecoveryCoordinator {
                         .setKeptTerm(kept.getTerm())
                         .setKeptIndex(kept.getIndex()))
                 .build();
+    }
+
+    /** A node stops as it applies its own removal, so it must get no seat. */
+    private Federation membersAfter(LogEnd kept) {
+        Federation federation = node.federation();
+        for (Member member : federation.members()) {
+            if (kept.getLeaversList().contains(member.name())) {
+                federation = federation.without(member);
+            }
+        }
+        return federation;
     }
 
     /** Voters on busy machines take a while to give up a leader that has just lost its majority. */

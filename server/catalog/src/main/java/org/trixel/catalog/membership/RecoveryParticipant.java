@@ -8,6 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogLineage;
 import org.trixel.catalog.peer.CatalogNodeContext;
+import org.trixel.catalog.peer.Hearsay;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.SurvivingLogs;
 import org.trixel.catalog.v1.Bootstrap;
@@ -46,7 +47,10 @@ final class RecoveryParticipant {
 
     /** Does what is due, and returns whether the node may take part in its catalog now. */
     boolean step() throws IOException {
-        Optional<Bootstrap> successor = node.recovery().successor();
+        if (node.recovery().takeExposure()) {
+            disown();
+        }
+        Optional<Hearsay> successor = node.recovery().successor();
         if (successor.isPresent()) {
             adopt(successor.get());
         }
@@ -73,7 +77,23 @@ final class RecoveryParticipant {
         return standing.setApplied(node.replica().index()).setEnd(logs.end()).build();
     }
 
-    private void adopt(Bootstrap recovered) throws IOException {
+    /** A state may have writes that were acknowledged, so only a node without one starts afresh by itself. */
+    private void disown() {
+        if (node.replica().index() >= 0) {
+            throw new TrixelException(
+                    ErrorCode.IO_FAILURE,
+                    "Node %s has taken its catalog from a node that had been removed from the federation. Destroy that"
+                            + " node's key. To join again, move this node's data folder away and start it again.",
+                    node.self());
+        }
+        LOG.warn("{} forgets the catalog of which a removed node had told it. Destroy that node's key.", node.self());
+        giveUpSeat.run();
+        node.identity().forgetBootstrap();
+        hold = new IdleTimeout(Duration.ZERO);
+    }
+
+    private void adopt(Hearsay hearsay) throws IOException {
+        Bootstrap recovered = hearsay.bootstrap();
         VoterSeat seat = node.identity().seat();
         if (!recovered.getSeatsList().contains(seat.id()) || logs.hasLog(seat)) {
             giveUpSeat.run();
@@ -83,7 +103,7 @@ final class RecoveryParticipant {
                 "The catalog was recovered with its log up to entry {}. {} joins it.",
                 recovered.getRecovery().getKeptIndex(),
                 node.self());
-        node.identity().join(recovered);
+        node.identity().join(hearsay);
         if (recovered.getRecovery().getNumber() >= node.identity().fencedBy()) {
             hold = new IdleTimeout(Duration.ZERO);
         }

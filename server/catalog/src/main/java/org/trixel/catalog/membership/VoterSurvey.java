@@ -18,7 +18,8 @@ import org.trixel.catalog.v1.VoterState;
  * Works out, from what the voters say of their logs, the most that an unproven disk may have forgotten. Whatever it
  * promised matters only if a quorum promised the same. The longest log among the answers has all of that if the proven
  * disks that answer meet every quorum. It also has if every seat answers, since fewer than a quorum are ever lost or
- * rolled back. Otherwise the silent seats may have what nobody else has, and must be waited for. The argument is in
+ * rolled back. Otherwise the silent seats may have what nobody else has, and must be waited for. One of them may
+ * also still lead, so they are waited for until a leader answers, too. The argument is in
  * journal/b01-restored-disk-votes.md. It only computes.
  *
  * @param answers by node, the asker's own included; all from the same bootstrap
@@ -67,19 +68,42 @@ record VoterSurvey(Map<String, Description> answers) {
         long term = answers.values().stream()
                 .mapToLong(answer -> stateOf(answer).getTerm())
                 .reduce(0, Math::max);
+        if (!hasLeaderIn(term)) {
+            awaited.addAll(mayLeadUnseen(log.getSeatsList()));
+            awaited.addAll(mayLeadUnseen(log.getFormerSeatsList()));
+        }
+        if (!awaited.isEmpty()) {
+            return new Awaited(awaited);
+        }
         return new Floor(
                 log.toBuilder().setTerm(term).build(),
                 isWitnessed(log.getSeatsList()) && isWitnessed(log.getFormerSeatsList()));
     }
 
     private List<String> awaitedAmong(List<String> seats) {
-        return isWitnessed(seats)
-                ? List.of()
-                : seats.stream()
-                        .map(VoterSeat::parse)
-                        .filter(seat -> standingOf(seat) == Testimony.Standing.UNKNOWN)
-                        .map(VoterSeat::node)
-                        .toList();
+        return isWitnessed(seats) ? List.of() : silentAmong(seats);
+    }
+
+    /**
+     * A frozen leader may have the asker's acknowledgement of an entry that nobody else has yet, and complete a quorum
+     * for it once it goes on. Of four seats, two quorums share a second one, which will remember.
+     */
+    private List<String> mayLeadUnseen(List<String> seats) {
+        return seats.size() <= 4 ? List.of() : silentAmong(seats);
+    }
+
+    private boolean hasLeaderIn(long term) {
+        return answers.entrySet().stream()
+                .anyMatch(answer -> answer.getValue().getLeader().equals(answer.getKey())
+                        && stateOf(answer.getValue()).getTerm() == term);
+    }
+
+    private List<String> silentAmong(List<String> seats) {
+        return seats.stream()
+                .map(VoterSeat::parse)
+                .filter(seat -> standingOf(seat) == Testimony.Standing.UNKNOWN)
+                .map(VoterSeat::node)
+                .toList();
     }
 
     /** Whether every quorum has a proven disk that has answered. */

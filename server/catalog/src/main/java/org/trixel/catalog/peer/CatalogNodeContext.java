@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.raft.RaftVoter;
@@ -34,6 +35,7 @@ public final class CatalogNodeContext {
     private static final int MAX_UNKNOWN_CALLERS = 16;
 
     private final Queue<Member> callers = EvictingQueue.create(MAX_UNKNOWN_CALLERS);
+    private final AtomicReference<@Nullable Member> leadingCaller = new AtomicReference<>();
     private final SeedMembers seedMembers;
     private final Member self;
     private final NodeIdentity identity;
@@ -90,7 +92,7 @@ public final class CatalogNodeContext {
         }
     }
 
-    synchronized List<Member> unknownCallers() {
+    public synchronized List<Member> unknownCallers() {
         return callers.stream().filter(this::isUnknown).toList();
     }
 
@@ -110,7 +112,16 @@ public final class CatalogNodeContext {
                 .filter(leader -> federation().find(leader.name()).isEmpty());
     }
 
+    /** The last node to call as a leader since this was last asked, unless Raft has it as this node's leader. */
+    public Optional<Member> takeLeadingCaller() {
+        return Optional.ofNullable(leadingCaller.getAndSet(null))
+                .filter(caller -> !caller.name().equals(leader()));
+    }
+
     void noteProgressOf(DescribePeerRequest request) {
+        if (request.getAskerLeads()) {
+            leadingCaller.set(MemberRegistry.memberOf(request.getAskerAddress()));
+        }
         Bootstrap own = identity.bootstrap().orElse(null);
         if (own == null || !CatalogLineage.origin(own).equals(request.getAskerOrigin())) {
             return;

@@ -155,8 +155,7 @@ public final class CatalogPeerClient {
             List<Member> members, DescribePeerRequest request, BiPredicate<Member, Description> enough)
             throws InterruptedException {
         BlockingQueue<Optional<Map.Entry<Member, Description>>> arrivals = new LinkedBlockingQueue<>();
-        Map<Member, CompletableFuture<Description>> calls = Maps.toMap(
-                members, member -> call(member, DESCRIBE_TIMEOUT, (stub, reply) -> stub.describe(request, reply)));
+        Map<Member, CompletableFuture<Description>> calls = Maps.toMap(members, member -> askScreened(member, request));
         calls.forEach((member, call) -> {
             var _ = call.whenComplete(
                     (answer, _) -> arrivals.add(Optional.ofNullable(answer).map(_ -> Map.entry(member, answer))));
@@ -173,7 +172,7 @@ public final class CatalogPeerClient {
             if (arrival.filter(answer -> saysThisNodeHasLeft(answer.getValue())).isPresent()) {
                 throw node.hasLeftError();
             }
-            arrival.ifPresent(answer -> node.recovery().hearOf(answer.getValue().getSuccessor()));
+            arrival.ifPresent(answer -> noteLineage(answer.getKey(), answer.getValue()));
             arrival = arrival.filter(answer -> !isAcrossRecovery(answer.getValue()));
             arrival.ifPresent(answer -> answers.put(answer.getKey(), answer.getValue()));
             if (arrival.filter(answer -> enough.test(answer.getKey(), answer.getValue()))
@@ -182,6 +181,25 @@ public final class CatalogPeerClient {
             }
         }
         return answers;
+    }
+
+    /** Fails if nothing of the answer may be believed. */
+    private CompletableFuture<Description> askScreened(Member member, DescribePeerRequest request) {
+        return this.<Description>call(member, DESCRIBE_TIMEOUT, (stub, reply) -> stub.describe(request, reply))
+                .thenApply(answer -> MisledPeers.screen(
+                                answer,
+                                node.identity().bootstrapId(),
+                                node.federation(),
+                                node.replica().index())
+                        .orElseThrow());
+    }
+
+    private void noteLineage(Member peer, Description answer) {
+        node.recovery().hearOf(Hearsay.from(peer, answer, answer.getSuccessor()));
+        node.identity()
+                .hearsay()
+                .filter(own -> MisledPeers.exposes(answer, own, node.replica().index(), node.federation()))
+                .ifPresent(own -> node.recovery().expose(own.bootstrap()));
     }
 
     /** One of the two has yet to join a recovered catalog. Until it has, the other counts as silent. */

@@ -98,6 +98,11 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
             List<Entry> entries = node.replica().entriesAfter(request.getAfterIndex());
             // This node may have joined a recovered catalog meanwhile.
             checkBootstrap(request.getBootstrapId());
+            checkState(
+                    (!ahead && entries.isEmpty())
+                            || request.getFormerMembersList().stream().allMatch(node.federation()::hasLeft),
+                    "%s lacks a removal, so its log is false",
+                    node.self());
             FollowReply.Builder answer = FollowReply.newBuilder()
                     .addAllEntries(entries)
                     .setTooFarBehind(ahead && entries.isEmpty())
@@ -141,8 +146,10 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
 
     private Description describe(DescribePeerRequest request) {
         NodeIdentity identity = node.identity();
+        // Before the index, so that the answer has no removal from beyond that.
         Federation federation = node.federation();
-        Optional<Bootstrap> bootstrap = identity.bootstrap();
+        Optional<Hearsay> hearsay = identity.hearsay();
+        Optional<Bootstrap> bootstrap = hearsay.map(Hearsay::bootstrap);
         String seat =
                 new VoterSeat(request.getAsker().getNode(), request.getAsker().getDisk()).id();
         long heard = node.voter()
@@ -164,6 +171,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 .setAskerIsRolledBack(node.replica().isRolledBack(request.getAsker()))
                 .setAskerAcknowledged(Math.max(heard, node.replica().head().getAcknowledgedOrDefault(seat, -1)));
         federation.formerMembers().forEach(former -> description.addFormerMembers(former.name()));
+        hearsay.map(Hearsay::toldBy).ifPresent(description::addAllToldBy);
         bootstrap.map(CatalogLineage::origin).ifPresent(description::setOrigin);
         bootstrap
                 .filter(own -> CatalogLineage.ORDER.compare(own.getRecovery(), request.getRecovery()) > 0)

@@ -7,6 +7,7 @@ import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -15,8 +16,10 @@ import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.state.StateCopy;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.CopyStateRequest;
+import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.FollowReply;
 import org.trixel.catalog.v1.FollowRequest;
 import org.trixel.catalog.v1.Head;
@@ -55,24 +58,34 @@ final class LogFetcher {
     /** Waits a moment if the source has nothing new yet. Empty if it fails. */
     Optional<Fetched> fetch(Member source) throws InterruptedException {
         Duration timeout = longerTimeouts.getOrDefault(source, MIN_TIMEOUT);
+        List<String> formerMembers =
+                node.federation().formerMembers().stream().map(Member::name).toList();
         Head head = node.replica().head();
         FollowRequest request = FollowRequest.newBuilder()
                 .setBootstrapId(node.identity().bootstrapId())
                 .setAfterIndex(head.getIndex())
                 .setVersion(head.getVersion())
+                .addAllFormerMembers(formerMembers)
                 .build();
         try {
             FollowReply reply = peers.<FollowReply>call(
                             source, timeout, (stub, observer) -> stub.follow(request, observer))
                     .get();
             longerTimeouts.remove(source);
+            checkSource(source, request);
             long before = node.replica().index();
             if (before < 0 && reply.getEntriesCount() > MAX_REPLAYED_BY_NEWCOMER && !hasTriedToSkipLog) {
                 hasTriedToSkipLog = true;
                 LOG.info("Taking the catalog's state from {}, rather than replaying its whole log.", source);
                 copyState(source);
             }
-            reply.getEntriesList().forEach(node.replica()::apply);
+            for (Entry entry : reply.getEntriesList()) {
+                if (ProposalCodec.leavers(entry.getProposal()).contains(source.name())) {
+                    // A removed node's lies are told by the lack of this entry. See MisledPeers.
+                    throw new IOException("It tells of its own removal");
+                }
+                node.replica().apply(entry);
+            }
             if (reply.getTooFarBehind()) {
                 checkHistory(head.getVersion(), reply);
                 LOG.info("Copying the catalog from {}, since entry {} is no longer kept.", source, before + 1);
@@ -85,6 +98,14 @@ final class LogFetcher {
                 longerTimeouts.put(source, Comparators.min(timeout.multipliedBy(2), MAX_TIMEOUT));
             }
             return Optional.empty();
+        }
+    }
+
+    private void checkSource(Member source, FollowRequest request) throws IOException {
+        if (node.removals().doubt(source.name())
+                || node.federation().hasLeft(source)
+                || !request.getBootstrapId().equals(node.identity().bootstrapId())) {
+            throw new IOException("It is no longer of this node's catalog");
         }
     }
 
@@ -101,7 +122,7 @@ final class LogFetcher {
                 .copyState(CopyStateRequest.newBuilder()
                         .setBootstrapId(node.identity().bootstrapId())
                         .build());
-        try (StateCopy copy = node.replica().beginCopy()) {
+        try (StateCopy copy = node.replica().beginCopy(source.name())) {
             for (StatePage page;
                     (page = pages.read(CatalogService.COPY_STALL.toMillis(), TimeUnit.MILLISECONDS)) != null; ) {
                 copy.add(page);

@@ -3,6 +3,7 @@ package org.trixel.catalog.peer;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.DiskMark;
@@ -100,8 +101,20 @@ public final class NodeIdentity {
         return record.getBootstrap().getId();
     }
 
-    public synchronized void join(Bootstrap bootstrap) {
-        save(record.toBuilder().setBootstrap(bootstrap));
+    /** The bootstrap, and how it came here. */
+    public Optional<Hearsay> hearsay() {
+        return Optional.of(record)
+                .filter(IdentityRecord::hasBootstrap)
+                .map(now -> new Hearsay(now.getBootstrap(), List.copyOf(now.getToldByList())));
+    }
+
+    public synchronized void join(Hearsay hearsay) {
+        save(record.toBuilder().setBootstrap(hearsay.bootstrap()).clearToldBy().addAllToldBy(hearsay.toldBy()));
+    }
+
+    /** For a bootstrap that was false. */
+    public synchronized void forgetBootstrap() {
+        save(record.toBuilder().clearBootstrap().clearToldBy().clearFencedBy());
     }
 
     /** The number of the latest recovery that fenced this node; 0 if none has. */

@@ -23,27 +23,41 @@ public final class RecoveryInbox {
 
     private final NodeIdentity identity;
     private final Queue<Survey> surveys = new ConcurrentLinkedQueue<>();
-    private Bootstrap latest = Bootstrap.getDefaultInstance();
+    private Hearsay latest = Hearsay.firstHand(Bootstrap.getDefaultInstance());
+    private String exposed = "";
 
     RecoveryInbox(NodeIdentity identity) {
         this.identity = identity;
     }
 
     /** Ignores any bootstrap but a later one of this node's federation. */
-    public synchronized void hearOf(Bootstrap bootstrap) {
+    public synchronized void hearOf(Hearsay hearsay) {
         if (successor()
-                .or(identity::bootstrap)
-                .filter(known -> CatalogLineage.supersedes(bootstrap, known))
+                .or(identity::hearsay)
+                .filter(known -> CatalogLineage.supersedes(hearsay.bootstrap(), known.bootstrap()))
                 .isPresent()) {
-            latest = bootstrap;
+            latest = hearsay;
         }
     }
 
     /** A recovered catalog that this node has heard of, and not yet joined. */
-    public synchronized Optional<Bootstrap> successor() {
+    public synchronized Optional<Hearsay> successor() {
         return identity.bootstrap()
-                .filter(own -> CatalogLineage.supersedes(latest, own))
+                .filter(own -> CatalogLineage.supersedes(latest.bootstrap(), own))
                 .map(_ -> latest);
+    }
+
+    /** Notes that this node's catalog came from a node that had been removed. */
+    synchronized void expose(Bootstrap own) {
+        exposed = own.getId();
+        latest = Hearsay.firstHand(Bootstrap.getDefaultInstance());
+    }
+
+    /** Whether this node's catalog has turned out false since this was last asked. */
+    public synchronized boolean takeExposure() {
+        boolean isExposed = !exposed.isEmpty() && exposed.equals(identity.bootstrapId());
+        exposed = "";
+        return isExposed;
     }
 
     /** Cancel the result to withdraw the request. */

@@ -21,6 +21,7 @@ import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.workarounds.AddresseeGuard;
 import org.trixel.catalog.raft.workarounds.CallerGuard;
 import org.trixel.catalog.raft.workarounds.CommitIndexGuard;
+import org.trixel.catalog.raft.workarounds.EmptyLogVotes;
 import org.trixel.catalog.raft.workarounds.FastLogBacktracking;
 import org.trixel.catalog.raft.workarounds.HandshakeLimit;
 import org.trixel.catalog.raft.workarounds.PreVoteCache;
@@ -78,6 +79,7 @@ public record RaftSettings(
                 (server, _) -> server.channelFactory(() -> HandshakeLimit.newServerChannel(callers::hasLeft))
                         .intercept(new VotesAcrossChanges(stateMachine::division))
                         .intercept(new PreVoteCache(stateMachine::division))
+                        .intercept(new EmptyLogVotes())
                         .intercept(new FastLogBacktracking(stateMachine::log))
                         .intercept(new CommitIndexGuard())
                         .intercept(new SerialRpcInterceptor(stateMachine::log, stateMachine.data()))

@@ -13,6 +13,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.LogEnd;
@@ -48,6 +49,8 @@ public record SurvivingLogs(Path folder, CatalogReplica replica) {
                     entry.getConfigurationEntry()
                             .getPeersList()
                             .forEach(peer -> end.addSeats(peer.getId().toStringUtf8()));
+                    end.addAllLeavers(ProposalCodec.leavers(
+                            RatisStateMachine.decode(entry).getProposal()));
                 }
             });
             furthest = compare(end.build(), furthest) > 0 ? end.build() : furthest;

@@ -229,8 +229,9 @@ public final class CatalogReplica implements AutoCloseable {
         StateCopy.export(store, pages);
     }
 
-    public StateCopy beginCopy() {
-        return new StateCopy(store);
+    /** @param source the node that sends it. A state in which that node has left is refused */
+    public StateCopy beginCopy(String source) {
+        return new StateCopy(store, source);
     }
 
     /** Does nothing if this replica has come as far by itself. */

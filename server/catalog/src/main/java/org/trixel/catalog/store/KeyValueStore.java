@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -19,8 +20,8 @@ public interface KeyValueStore extends StoreReader, AutoCloseable {
 
     /** Another store's files, gathered beside this one, which goes on working meanwhile. For one thread. */
     interface Replacement extends FileSink, Closeable {
-        /** Checks that they are a sound store, and reads one of its rows. */
-        Optional<byte[]> finish(StoreKey row) throws IOException;
+        /** Checks that they are a sound store, and reads some of its rows, in this order. */
+        List<Optional<byte[]>> finish(StoreKey... rows) throws IOException;
 
         /** After that, makes its rows the store's only ones: atomically and durably. No write may run meanwhile. */
         void install();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -191,8 +192,8 @@ public final class RocksStore implements KeyValueStore {
             }
 
             @Override
-            public Optional<byte[]> finish(StoreKey row) throws IOException {
-                return transfer.finish(row);
+            public List<Optional<byte[]>> finish(StoreKey... rows) throws IOException {
+                return transfer.finish(rows);
             }
 
             @Override

@@ -10,6 +10,8 @@ import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.rocksdb.Options;
@@ -43,8 +45,8 @@ record StoreTransfer(Path folder) implements AutoCloseable {
         Files.write(Files.createDirectories(folder).resolve(file), part, CREATE, APPEND);
     }
 
-    /** Makes the files durable, and reads one row. The sender has read no checksum, so all are checked here. */
-    Optional<byte[]> finish(StoreKey row) throws IOException {
+    /** Makes the files durable, and reads some rows. The sender has read no checksum, so all are checked here. */
+    List<Optional<byte[]>> finish(StoreKey... rows) throws IOException {
         for (Path file : MoreFiles.listFiles(folder)) {
             try (FileChannel written = FileChannel.open(file, WRITE)) {
                 written.force(true);
@@ -55,7 +57,11 @@ record StoreTransfer(Path folder) implements AutoCloseable {
                 RocksDB database = RocksDB.openReadOnly(options, folder.toString())) {
             database.verifyChecksum();
             WriteCount.check(database);
-            return Optional.ofNullable(database.get(row.bytes()));
+            List<Optional<byte[]>> values = new ArrayList<>();
+            for (StoreKey row : rows) {
+                values.add(Optional.ofNullable(database.get(row.bytes())));
+            }
+            return values;
         } catch (RocksDBException e) {
             throw new IOException("The copy of the catalog is corrupt: " + e.getMessage(), e);
         }

@@ -58,7 +58,29 @@ class VoterSurveyTest {
         assertThat(new VoterSurvey(answers).outcome())
                 .isEqualTo(new VoterSurvey.Awaited(new TreeSet<>(nodes.subList(8, 15))));
 
-        answers.put("n8", answer(PROVEN, 2, nodes));
+        answers.put("n8", answer(PROVEN, 2, nodes).toBuilder().setLeader("n8").build());
+        assertThat(new VoterSurvey(answers).outcome()).isInstanceOf(VoterSurvey.Floor.class);
+    }
+
+    /**
+     * The frozen leader n4 has entry 2, and n0's acknowledgement of it. When it goes on, one more commits that. So n0 must
+     * not be ready to elect n2 or n3 without it.
+     */
+    @Test
+    void aSilentSeatIsWaitedForUntilALeaderOfTheNewestTermAnswers() {
+        List<String> nodes = nodes(5);
+        Map<String, Description> answers = new HashMap<>(Map.of("n0", answer(UNPROVEN, 1, nodes)));
+        nodes.subList(1, 4).forEach(node -> answers.put(node, answer(PROVEN, 1, nodes)));
+        VoterSurvey.Outcome waits = new VoterSurvey.Awaited(new TreeSet<>(Set.of("n4")));
+        assertThat(new VoterSurvey(answers).outcome()).isEqualTo(waits);
+
+        Description.Builder leader = answer(PROVEN, 1, nodes).toBuilder().setLeader("n1");
+        leader.getTestimonyBuilder().getStateBuilder().setTerm(0);
+        answers.put("n1", leader.build());
+        assertThat(new VoterSurvey(answers).outcome()).as("a deposed leader").isEqualTo(waits);
+
+        leader.getTestimonyBuilder().getStateBuilder().setTerm(2);
+        answers.put("n1", leader.build());
         assertThat(new VoterSurvey(answers).outcome()).isInstanceOf(VoterSurvey.Floor.class);
     }
 

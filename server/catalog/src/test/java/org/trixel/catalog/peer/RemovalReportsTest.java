@@ -34,7 +34,7 @@ class RemovalReportsTest {
         Federation known = new Federation(List.of(SELF, PEER, LATE), Tiling.DEFAULT).without(GONE);
         replica = new CatalogReplica(folder, known, 100, () -> {});
         NodeIdentity identity = new NodeIdentity(folder, SELF);
-        identity.join(Bootstrap.newBuilder().setId("ours").build());
+        identity.join(Hearsay.firstHand(Bootstrap.newBuilder().setId("ours").build()));
         reports = new RemovalReports(identity, replica);
     }
 

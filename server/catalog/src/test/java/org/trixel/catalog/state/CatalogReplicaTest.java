@@ -205,7 +205,7 @@ class CatalogReplicaTest {
             throws IOException {
         List<StatePage> pages = new ArrayList<>();
         from.export(pages::add);
-        try (StateCopy copy = to.beginCopy()) {
+        try (StateCopy copy = to.beginCopy("a1")) {
             for (StatePage page : pages) {
                 copy.add(onTheWay.apply(page));
             }

@@ -12,7 +12,7 @@ import org.trixel.model.federation.Member;
 /**
  * The one call that a node may make after it has left: the catalog's {@code Describe}, by which it learns so, and
  * stops. Its request is never read, since that could offer or withdraw a seat, or be of any size. Its reply says only
- * that it has left, and which catalog.
+ * who has left, and which catalog.
  */
 final class FormerMemberCall extends SimpleForwardingServerCall<DescribePeerRequest, Description> {
     private FormerMemberCall(ServerCall<DescribePeerRequest, Description> call) {
@@ -38,9 +38,11 @@ final class FormerMemberCall extends SimpleForwardingServerCall<DescribePeerRequ
     public void sendMessage(Description whole) {
         Description.Builder told =
                 Description.newBuilder().setAskerHasLeft(true).setBootstrapId(whole.getBootstrapId());
+        // It believes no peer that lacks a removal of which it knows.
+        told.addAllFormerMembers(whole.getFormerMembersList());
         if (whole.hasSuccessor()) {
             // It believes only its own catalog, so it must hear of a recovery that it has missed.
-            told.setSuccessor(whole.getSuccessor());
+            told.setSuccessor(whole.getSuccessor()).addAllToldBy(whole.getToldByList());
         }
         super.sendMessage(told.build());
     }

@@ -39,6 +39,8 @@
  *   <li>{@link JointElections#letStand}. In a joint configuration Ratis lets neither a retiring voter stand, nor a new
  *       one that was started again. Shown by {@code SeatChangesTest.theLeaderIsLostHalfWayThroughADrain}. Recheck that
  *       a leader stops sending to a retiring voter before it logs the configuration without it.
+ *   <li>{@link EmptyLogVotes}. A candidate that has committed anything discards the vote of an empty log. Shown by
+ *       {@code BootstrapTest.aFirstVoterThatNeverGotAnEntryHelpsToElect}. Recheck {@code LeaderElection.nonEmptyLog}.
  *   <li>{@link ShortErrors}. Ratis sends a failure's whole stack trace in the trailers, which may not fit. Shown by
  *       {@code RacingAppendsTest.oneFailedAppendDoesNotFailTheNext}. Recheck that a caller does without it.
  *   <li>{@link PreVoteCache}. Ratis restarts its election timer whenever it grants a pre-vote. Shown by

@@ -4,12 +4,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -80,6 +84,26 @@ public final class ProposalCodec {
         } catch (IOException e) {
             throw malformed(e);
         }
+    }
+
+    /** The nodes that a proposal would remove. It parses no other kind of command. */
+    public static List<String> leavers(Proposal proposal) {
+        List<String> nodes = new ArrayList<>();
+        try {
+            CodedInputStream fields =
+                    (proposal.getGzipped() ? gunzip(proposal.getCommand()) : proposal.getCommand()).newCodedInput();
+            for (int tag; (tag = fields.readTag()) != 0; ) {
+                if (WireFormat.getTagFieldNumber(tag) == Command.LEAVE_FIELD_NUMBER
+                        && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+                    nodes.addAll(Command.Leave.parseFrom(fields.readBytes()).getNodesList());
+                } else {
+                    fields.skipField(tag);
+                }
+            }
+        } catch (IOException _) {
+            // Every replica refuses it.
+        }
+        return nodes;
     }
 
     public static TrixelException malformed(Exception cause) {

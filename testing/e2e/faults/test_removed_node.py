@@ -6,7 +6,7 @@ import pytest
 
 from harness.cluster import REPOSITORY, Cluster, eventually, trixel
 from harness.impostor import Impostor
-from harness.known import known_bug, promise, within
+from harness.known import within
 
 
 @pytest.fixture(scope="module")
@@ -29,7 +29,6 @@ def test_a_wiped_node_believes_its_peers_and_not_the_removed_one(removal):
     assert impostor.times_asked > 0 and all(map(cluster.is_running, cluster.names()))
 
 
-@known_bug("B30")
 def test_a_wiped_node_that_reaches_only_the_removed_one_misleads_no_other(removal):
     cluster, impostor = removal
     *others, wiped = cluster.names()
@@ -39,9 +38,11 @@ def test_a_wiped_node_that_reaches_only_the_removed_one_misleads_no_other(remova
     with impostor.tells_of_a_recovery_that_kept_nothing(), subprocess.Popen(start) as starting:
         try:
             # It believes the lie once it asks the liar for the log.
-            within(60, lambda: cluster.times_logged(f"fetch the catalog's log from {impostor.name}"))
+            eventually(lambda: cluster.times_logged(f"fetch the catalog's log from {impostor.name}"), "it is misled")
             cluster.thaw(*others)
             has_stopped = within(30, lambda: not all(map(cluster.is_running, others)))
+            assert not has_stopped, f"{cluster.times_logged('The catalog was recovered')} nodes logged a recovery"
+            eventually(lambda: not cluster.status()["nodes_down"], "the misled node has joined the true catalog")
         finally:
             starting.kill()
-    promise(not has_stopped, f"{cluster.times_logged('The catalog was recovered')} nodes logged a recovery")
+    assert cluster.times_logged("forgets the catalog") and all(map(cluster.is_running, cluster.names()))

@@ -1,0 +1,30 @@
+# B30: a misled node passed on a false catalog
+
+**How it showed.** A wiped node reached only a removed node's key, at its old address, and was told of a recovery that kept nothing. It told the others, which stopped. A false log spread too, to any peer without a leader.
+
+**Found by** an independent tester, of [the first fix](b30-removed-node-keeps-raft.md).
+
+**Cause.** Nodes refused a removed node's own word, but not the same word from a member.
+
+**Fix.** The misled node cannot know, so its peers judge (`MisledPeers`):
+
+- **A bootstrap carries the names of those who told of it** (`Hearsay`). Each node adds its teller, and keeps the list on its disk. A node ignores a peer with another bootstrap than its own, if it knows that one of the tellers has left.
+- **No node takes a node's removal from that node,** as an entry or in a copy. So a false log lacks the liar's removal, and a true log that lacks it is behind. Such a peer is ignored if it claims to be ahead,
+  serves no entries to a node that has the removal, and is not believed about who has left or was rolled back.
+- **The misled node finds out** from any peer with a leader, by the same two signs. It stops following the liar as soon as a peer reports the removal, and calls back any leader that calls it.
+  With an empty replica it forgets the false bootstrap, and joins. Otherwise it stops and asks for an empty folder, since it may have acknowledged writes.
+
+| also considered | verdict |
+|---|---|
+| A signature on a recovery | It shows no more than the tellers do, and does nothing for a false log. |
+| Two peers' word for a wiped node | A federation that has shrunk to two, or was recovered from one survivor, could never take it back. |
+| Removed names in `node.yaml` | `member remove` does not reach the nodes' files, and a wiped machine may get an old one. |
+
+**What remains.** A wiped node that reaches only the removed node sees what it would see if all the others had been removed instead, and there it must join. So it can be misled until it reaches another.
+A liar who writes to a lagging voter's Raft port, or has a misled node lead, can put its own removal into that log. One who sends a state with the true hash and other contents is not found out. And one who
+names the honest nodes as removed keeps its victim from believing them. Those need certificates that can be revoked.
+
+**Tests.** `RemovedNodeTest`, `MisledPeersTest` and `faults/test_removed_node.py`.
+
+**Cost.** `Describe`, `Follow` and the identity file have new fields. A learner scans each entry's fields once more, and makes a call for each that a leader makes to it. Speed was not measured.
+If voters that were named as lost run on, and remove the node that coordinated the recovery, it is now the recovered catalog's other nodes that stop when the two meet.
