@@ -21,3 +21,5 @@ A tally may open connections, whose handshakes are not counted.
 **This is not the megabyte that no job counted (S11).** That came while jobs' counters were 0, and three more tries on 3 x 5 nodes did not show it. They did show that a new connection between sites costs
 12 kB of handshake, and that a restarted site's nodes open about 200 of them, in bursts of up to 0.9 MB a second. So 60 to 85 new connections would explain it, and they are no job's bytes.
 What would open so many later on is not known. The checks of a slow node's neighbours are one guess.
+
+**Afterwards,** `faults/test_lost_nodes.py` showed that the tally after a retry within one site sent 480 bytes to the others. A job that was run from one site now asks that site first, and the rest only if something has crossed.

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from harness.bare import BareClient
-from harness.cluster import concurrently
 from harness.files import write_swath
 from harness.known import only_number, total_of
 from harness.streams import Stream, describe, slab, swath_source
@@ -33,7 +32,8 @@ def test_one_day_of_many_long_tracks_can_be_read(mirror, tmp_path):
                 stream.stage(swath_source(dataset, f"station{number}", len(days)), cells)
                 stream.commit()
 
-        concurrently(ingest, range(stations), 2)
+        for number in range(stations):
+            ingest(number)
 
     job = mirror.write(total_of("stations") | {"time": ["1970-01-01", "1970-01-02"]})
     cluster.call("run", job, "-o", tmp_path / "out.csv").succeeded()

@@ -100,8 +100,8 @@ def test_a_grib_interval_with_two_dates_is_refused(mirror, tmp_path):
 
 def test_a_granule_is_not_deleted_in_vain_by_its_path(mirror, tmp_path):
     file = write_swath(tmp_path / "orbit.nc", LAT, LAT, [0, 1, 2], {"v": np.ones(3)})
-    mirror.load("orbits", file)
-    assert "base name" in mirror.cluster.call("delete", "orbits", granule=file).failed()
+    mirror.load("by_path", file)
+    assert "base name" in mirror.cluster.call("delete", "by_path", granule=file).failed()
 
 
 def test_values_are_those_that_the_producer_meant(mirror, tmp_path):

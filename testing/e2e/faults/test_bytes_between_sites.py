@@ -165,6 +165,8 @@ def test_the_counters_agree_with_the_links_for_every_kind_of_job_that_fails_over
         with ThreadPoolExecutor(1) as pool:
             running = pool.submit(mirror.run, halved, **options)
             eventually(lambda: running.done() or on_links(cluster) - before > 10_000_000, "the job is under way")
+            # The strike leaves the catalog no majority. Work begins before the job is confirmed, and its file after.
+            eventually(lambda: running.done() or any(tmp_path.glob(".trixel-partial-*/*")), "the job is confirmed")
             strike()
             return running.result()
 

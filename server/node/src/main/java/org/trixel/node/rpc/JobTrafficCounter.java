@@ -130,6 +130,11 @@ public final class JobTrafficCounter {
         return account().filter(JobTrafficLedger.Account::hasGaps).map(account -> account.tally(this::add));
     }
 
+    /** Likewise, for a job that no other site can have begun. It costs the links nothing unless the job has used them. */
+    public Optional<Usage> tallyFromThisSiteIfIncomplete() {
+        return account().filter(JobTrafficLedger.Account::hasGaps).map(account -> account.tallyFromThisSite(this::add));
+    }
+
     private boolean hasGaps() {
         return account().filter(JobTrafficLedger.Account::hasGaps).isPresent();
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -172,7 +173,17 @@ public final class JobTrafficLedger {
 
         /** All that any node is known to have sent for the job. */
         Usage tally(Consumer<Usage> onCall) {
-            Map<String, TrafficReport> reports = askOthers(onCall);
+            return tally(_ -> true, onCall);
+        }
+
+        /** As {@link #tally}, for a job that began at this site. If it has stayed here, so does the tally. */
+        Usage tallyFromThisSite(Consumer<Usage> onCall) {
+            Usage here = tally(network::isAtThisSite, onCall);
+            return UsageCounters.total(here.getCrossSite()) == 0 ? here : tally(onCall);
+        }
+
+        private Usage tally(Predicate<Member> isAsked, Consumer<Usage> onCall) {
+            Map<String, TrafficReport> reports = askOthers(isAsked, onCall);
             reports.put(network.self().name(), report());
             Map<String, Traffic> bySender = new HashMap<>();
             reports.values()
@@ -193,9 +204,10 @@ public final class JobTrafficLedger {
                     .build();
         }
 
-        private Map<String, TrafficReport> askOthers(Consumer<Usage> onCall) {
+        private Map<String, TrafficReport> askOthers(Predicate<Member> isAsked, Consumer<Usage> onCall) {
             List<Member> others = limit.members().get().stream()
                     .filter(node -> !node.equals(network.self()) && !network.isSuspect(node))
+                    .filter(isAsked)
                     .toList();
             Map<String, TrafficReport> reports = new ConcurrentHashMap<>();
             Semaphore ended = new Semaphore(0);

@@ -39,6 +39,7 @@ import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SubmitRequest;
+import org.trixel.protocol.v1.Usage;
 
 /**
  * The coordinator of a job: the node that the client talks to, which answers its {@code Submit} and {@code Fetch}
@@ -184,7 +185,10 @@ public final class JobCoordinator {
             traffic.noteGap();
         }
         boolean hasCrossed = traffic.crossSiteBytes() > 0;
-        traffic.tallyIfIncomplete().ifPresent(total -> {
+        Optional<Usage> tally = request.getIsResumed() || plan.record().getDetached()
+                ? traffic.tallyIfIncomplete()
+                : traffic.tallyFromThisSiteIfIncomplete();
+        tally.ifPresent(total -> {
             if (hasCrossed) {
                 limitsOnDelivery(plan).checkCrossSite(UsageCounters.total(total.getCrossSite()));
             }
