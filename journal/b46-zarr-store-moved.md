@@ -11,6 +11,9 @@ So were chunks that were links to nothing, and nested chunks whose metadata gave
 or if the chunk is there under the other separator. A chunk that was gone before the store was opened still cannot be told from one that was never written.
 Nor can one that is removed within the lag of a file server's clock.
 
+An independent tester of that fix found that chunks which were present went unchecked. A rolling store that was swapped for its next edition meanwhile was stored half from each, under the old times:
+54 of 60 days held another day's values. So the folder is now checked for every chunk, and so is the chunk's own time. A copy into the same folder that keeps the files' old times is still not noticed.
+
 **Test.** `ChunkFilesTest`.
 
-**Cost.** A few `stat` calls for each absent chunk. A sparse store that is being written to may be refused.
+**Cost.** A few `stat` calls for each chunk, which were not timed. A store that is being written to may be refused.

@@ -23,7 +23,8 @@ import org.trixel.formats.read.array.UnreadableFile;
  * Finds and opens the file of a Zarr array's chunk, or shard, from its index. This is Zarr's chunk key encoding.
  *
  * <p>Zarr leaves out whatever holds only the fill value. So a file that is absent for any other reason would read as
- * missing values, and this class looks for such reasons.
+ * missing values, and this class looks for such reasons. A chunk that has changed since the array was opened is refused
+ * too, since it may belong to other coordinates than those that were read.
  */
 final class ChunkFiles {
     private final Path folder;
@@ -46,8 +47,9 @@ final class ChunkFiles {
     @Nullable
     FileBytes open(int[] index) throws IOException {
         Path file = pathOf(index, separator);
+        FileBytes bytes;
         try {
-            return new FileBytes(file);
+            bytes = new FileBytes(file);
         } catch (NoSuchFileException e) {
             checkNeverWritten(file);
             if (Files.isRegularFile(pathOf(index, separator.equals(".") ? "/" : "."))) {
@@ -56,6 +58,14 @@ final class ChunkFiles {
                         folder, separator);
             }
             return null;
+        }
+        try {
+            checkSameFolder();
+            checkUnchanged(file);
+            return bytes;
+        } catch (IOException | RuntimeException e) {
+            bytes.close();
+            throw e;
         }
     }
 
@@ -72,13 +82,21 @@ final class ChunkFiles {
         while (!nearest.equals(folder) && !Files.exists(nearest, LinkOption.NOFOLLOW_LINKS)) {
             nearest = requireNonNull(nearest.getParent());
         }
-        if (identity.isEmpty() || !identity.equals(identityOf(folder))) {
-            throw changed();
-        }
+        checkSameFolder();
         if (!Files.exists(nearest)) {
             throw new UnreadableFile("%s is a link to nothing. Fetch what it stands for", nearest);
         }
-        FileTime changedAt = Files.getLastModifiedTime(nearest);
+        checkUnchanged(nearest);
+    }
+
+    private void checkSameFolder() {
+        if (identity.isEmpty() || !identity.equals(identityOf(folder))) {
+            throw changed();
+        }
+    }
+
+    private void checkUnchanged(Path path) throws IOException {
+        FileTime changedAt = Files.getLastModifiedTime(path);
         // A time in the future came with a copy, or from another machine's clock.
         if (changedAt.compareTo(openedAt) > 0 && !changedAt.toInstant().isAfter(Instant.now())) {
             throw changed();

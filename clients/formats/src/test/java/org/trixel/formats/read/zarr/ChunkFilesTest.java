@@ -51,6 +51,22 @@ class ChunkFilesTest {
     }
 
     @Test
+    void aChunkOfAStoreThatHasTakenItsPlaceIsRefused() throws IOException {
+        Files.write(Files.createDirectories(root.resolve("next/v/0")).resolve("0"), new byte[1]);
+        files = new ChunkFiles(array, "", "/");
+        Files.move(root.resolve("store"), root.resolve("archived"));
+        Files.move(root.resolve("next"), root.resolve("store"));
+        assertRefused("moved or changed");
+    }
+
+    @Test
+    void aChunkThatWasRewrittenMeanwhileIsRefused() throws Exception {
+        Thread.sleep(Duration.ofMillis(1100));
+        Files.write(array.resolve("0/0"), new byte[2]);
+        assertRefused("moved or changed");
+    }
+
+    @Test
     void aLinkToNothingIsRefused() throws IOException {
         Files.delete(array.resolve("0/0"));
         Files.createSymbolicLink(array.resolve("0/0"), root.resolve("annex/object"));
