@@ -20,5 +20,8 @@ If no one site has all the tiles, the chunk is merged as before, since a replica
 It is not hedged or spread across sites, and a submitted one whose site lacks a tile is computed only when it is fetched. None of this was timed. A join with a track waits, and then fails,
 if no site has all of one trixel and it does not say `halo: exchange`. Thin partials still cross if no site has all of a chunk, and the policy goes by the job's mean cells for a group.
 
-**Still open.** The estimate takes a partial for twice its result. It leaves out a quantile's passes, and the scans that are repeated when a chunk is halved (`known/test_estimates.py`).
+**Still open.** An independent tester found that the failing join needs no fault: with more than three sites, none holds every tile. It worked before this fix, by sending cells (`known/test_four_sites.py`).
+The error now names `halo: exchange`. To keep both promises, holders would have to reduce a track by the driving cells' times, and not by its own. That was not tried.
+
+The estimate takes a partial for twice its result. It leaves out a quantile's passes, and the scans that are repeated when a chunk is halved (`known/test_estimates.py`).
 A worst case would refuse jobs that fit, so it was left to the limit at the senders.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.trixel.job.Job;
+import org.trixel.job.join.Match;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
@@ -27,9 +28,18 @@ final class UnavailableTiles {
         return new TrixelException(
                 ErrorCode.DATA_UNAVAILABLE,
                 "After waiting %s, no node that answers has all the cells that the job needs for %s. See 'trixel status'"
-                        + " and bring those nodes back, or leave these places and times out.",
+                        + " and bring those nodes back, or leave these places and times out.%s",
                 Durations.format(waited.toMillis()),
-                name(tiles, job));
+                name(tiles, job),
+                mayLackSummaries(job)
+                        ? " If all are up, no one site has all of a trixel that is joined: add 'halo: exchange'."
+                        : "");
+    }
+
+    /** Summaries that are single cells stay at their site, unless the job exchanges halos. */
+    private static boolean mayLackSummaries(Job job) {
+        return job.joins().stream()
+                .anyMatch(join -> join.match() instanceof Match.InTrixel && !job.exchangesHalo(join));
     }
 
     /** For tiles whose holders have neither answered nor failed. */
