@@ -17,7 +17,7 @@ which a leader says only to a newcomer.
 
 `SnapshotNoticeTest` plays steps 2 to 5, and before the fix gave the very message. Another case fails a real leader's appender; with no voter
 to spare, the catalog then took no write for the test's 90 s. **Step 1 is inferred**, since no other path that we found makes a first voter a
-newcomer. The leader's log was not kept, so why its appender failed is unknown; none did by itself in our tests.
+newcomer. The leader's log was not kept, so why its appender failed is unknown; none did by itself in our tests. ([One cause](s7-appender-ended.md) was found later.)
 
 **This fault acknowledged nothing that was not on disk.** Writes that Ratis drops from its queue are never answered, entry 14 and later ones never
 were, and `Turnstile` refuses repeats of unsynced entries. Without `Turnstile`, Ratis would have acknowledged those.

@@ -13,6 +13,11 @@ final class RatisHook implements AutoCloseable {
     /** Its arguments are the previous entry's place and the request. */
     static final String APPENDING = "RaftServerImpl.appendEntries";
 
+    /** Once the entries, if there are any, are queued for the disk. */
+    static final String APPENDED = "RaftServerImpl.appendEntries.logComplete";
+
+    static final String ASKED_TO_VOTE = "RaftServerImpl.requestVote";
+
     /** On a leader, in the thread that serves one follower. Its argument is the request. */
     static final String SENDING = GrpcServicesImpl.GRPC_SEND_SERVER_REQUEST;
 
@@ -27,7 +32,8 @@ final class RatisHook implements AutoCloseable {
     private static final Map<String, Consumer<Object[]>> HOOKS = new ConcurrentHashMap<>();
 
     static {
-        for (String point : List.of(APPENDING, INSTALLING, SENDING, STARTED, WRITER_STARTING)) {
+        for (String point :
+                List.of(APPENDING, APPENDED, ASKED_TO_VOTE, INSTALLING, SENDING, STARTED, WRITER_STARTING)) {
             CodeInjectionForTesting.put(point, (seat, _, arguments) -> {
                 HOOKS.getOrDefault(point + seat, _ -> {}).accept(arguments);
                 return true;

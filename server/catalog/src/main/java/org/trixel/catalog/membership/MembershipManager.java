@@ -170,12 +170,18 @@ public final class MembershipManager implements AutoCloseable {
             LOG.warn("{} stopped leading, since it could not sync or apply its entries.", node.self());
             return;
         }
+        if (voter.hasLostAThread()) {
+            LOG.warn("A thread of Ratis has ended, or waits in vain, on {}. Starting Ratis again.", node.self());
+            supervisor.close();
+            return;
+        }
         voter.resetStaleConnections();
         if (!voter.isProven()) {
             supervisor.reviewFloor(voter, peers);
             return;
         }
         voter.takePartInElections();
+        voter.reinstateVoters();
         if (voter.leads() && !voter.hearsMajority(health.stretch(MAX_TIME_UNHEARD))) {
             LOG.warn("{} steps down, since it hears from no majority.", node.self());
             voter.stepDown();

@@ -38,7 +38,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.workarounds.EndedThreads;
 import org.trixel.catalog.raft.workarounds.JointElections;
+import org.trixel.catalog.raft.workarounds.RestartedAppenders;
 import org.trixel.catalog.raft.workarounds.StaleConnectionReset;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.limits.ProposalCodec;
@@ -75,6 +77,7 @@ public final class RaftVoter implements AutoCloseable {
     private final RaftServer.Division division;
     private final RatisStateMachine stateMachine;
     private final StaleConnectionReset staleConnectionReset;
+    private final EndedThreads endedThreads;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong calls = new AtomicLong();
 
@@ -90,6 +93,7 @@ public final class RaftVoter implements AutoCloseable {
         this.division = server.getDivision(group);
         this.stateMachine = stateMachine;
         this.staleConnectionReset = new StaleConnectionReset(division, health);
+        this.endedThreads = new EndedThreads(division, health);
     }
 
     /**
@@ -151,6 +155,11 @@ public final class RaftVoter implements AutoCloseable {
     /** False once Ratis has given up, as it does after a failed write. A new start may succeed. */
     public boolean isAlive() {
         return division.getInfo().isAlive() && !stateMachine.logFailed();
+    }
+
+    /** To be called about twice a second, by one thread. It may wait for the disk. See {@link EndedThreads}. */
+    public boolean hasLostAThread() {
+        return endedThreads.findsAny();
     }
 
     /** The node that leads, if this one has a seat, hears from that leader, and gets its entries through Raft. */
@@ -342,6 +351,11 @@ public final class RaftVoter implements AutoCloseable {
     /** To be called about once a second. See {@link JointElections#letStand}. */
     public void takePartInElections() {
         JointElections.letStand(division);
+    }
+
+    /** To be called about once a second. See {@link RestartedAppenders}. */
+    public void reinstateVoters() {
+        RestartedAppenders.reinstateVoters(division);
     }
 
     /** To be called about once a second, by one thread. */

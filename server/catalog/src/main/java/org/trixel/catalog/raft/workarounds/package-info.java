@@ -41,6 +41,12 @@
  *       a leader stops sending to a retiring voter before it logs the configuration without it.
  *   <li>{@link EmptyLogVotes}. A candidate that has committed anything discards the vote of an empty log. Shown by
  *       {@code BootstrapTest.aFirstVoterThatNeverGotAnEntryHelpsToElect}. Recheck {@code LeaderElection.nonEmptyLog}.
+ *   <li>{@link EndedThreads}. Ratis stays alive when an error ends its election, its timer, its leader's thread or the
+ *       writer of its log. Shown by {@code EndedThreadsTest}. Recheck which threads a voter needs, that roles change
+ *       under the server's lock, and that the writer has an executor of one thread to itself.
+ *   <li>{@link RestartedAppenders}. A leader takes a voter whose appender it has started again for a newcomer, and
+ *       ignores its term. Shown by {@code EndedThreadsTest.aLeaderHeedsTheTermOfAVoterWhoseAppenderHasFailed}. Recheck
+ *       that the voter's entries count towards a majority meanwhile ({@code SnapshotNoticeTest}).
  *   <li>{@link ShortErrors}. Ratis sends a failure's whole stack trace in the trailers, which may not fit. Shown by
  *       {@code RacingAppendsTest.oneFailedAppendDoesNotFailTheNext}. Recheck that a caller does without it.
  *   <li>{@link PreVoteCache}. Ratis restarts its election timer whenever it grants a pre-vote. Shown by
@@ -73,7 +79,8 @@
  * </ul>
  *
  * <p>{@link VotesAcrossChanges} and {@link JointElections} reach more private members, through {@link RatisInternals}.
- * {@code SeatChangesTest} uses every one.
+ * {@code SeatChangesTest} uses every one. So does {@code EndedThreadsTest}, of those that {@link EndedThreads} and
+ * {@link RestartedAppenders} reach.
  *
  * <h2>Workarounds in other packages</h2>
  *
