@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.server.raftlog.segmented.DiskStall;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,20 @@ class FailedDisksTest {
             }
             nodes.awaitSeated(leader);
             assertThat(nodes.seat(leader)).isEqualTo(seat);
+        }
+    }
+
+    /** With an earlier term it would let a deposed leader replace the entries that it has acknowledged. */
+    @Test
+    void aVoterThatCouldNotWriteItsTermStartsWithThatOfItsLog() throws Exception {
+        try (FakeLeader leader =
+                new FakeLeader(root, new VoterSeat("a1", UUID.randomUUID().toString()))) {
+            Path obstacle = leader.failWritesOfTheTerm();
+            assertThat(leader.append(0, 9, FakeLeader.TERM)).failsWithin(TestFederation.TIMEOUT);
+            Files.delete(obstacle);
+            leader.assertAcknowledged(leader.append(0, 9, FakeLeader.TERM));
+
+            assertThat(leader.restartVoter()).isEqualTo(FakeLeader.TERM);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +66,9 @@ final class FakeLeader implements AutoCloseable {
     private final UUID group = UUID.randomUUID();
     private final VoterSeat seat;
     private final CatalogReplica replica;
-    private final RaftVoter voter;
+    private final RaftSettings settings;
+    private final Bootstrap bootstrap;
+    private volatile RaftVoter voter;
     private final TestFederation nodes;
     private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
 
@@ -74,13 +77,13 @@ final class FakeLeader implements AutoCloseable {
         Federation federation = nodes.federation;
         Member member = federation.member(seat.node());
         NodeCredentials keys = nodes.certify(seat.node());
-        Bootstrap bootstrap = Bootstrap.newBuilder()
+        bootstrap = Bootstrap.newBuilder()
                 .setId(group.toString())
                 .addSeats(seat.id())
                 .addSeats(LEADER.id())
                 .addSeats(RIVAL.id())
                 .build();
-        RaftSettings settings = new RaftSettings(
+        settings = new RaftSettings(
                 SeedMembers.of(federation),
                 member,
                 keys,
@@ -95,6 +98,21 @@ final class FakeLeader implements AutoCloseable {
                 100,
                 () -> {});
         this.voter = RaftVoter.start(settings, bootstrap, seat, root.resolve("raft"), replica, VoterStart.FRESH);
+    }
+
+    /** Returns the term with which it starts. */
+    long restartVoter() throws IOException, InterruptedException {
+        voter.close();
+        Path folder = nodes.folder("raft");
+        VoterStart start = new VoterStart(VoterStates.read(bootstrap, folder, List.of()), -1, VoterStates.EMPTY);
+        voter = RaftVoter.start(settings, bootstrap, seat, folder, replica, start);
+        return voter.testimony().orElseThrow().getState().getTerm();
+    }
+
+    /** A folder in the place of a file makes writes fail, also for root. Returns that folder. */
+    Path failWritesOfTheTerm() throws IOException {
+        return Files.createDirectory(
+                nodes.folder("raft").resolve(group.toString()).resolve("current/raft-meta.tmp"));
     }
 
     /** To the voter's Raft port, with the certificate of a node of this name. */
@@ -161,7 +179,6 @@ final class FakeLeader implements AutoCloseable {
 
     /** Whether the voter would trust its disk if it were killed now. */
     boolean diskCoversMark() throws IOException {
-        Bootstrap bootstrap = Bootstrap.newBuilder().setId(group.toString()).build();
         return VoterStates.covers(
                 VoterStates.read(bootstrap, nodes.folder("raft"), List.of()),
                 new DiskMark(seat.disk()).read().orElseThrow().getState());

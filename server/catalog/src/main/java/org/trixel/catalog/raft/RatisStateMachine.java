@@ -125,7 +125,10 @@ final class RatisStateMachine extends BaseStateMachine {
         super.initialize(server, group, storage);
         LogFiles.prepare(storage, checkpoint.index(), start.acknowledged());
         // A recovered catalog's log begins at a checkpoint. Its next entries must not have lower terms.
-        long term = checkpoint.place().map(TermIndex::getTerm).orElse(0L);
+        // And Ratis does not try again to write a term, though it goes on to acknowledge entries of it.
+        long term = Math.max(
+                checkpoint.place().map(TermIndex::getTerm).orElse(0L),
+                start.state().getLastTerm());
         if (storage.getMetadataFile().getMetadata().getTerm() < term) {
             storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
         }
