@@ -28,6 +28,15 @@ def test_a_day_that_only_the_history_names_is_not_timeless(tmp_path):
     promise("--timeless" in answer.stderr, answer.stdout)
 
 
+@known_bug("B22")
+def test_a_lead_under_an_unknown_name_is_noticed(tmp_path):
+    file = write_grid(tmp_path / "a.nc", [1, 2], [3, 4], [0], {"t": np.ones((1, 2, 2))})
+    with netCDF4.Dataset(file, "a") as opened:
+        opened.createVariable("echeance", "i4", ())[...] = 48
+    answer = trixel("inspect", file)
+    promise("--time" in answer.stderr, answer.stdout)
+
+
 @known_bug("B23")
 def test_a_level_under_an_unknown_name_is_compared(federation, tmp_path):
     cluster = federation(1, 1).cluster

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.testing.KnownBug;
 
 /**
  * Initial members with empty disks cannot know whether later nodes, of which they were never told, carry the federation
@@ -128,7 +129,7 @@ class BootstrapTest {
 
             String error = String.valueOf(nodes.start("a1").awaitFatal().getMessage());
 
-            KnownIssue.breaks("it waits", !error.contains("give it the current one"));
+            KnownBug.breaks("The stop of a wiped first voter", "it waits", !error.contains("give it the current one"));
         }
     }
 }

@@ -36,6 +36,7 @@ import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RecoverRequest;
+import org.trixel.testing.KnownBug;
 
 /** Founding the catalog again after most of its seats are lost (B3). */
 class RecoveryTest {
@@ -352,7 +353,8 @@ class RecoveryTest {
                     () -> node.fatal.isDone()
                             || (node.catalog.isReady()
                                     && bootstrapOf(nodes, "a1").equals(second)));
-            KnownIssue.breaks("it joins without an empty folder", !node.fatal.isDone());
+            KnownBug.breaks(
+                    "The stop after a missed recovery", "it joins without an empty folder", !node.fatal.isDone());
         }
     }
 

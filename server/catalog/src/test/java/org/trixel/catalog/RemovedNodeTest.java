@@ -31,6 +31,7 @@ import org.trixel.catalog.v1.FollowRequest;
 import org.trixel.catalog.v1.Recovery;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.security.TlsContexts;
+import org.trixel.testing.KnownBug;
 
 /** The key of d1, which was removed, answers at its address. The wiped c1 reaches nobody else at first (B30). */
 class RemovedNodeTest {
@@ -113,7 +114,8 @@ class RemovedNodeTest {
     void aNodeThatReachesOnlyTheRemovedOneShouldTakeNothingFromIt() throws Exception {
         TestNode misled = mislead(trueBootstrap, falseLog(5));
 
-        KnownIssue.breaks("it takes no false entry", misled.catalog.replica().index() < 0);
+        KnownBug.breaks(
+                "B30", "it takes no false entry", misled.catalog.replica().index() < 0);
     }
 
     private void assertTheOthersGoOn() throws Exception {

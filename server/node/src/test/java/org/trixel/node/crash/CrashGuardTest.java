@@ -14,9 +14,9 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.node.KnownBug;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.Crash;
+import org.trixel.testing.KnownBug;
 
 class CrashGuardTest {
     private final CrashGuard guard = new CrashGuard(ActiveJobTable.inMemory());

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.trixel.compute.ChunkScan;
 import org.trixel.job.Job;
 import org.trixel.model.tile.Tiling;
-import org.trixel.node.KnownBug;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.data.SwathCatalog;
 import org.trixel.node.query.coordinator.JobLimits;
@@ -50,6 +49,7 @@ import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.ScanRequest;
+import org.trixel.testing.KnownBug;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** A merge that cannot go on leaves its memory to others, and still ends once it can. */
