@@ -1,5 +1,6 @@
 package org.trixel.node.rpc;
 
+import com.google.common.base.Throwables;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -7,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.store.StoreFailure;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -67,11 +69,17 @@ public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
             RpcFailures.close(call, e);
         } catch (RuntimeException | Error e) {
             LOG.error("{} failed", call.getMethodDescriptor().getFullMethodName(), e);
-            RpcFailures.close(
-                    call,
-                    new TrixelException(
-                            ErrorCode.INTERNAL, "A node failed unexpectedly, and its log has the details: %s", e));
+            RpcFailures.close(call, explain(e));
         }
+    }
+
+    /** An error of this node's own disk is no bug, and the caller should try another node. */
+    private static TrixelException explain(Throwable failure) {
+        return Throwables.getCausalChain(failure).stream().anyMatch(StoreFailure.class::isInstance)
+                ? new TrixelException(
+                        ErrorCode.NODE_UNREACHABLE, "A node cannot use its catalog's files: %s", failure.getMessage())
+                : new TrixelException(
+                        ErrorCode.INTERNAL, "A node failed unexpectedly, and its log has the details: %s", failure);
     }
 
     private void reply(R message) {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.store.StoreFailure;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -170,6 +171,20 @@ class PacedCallTest {
 
         diskFault = Optional.empty();
         assertThat(connection.pingAnew()).succeedsWithin(Duration.ofSeconds(30));
+    }
+
+    @Test
+    void anErrorInTheCatalogsFilesSendsTheCallerToAnotherNodeBeforeTheWatchdogKnows() {
+        StoreFailure failure = new StoreFailure(new IOException("Input/output error"));
+        for (RuntimeException thrown : List.of(failure, new IllegalStateException(failure))) {
+            handler = (_, _, _) -> {
+                throw thrown;
+            };
+            assertThatThrownBy(() -> scan(ByteString.EMPTY))
+                    .isInstanceOfSatisfying(
+                            TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.NODE_UNREACHABLE))
+                    .hasMessageContaining("Input/output error");
+        }
     }
 
     @Test
