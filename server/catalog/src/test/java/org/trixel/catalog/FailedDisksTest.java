@@ -6,6 +6,7 @@ import static org.trixel.catalog.TestFederation.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -109,6 +110,44 @@ class FailedDisksTest {
             }
             nodes.awaitSeated("a1");
             assertThat(nodes.seat("a1")).isEqualTo(seat);
+        }
+    }
+
+    /** A folder in the place of a file makes reads fail too. */
+    @Test
+    void aMajorityThatCouldNotReadItsLogsVotesAgainOnceItCan() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            assertThat(nodes.ingest("a1", 0)).isEqualTo(1);
+            List<String> majority = nodes.allBut("a1");
+            String catalog = nodes.describe("a1").getBootstrapId();
+            List<Path> votes = new ArrayList<>();
+            for (String name : majority) {
+                nodes.awaitSeated(name);
+                Path log = nodes.folder(name)
+                        .resolve("raft")
+                        .resolve(nodes.seat(name).disk());
+                votes.add(log.resolve(catalog).resolve("current").resolve("raft-meta"));
+            }
+            for (String name : majority) {
+                nodes.stop(name);
+            }
+            for (Path vote : votes) {
+                Files.move(vote, vote.resolveSibling("aside"));
+                Files.createFile(Files.createDirectory(vote).resolve("filler"));
+            }
+            for (String name : majority) {
+                nodes.start(name);
+                await(
+                        name + " doubts its disk",
+                        () -> nodes.catalog(name).waitsFor().contains("damaged"));
+            }
+            for (Path vote : votes) {
+                Files.delete(vote.resolve("filler"));
+                Files.delete(vote);
+                Files.move(vote.resolveSibling("aside"), vote);
+            }
+            assertThat(nodes.ingest("a1", 1)).isEqualTo(2);
         }
     }
 }

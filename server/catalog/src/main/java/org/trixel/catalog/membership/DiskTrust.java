@@ -65,6 +65,21 @@ final class DiskTrust {
         if (known.isPresent()) {
             return known.get();
         }
+        Testimony testimony = read(bootstrap);
+        node.setTestimony(testimony);
+        return testimony;
+    }
+
+    /** Whether a new reading shows all that the mark says, whatever an earlier one found. */
+    boolean readsAsProven(Bootstrap bootstrap) {
+        try {
+            return read(bootstrap).getStanding() == Testimony.Standing.PROVEN;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private Testimony read(Bootstrap bootstrap) throws IOException {
         String disk = node.identity().seat().disk();
         Optional<DiskMarkRecord> mark = new DiskMark(disk)
                 .read()
@@ -77,7 +92,6 @@ final class DiskTrust {
         if (standing != Testimony.Standing.LOST) {
             testimony.setState(state);
         }
-        node.setTestimony(testimony.build());
         return testimony.build();
     }
 

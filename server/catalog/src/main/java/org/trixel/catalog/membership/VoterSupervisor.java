@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,13 +30,15 @@ import org.trixel.catalog.v1.VoterState;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
  * Starts and stops Ratis on a node that has a seat, or has been offered one. Raft is safe only if a voter remembers its
  * votes and its log, so the supervisor first compares the disk with its mark ({@link DiskTrust}) and with what the
  * peers remember of it. A disk that was
  * rolled back, or whose log is corrupt or lacks acknowledged entries, never votes again: {@link MembershipManager}
- * gives it a new incarnation, which needs a new seat. Nor does Ratis run on a full disk. For one thread.
+ * gives it a new incarnation, which needs a new seat. Until then it is read again now and then, since an
+ * error of reading looks like damage. Nor does Ratis run on a full disk. For one thread.
  */
 final class VoterSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(VoterSupervisor.class);
@@ -46,6 +49,8 @@ final class VoterSupervisor implements AutoCloseable {
     private static final long FREE_BYTES_TO_START = 2 << 20;
 
     private static final long FREE_BYTES_TO_GO_ON = 256 << 10;
+
+    private static final Duration TIME_BETWEEN_READINGS = Duration.ofSeconds(10);
 
     enum Verdict {
         /** Too few peers have said what they remember, or the disk is full. */
@@ -60,8 +65,13 @@ final class VoterSupervisor implements AutoCloseable {
     private final Path folder;
     private final Runnable makeRoom;
     private final DiskTrust trust;
+    private final IdleTimeout nextReading = new IdleTimeout(TIME_BETWEEN_READINGS);
     private int triesToBind;
     private boolean unfit;
+    /** What peers have held against this disk stays, though they may no longer answer. */
+    private boolean peersKnowLaterStart;
+
+    private long acknowledged = -1;
     private boolean hasReportedFullDisk;
     /** A seat that has just been drawn has no log that could be at fault if Ratis fails to start. */
     private boolean seatIsUnused;
@@ -111,12 +121,16 @@ final class VoterSupervisor implements AutoCloseable {
     Verdict start(Map<Member, Description> answers) throws InterruptedException {
         Map<Member, Description> ours = ours(answers);
         Collection<Description> peerAnswers = ours.values();
+        peersKnowLaterStart |= peerAnswers.stream().anyMatch(Description::getAskerIsRolledBack);
+        if (unfit && !peersKnowLaterStart && nextReading.isOver()) {
+            readAgain();
+        }
         Testimony.Standing standing =
                 node.testimony().map(Testimony::getStanding).orElse(Testimony.Standing.UNKNOWN);
         if (unfit || standing == Testimony.Standing.LOST) {
             return distrust("It has less than its mark says, so it was rolled back", ours);
         }
-        if (peerAnswers.stream().anyMatch(Description::getAskerIsRolledBack)) {
+        if (peersKnowLaterStart) {
             return distrust("Its peers remember a later start than it does", ours);
         }
         Optional<VoterState> floor =
@@ -128,7 +142,7 @@ final class VoterSupervisor implements AutoCloseable {
         }
         VoterSeat seat = node.identity().seat();
         Path seatFolder = folder.resolve(seat.disk());
-        long acknowledged = peerAnswers.stream()
+        long remembered = peerAnswers.stream()
                 .mapToLong(Description::getAskerAcknowledged)
                 .reduce(node.replica().head().getAcknowledgedOrDefault(seat.id(), -1), Math::max);
         Bootstrap bootstrap = node.identity().bootstrap().orElseThrow();
@@ -148,9 +162,11 @@ final class VoterSupervisor implements AutoCloseable {
                 return Verdict.UNDECIDED;
             }
             node.setTestimony(null);
+            acknowledged = Math.max(acknowledged, remembered);
             VoterStart start = new VoterStart(disk.getState(), acknowledged, floor.get());
             node.setVoter(RaftVoter.start(settings, bootstrap, seat, seatFolder, node.replica(), start));
             trust.stopWaiting();
+            acknowledged = -1;
             seatIsUnused = false;
             hasReportedFullDisk = false;
             return Verdict.SOUND;
@@ -201,6 +217,8 @@ final class VoterSupervisor implements AutoCloseable {
         close();
         trust.stopWaiting();
         unfit = false;
+        peersKnowLaterStart = false;
+        acknowledged = -1;
         seatIsUnused = true;
     }
 
@@ -241,8 +259,20 @@ final class VoterSupervisor implements AutoCloseable {
                 answer -> answer.getBootstrapId().equals(node.identity().bootstrapId()));
     }
 
+    /** A new seat takes a catalog that works. If most voters had errors of reading, none would ever come. */
+    private void readAgain() {
+        nextReading.progressed();
+        if (trust.readsAsProven(node.identity().bootstrap().orElseThrow())) {
+            LOG.info("The disk of {} has all that its mark says after all.", node.self());
+            unfit = false;
+            node.setTestimony(null);
+            trust.stopWaiting();
+        }
+    }
+
     private Verdict distrust(String reason, Map<Member, Description> answers) {
         if (!unfit) {
+            nextReading.progressed();
             LOG.warn("{} will not vote with this disk, and will ask for a new seat. {}.", node.self(), reason);
         }
         unfit = true;
