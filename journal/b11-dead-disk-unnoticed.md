@@ -17,3 +17,6 @@ It times single calls, so many slow ones do not add up. The file is overwritten 
 
 **Cost.** One sync of 4 KiB a second at each node, and an entry in a set for each read of a segment; not measured. A disk that takes over 10 s for one small call costs its node until that returns.
 `NodeStatus` has a new field. Errors that strike only reads of single pieces are still found by [reading them](b12-unreadable-copy-counted.md), and a wait for a mapped page is not watched.
+
+**Before the watchdog knows.** An independent tester saw `status` exit with 1 (`INTERNAL`) at a node whose disk had just died, though it knew 14 others. An error of the catalog's files was reported as a bug, on which no client fails over,
+and the watchdog takes five seconds. `ServedCall` now reports it as `NODE_UNREACHABLE`. The test is in `PacedCallTest`.

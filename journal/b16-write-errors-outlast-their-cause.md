@@ -12,3 +12,7 @@ Ratis is started only after a trial write, and a failed start costs the seat onl
 **Tests.** `faults/test_disk_errors.py::test_the_catalog_returns_when_write_errors_have_passed` and `FailedDisksTest.aVoterThatCannotWriteAsItStartsKeepsItsSeat`. Neither needs root.
 
 **Cost.** A synced write of 1 MiB at each start of Ratis; not measured. An error that comes and goes between the two trials still costs the seat.
+
+**Errors of reading.** An independent tester of this fix let all three voters' logs give errors for 12 s. The trial writes passed, so each took its log for damaged and waited for a new seat, which takes a catalog that works.
+It stayed down until they were restarted. A voter that waits so now reads its log again every 10 s, and votes again if that has all that its mark says. What peers have held against the disk is kept meanwhile.
+A disk without a mark still needs a restart, and a log that reads well but is refused by Ratis is tried again as often. The test is `FailedDisksTest.aMajorityThatCouldNotReadItsLogsVotesAgainOnceItCan`.

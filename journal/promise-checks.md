@@ -45,6 +45,7 @@ Counts are of faults inflicted, writes acknowledged, and answers compared bit fo
 | f1cad19a | 2103 | `recover-then-loss` | 6, 6, 7 | **P5, a new bug**, reported as P14, P47 and P74: an acknowledged ingest was lost. See below. |
 | f1cad19a | 2103 | `expiry` | 4, 61, 127 | None broken. The judge first failed on a label that the scenario misused, which ended this run; the history was judged with that label put right. |
 | f1cad19a | 2104 | `rolled-back-majority`, `crash-and-roll-back`, `dead-disk`, `spare-takes-the-seat`, `full-disks` | 22, 421, 788 | **P72** (B11). **P36**, once: `status` exited with 1 (`INTERNAL`) at a node with a dead disk, though it knew 14 others. |
+| 58f5207f | 2200 | `hung-disk`, `dead-disk`, `repair-frozen-sources`, `hung-leader-disk`, with four clients, at loads of 90 to 120 | 17, 237, 378 | None broken. No watchdog took a sound disk for failed. |
 
 Seeds 1101 to 1403 had four clients, and ran two at a time on 32 shared cores, at loads of up to 173. With seed 1501 they cover all 48 scenarios, with 276 faults, 2,003 acknowledged writes and
 3,601 answers. No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 1301.
