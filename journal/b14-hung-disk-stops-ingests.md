@@ -15,3 +15,7 @@ The simulation's random faults now include disks that hang and that give errors.
 
 **Cost.** A holder that is slower than the first limit gets its copy by repair. Disks that need over half of the timeout for a parcel fail the ingest, which used to wait. An ingest that fails may overrun its timeout by a few seconds,
 or by the 10 s that its coordinator needs to notice its own disk. Three new fields in `Replicate` and `Relay`, and a thread for each call of a node to itself; speed was not measured.
+
+**A slow link tripped the limit.** An independent tester of this fix saw an ingest of 15 MB over a link of 2 Mbit/s fail with `TOO_FEW_COPIES`. A slice counts as progress when gRPC takes it, and may then wait in buffers for a minute.
+The limit on a call to another site's relay now grows by 32 s for each megabyte of parcels that the coordinator has under way to other sites. So a relay that stalls while it answers pings, and that no watchdog takes out, holds up a large ingest for that much longer.
+The test is `faults/test_slow_links.py`.

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,11 +70,15 @@ final class ParcelReplicator {
     /** For a relay to wait for memory, before it is taken to have stalled itself. */
     private static final Duration RELAY_MARGIN = Duration.ofSeconds(30);
 
+    /** As over a link of 256 kbit/s, since a parcel shares it with those that follow. */
+    private static final Duration TIME_TO_CROSS_PER_KIBIBYTE = Duration.ofMillis(32);
+
     private final PeerNetwork network;
     private final CatalogView catalog;
     private final DatasetLookup datasets;
     private final PieceTaskRunner work;
     private final AtomicInteger relayTurn = new AtomicInteger();
+    private final AtomicLong kibibytesCrossing = new AtomicLong();
 
     ParcelReplicator(PeerNetwork network, CatalogView catalog, DatasetLookup datasets, PieceTaskRunner work) {
         this.datasets = datasets;
@@ -192,13 +197,12 @@ final class ParcelReplicator {
                         : catalog.federation().membersAt(site));
         Collections.rotate(relays, turn);
         Optional<TrixelException> overload = Optional.empty();
-        Duration stallLimit = StoreLimit.Round.of(request).whole().plus(RELAY_MARGIN);
         int tries = 0;
         for (Member relay : relays) {
             try {
                 if (!network.isSuspect(relay) && ++tries <= MAX_RELAYS_TRIED) {
                     network.repairRateLimiter().recordForegroundBytes(site, request.getSerializedSize());
-                    receipts.add(network.call(relay, PeersGrpc.getRelayMethod(), request, stallLimit));
+                    receipts.add(call(relay, request));
                     return Optional.empty();
                 }
             } catch (TrixelException e) {
@@ -214,6 +218,21 @@ final class ParcelReplicator {
             }
         }
         return overload;
+    }
+
+    /** Bytes that wait in this node's buffers for a slow link show no progress, so the limit allows for all of those. */
+    private Receipts call(Member relay, RelayRequest request) {
+        Duration stallLimit = StoreLimit.Round.of(request).whole().plus(RELAY_MARGIN);
+        if (network.isAtThisSite(relay)) {
+            return network.call(relay, PeersGrpc.getRelayMethod(), request, stallLimit);
+        }
+        int kibibytes = request.getSerializedSize() >> 10;
+        Duration crossing = TIME_TO_CROSS_PER_KIBIBYTE.multipliedBy(kibibytesCrossing.addAndGet(kibibytes));
+        try {
+            return network.call(relay, PeersGrpc.getRelayMethod(), request, stallLimit.plus(crossing));
+        } finally {
+            kibibytesCrossing.addAndGet(-kibibytes);
+        }
     }
 
     private TrixelException tooFew(Set<Member> copies, List<String> fullNodes) {
