@@ -11,3 +11,5 @@
 **Tests.** Four cases of `test_values_are_those_that_the_producer_meant`, and `test_a_mark_for_missing_values_that_is_not_understood_is_refused`, in `answers/test_meanings.py`.
 
 **Cost.** A variable with prose in such an attribute is refused until that is rewritten.
+
+**An independent tester** found that this refused `valid_range = "-90,90"`, and a date as a bound, which had done no harm. The first is now read, and the second passed over.

@@ -111,6 +111,8 @@ def test_values_are_those_that_the_producer_meant(mirror, tmp_path):
         "listed_marks": (stored("f4", [5, -9999, -8888], missing_value="-9999, -8888"), 5, 1),
         "fortran_mark": (stored("f4", [5, 1e20], missing_value="1.0D+20"), 5, 1),
         "listed_range": (stored("f4", [5, -1, 101], valid_range="0 100"), 5, 1),
+        "paired_range": (stored("f4", [5, -91, 91], valid_range="-90,90"), 5, 1),
+        "dated_bound": (stored("f4", [5, np.nan], valid_min="1970-01-01"), 5, 1),
         "worded_range": (stored("i2", [20, -4, 101], scale_factor=0.25, valid_range="0.0 to 25.0"), 5, 1),
         "integer_range": (stored("i2", [0, 25, 26], scale_factor=0.25, valid_range=np.int16([0, 25])), 6.25, 2),
         "mixed_ends": (stored("i4", [3, 4, 9, 10], add_offset=100.0, valid_min=104.0, valid_max=np.int32(9)), 213, 2),

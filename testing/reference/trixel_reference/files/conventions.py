@@ -49,7 +49,7 @@ def _restated(variable, groups, others, packing):
     foreign = {_letters(name): value for name, value in variable.attributes.items()}
     attributes = {name: foreign[spelling] for spelling, name in _SPELLINGS.items() if spelling in foreign}
     attributes |= variable.attributes
-    attributes |= {name: _listed(attributes[name]) for name in _BOUNDS if name in attributes}
+    attributes |= {name: _bound(name, attributes[name]) for name in _BOUNDS if name in attributes}
     visible = packings.visible_attributes(variable, groups)
     names = [] if packing in (None, "usual") else packing.split(",")
     chosen = {own: name for own, name in zip(("scale_factor", "add_offset"), names, strict=False) if name}
@@ -69,6 +69,13 @@ def _restated(variable, groups, others, packing):
     if variable.text("GRIB_stepType") == "accum":
         attributes["units"] = integrated(variable.text("units"))
     return replace(variable, attributes=attributes, missing=tuple(missing), subtracted=subtracted)
+
+
+def _bound(name, value):
+    if isinstance(value, str) and re.match(r"\d{4}-\d\d-\d\d", value):
+        return value
+    is_pair = name == "valid_range" and isinstance(value, str) and value.count(",") == 1
+    return _listed(value.replace(",", " ") if is_pair else value)
 
 
 def _listed(value):

@@ -50,6 +50,8 @@ final class ProductAttributes {
 
     private static final Pattern GPM_CLASSIFICATION = Pattern.compile("(^|[/_])CSF[/_]");
     private static final Pattern ODIM_GROUP = Pattern.compile("/dataset\\d+/(data|quality)\\d+/.*");
+    private static final Pattern PAIR = Pattern.compile("[^,\\s]+,[^,\\s]+");
+    private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
     private static final String UNPACK_IT = "Unpack it by its product's rule, and write it as floats without them";
 
     private final ArrayFile file;
@@ -95,9 +97,17 @@ final class ProductAttributes {
         }
     }
 
+    /** A range has two numbers, so a lone comma is no decimal one. A date bounds no stored number, and is passed over. */
     private void restateValidRange() {
         for (String name : List.of("valid_range", "valid_min", "valid_max")) {
-            restated.putAll(new ArrayAttributes(restated).withListSplit(name).values());
+            var attributes = new ArrayAttributes(restated);
+            String text = attributes.text(name);
+            if (name.equals("valid_range") && PAIR.matcher(text).matches()) {
+                attributes = attributes.with(name, text.replace(',', ' '));
+            }
+            if (!DATE.matcher(text).lookingAt()) {
+                restated.putAll(attributes.withListSplit(name).values());
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-# A voter that could not write its term started again with an earlier one
+# B56: a voter that could not write its term started again with an earlier one
 
 **How it showed.** Only in a test. A voter acknowledged entries of term 5, was started again, and had term 0. It would then have followed a deposed leader,
 which could replace entries that were committed.
