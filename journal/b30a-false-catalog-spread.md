@@ -28,3 +28,10 @@ names the honest nodes as removed keeps its victim from believing them. Those ne
 
 **Cost.** `Describe`, `Follow` and the identity file have new fields. A learner scans each entry's fields once more, and makes a call for each that a leader makes to it. Speed was not measured.
 If voters that were named as lost run on, and remove the node that coordinated the recovery, it is now the recovered catalog's other nodes that stop when the two meet.
+
+## An independent attempt
+
+An independent tester found that this fix stopped honest federations. A `member remove` that is refused stays in the log, and no node would take that entry from the node that it names. So a federation of one could
+not grow, and `recover` never ended if that node was the only survivor. Now an entry is turned away only if it does remove its source (`RecoveryTest.theOnlySurvivorServesALogInWhichItsRemovalWasRefused`).
+
+A recovery still takes every removal in the kept log's unapplied end for one that will succeed. If that names the only survivor, it would refuse to recover. That was found by reading, and two tries did not show it.

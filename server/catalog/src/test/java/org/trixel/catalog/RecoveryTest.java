@@ -334,6 +334,23 @@ class RecoveryTest {
         }
     }
 
+    /** A removal that was refused stays in the log, and only the node that it names can pass that on. */
+    @Test
+    void theOnlySurvivorServesALogInWhichItsRemovalWasRefused() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            nodes.found();
+            assertThatThrownBy(() -> nodes.remove("a1", "a1", TIMEOUT)).hasMessageContaining("has not been drained");
+            List<String> lost = nodes.allBut("a1");
+            each(lost, nodes::stop);
+            each(lost, nodes::wipe);
+            recover(nodes, "a1", lost);
+
+            each(lost, nodes::start);
+
+            nodes.awaitReady(lost);
+        }
+    }
+
     /** Its replica has the first recovery's founding entry, and cannot take that back. */
     @Test
     void aNodeThatSawOneRecoveryAndMissedASecondShouldJoinIfItHasNoVersionOfItsOwn() throws Exception {

@@ -16,7 +16,6 @@ import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.state.StateCopy;
-import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.CopyStateRequest;
 import org.trixel.catalog.v1.Entry;
@@ -80,7 +79,7 @@ final class LogFetcher {
                 copyState(source);
             }
             for (Entry entry : reply.getEntriesList()) {
-                if (ProposalCodec.leavers(entry.getProposal()).contains(source.name())) {
+                if (node.replica().wouldRemove(entry, source.name())) {
                     // A removed node's lies are told by the lack of this entry. See MisledPeers.
                     throw new IOException("It tells of its own removal");
                 }

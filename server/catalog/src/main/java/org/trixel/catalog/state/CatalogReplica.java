@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 import org.trixel.catalog.state.commands.CatalogStateMachine;
 import org.trixel.catalog.state.commands.ReserveQuotas;
 import org.trixel.catalog.state.limits.EntryBudget;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DiskTable;
@@ -159,6 +160,20 @@ public final class CatalogReplica implements AutoCloseable {
         }
         announce(entry.getSeatsCount() > 0
                 || (outcome.kind() != Command.KindCase.CONFIRM && outcome.kind() != Command.KindCase.KIND_NOT_SET));
+    }
+
+    /** Whether an entry is the next, and would remove this node. A removal that is refused stays in the log too. */
+    public boolean wouldRemove(Entry entry, String node) {
+        if (!ProposalCodec.leavers(entry.getProposal()).contains(node)) {
+            return false;
+        }
+        synchronized (this) {
+            resumeAfterFailure();
+            return entry.getIndex() == index() + 1
+                    && view.whileApplying(budget -> catalogStateMachine.apply(view, entry, budget))
+                                    .refusal()
+                            == null;
+        }
     }
 
     private CatalogStateMachine.Outcome write(Entry entry, EntryBudget budget) {
