@@ -34,4 +34,7 @@ If voters that were named as lost run on, and remove the node that coordinated t
 An independent tester found that this fix stopped honest federations. A `member remove` that is refused stays in the log, and no node would take that entry from the node that it names. So a federation of one could
 not grow, and `recover` never ended if that node was the only survivor. Now an entry is turned away only if it does remove its source (`RecoveryTest.theOnlySurvivorServesALogInWhichItsRemovalWasRefused`).
 
+And once the founder had been removed, a node with a corrupt `identity` waited for ever: it had no bootstrap, and its replica knew that a teller of every peer's had left. A node without a bootstrap now believes a peer
+that knows of those removals too, which a misled one does not (`MisledPeersTest.aNodeThatHasLostItsIdentityBelievesAPeerThatKnowsOfTheTellersRemoval`).
+
 A recovery still takes every removal in the kept log's unapplied end for one that will succeed. If that names the only survivor, it would refuse to recover. That was found by reading, and two tries did not show it.

@@ -17,11 +17,14 @@ final class MisledPeers {
 
     /** What a node with this bootstrap, these members and this index may believe of an answer. */
     static Optional<Description> screen(Description answer, String bootstrapId, Federation known, long index) {
-        if (!answer.getBootstrapId().equals(bootstrapId)
-                && answer.getToldByList().stream().anyMatch(known::hasLeft)) {
+        boolean knowsRemovals = knowsRemovals(answer.getFormerMembersList(), known);
+        // A node whose identity is lost has no bootstrap to compare, and honest tellers may have left since.
+        boolean mayBeOurs =
+                bootstrapId.isEmpty() ? knowsRemovals : answer.getBootstrapId().equals(bootstrapId);
+        if (!mayBeOurs && answer.getToldByList().stream().anyMatch(known::hasLeft)) {
             return Optional.empty();
         }
-        if (knowsRemovals(answer.getFormerMembersList(), known)) {
+        if (knowsRemovals) {
             return Optional.of(answer);
         }
         if (answer.getBootstrapId().equals(bootstrapId) && answer.getIndex() > index) {

@@ -40,6 +40,16 @@ class MisledPeersTest {
         assertThat(MisledPeers.exposes(peer, OWN, INDEX, KNOWN)).isFalse();
     }
 
+    /** Once the founder has left, it is among the tellers of every node. */
+    @Test
+    void aNodeThatHasLostItsIdentityBelievesAPeerThatKnowsOfTheTellersRemoval() {
+        Description misled = answer(INDEX).addToldBy("gone").build();
+        Description honest = misled.toBuilder().addFormerMembers("gone").build();
+
+        assertThat(MisledPeers.screen(honest, "", KNOWN, INDEX)).contains(honest);
+        assertThat(MisledPeers.screen(misled, "", KNOWN, INDEX)).isEmpty();
+    }
+
     @Test
     void aNodeThatHasOnlyMissedARemovalOrARecoveryWasNotMisled() {
         Description.Builder ahead = answer(INDEX + 1).addAllFormerMembers(List.of("gone", "later"));
