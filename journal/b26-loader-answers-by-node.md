@@ -34,3 +34,13 @@ A whole row had to fit in a batch with its halo copies, and was measured as floa
 - [The stream's limits](../docs/streaming-ingest.md#limits) hold for everyone. A node of 1 GiB takes one large ingest at a time, in batches of 16 MiB, and others wait or go to another node.
   A row that does not fit in a batch as it is sent needs nodes with a larger heap. An ingest that fails over sends all its cells again.
 - The clients' protocol lost four calls. No stored format changed.
+- Measured together with all other fixes from `f1cad19a` to `687e9a68`, by three runs each, in turn, of `./trixel bench mix --days 2 --swath-days 1 --warm-up 15s --duration 30s` on 32 quiet cores.
+  No job failed, and every checked bit agreed. Which fix cost what is not known, though the ingests' figures are most likely this one's.
+
+  | | before | after |
+  |---|---|---|
+  | An ingest during the mix (two a run) | 1.0 to 1.6 s | 5.0 to 10.8 s |
+  | Loading two days of all five datasets | 15 to 21 s | 22 to 23 s |
+  | Large jobs an hour | 125 to 131 thousand | 94 to 113 thousand |
+  | Small jobs, p50 | 0.19 to 0.27 s | 0.20 to 0.22 s |
+  | Small jobs, p99 | 0.48 to 0.74 s | 0.56 to 0.63 s |

@@ -17,4 +17,4 @@ At first only ingests and deletes waited. An independent tester then lost a conf
 
 **Tests.** `test_a_recovered_catalog_acknowledges_no_change_that_one_site_could_take_along` and the test after it, in `faults/test_recover.py`.
 
-**Cost.** Until all seats are back, each of those commands pings every node, and needs as many nodes as an ingest does. A ping's answer has a new field.
+**Cost.** Until all seats are back, each of those commands pings every node, and needs as many nodes as an ingest does. If a lost node hangs instead of refusing, such a command takes 4 to 11 s instead of one. A ping's answer has a new field.
