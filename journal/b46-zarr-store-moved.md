@@ -17,3 +17,4 @@ An independent tester of that fix found that chunks which were present went unch
 **Test.** `ChunkFilesTest`.
 
 **Cost.** A few `stat` calls for each chunk, which were not timed. A store that is being written to may be refused.
+So may a sound one that has just been written by a clock that is ahead, if a chunk's time passes during the ingest. An independent tester showed that. It is taken once those times have passed.

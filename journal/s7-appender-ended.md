@@ -18,4 +18,6 @@ Ratis starts another appender, but takes the voter for a newcomer for as long as
 
 **Test.** `EndedThreadsTest.aLeaderHeedsTheTermOfAVoterWhoseAppenderHasFailed` ends a real leader's appender by an injected error. Without the fix the voter had not followed a leader after 90 s.
 
+An independent tester found that no test reached the transfer of case 2 any more, since the voter is now reinstated first. `DeadVotersTest.aVoterIsReplacedAlthoughItsLeaderHasDroppedIt` does.
+
 **Cost.** More of Ratis's private members are used. Speed was not measured.

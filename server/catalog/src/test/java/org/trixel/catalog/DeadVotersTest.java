@@ -10,13 +10,18 @@ import static org.trixel.catalog.TestFederation.each;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.apache.ratis.server.leader.LogAppender;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.LogRetention;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -108,6 +113,21 @@ class DeadVotersTest {
         }
     }
 
+    /** As after a change of seats that failed before the leader had reinstated this voter. */
+    @Test
+    void aVoterIsReplacedAlthoughItsLeaderHasDroppedIt() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 6).replacingVotersAfter(SILENCE)) {
+            nodes.found();
+            String leader = nodes.leaderKnownTo("a1");
+            String victim = nodes.allBut(leader).getFirst();
+            dropAppender(nodes, leader, victim);
+
+            nodes.stop(victim);
+
+            awaitSeats(nodes, "a6");
+        }
+    }
+
     @Test
     void aNewcomerThatDiesBeforeItAnswersHoldsUpNoSeatHoweverBusyTheLog() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 7).replacingVotersAfter(SILENCE)) {
@@ -181,6 +201,22 @@ class DeadVotersTest {
             nodes.catalog("a1").sync(TIMEOUT);
             assertThat(nodes.catalog("a1").view().version()).isEqualTo(1);
         }
+    }
+
+    /** Does nothing if that node has just ceased to lead. */
+    private static void dropAppender(TestFederation nodes, String leader, String voter) {
+        String seat = new VoterSeat(voter, nodes.catalog(voter).disk()).id();
+        Predicate<LogAppender> servesIt =
+                appender -> appender.getFollowerId().toString().equals(seat);
+        AtomicReference<?> leading = FieldSupport.EXTRACTION.fieldValue(
+                "node.voter.division.role.leaderState", AtomicReference.class, nodes.catalog(leader));
+        Optional.ofNullable(leading)
+                .map(AtomicReference::get)
+                .ifPresent(state -> ReflectionSupport.invokeMethod(
+                        ReflectionSupport.findMethod(state.getClass(), "stopAndRemoveSenders", Predicate.class)
+                                .orElseThrow(),
+                        state,
+                        servesIt));
     }
 
     private static RatisHook muteIfFirst(
