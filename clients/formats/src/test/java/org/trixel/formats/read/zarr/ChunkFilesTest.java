@@ -1,15 +1,20 @@
 package org.trixel.formats.read.zarr;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.trixel.testing.KnownBug;
 
 /** An absent chunk holds the fill value only if it was never written. */
 class ChunkFilesTest {
@@ -64,6 +69,21 @@ class ChunkFilesTest {
         Thread.sleep(Duration.ofMillis(1100));
         Files.write(array.resolve("0/0"), new byte[2]);
         assertRefused("moved or changed");
+    }
+
+    @Test
+    void aChunkFromAClockThatIsALittleAheadIsRead() throws Exception {
+        Instant soon;
+        do {
+            // However late the store is opened, the chunk's time is still to come.
+            soon = Instant.now().plusSeconds(2);
+            Files.setLastModifiedTime(array.resolve("0/0"), FileTime.from(soon));
+            files = new ChunkFiles(array, "", "/");
+        } while (!Instant.now().isBefore(soon));
+        Thread.sleep(Duration.between(Instant.now(), soon).plusMillis(100));
+        Throwable refusal =
+                catchThrowable(() -> requireNonNull(files.open(WRITTEN)).close());
+        KnownBug.breaks("The cost of B46's fix", "a store that nobody changes is read", refusal == null);
     }
 
     @Test
