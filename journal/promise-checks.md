@@ -46,6 +46,13 @@ Counts are of faults inflicted, writes acknowledged, and answers compared bit fo
 | f1cad19a | 2103 | `expiry` | 4, 61, 127 | None broken. The judge first failed on a label that the scenario misused, which ended this run; the history was judged with that label put right. |
 | f1cad19a | 2104 | `rolled-back-majority`, `crash-and-roll-back`, `dead-disk`, `spare-takes-the-seat`, `full-disks` | 22, 421, 788 | **P72** (B11). **P36**, once: `status` exited with 1 (`INTERNAL`) at a node with a dead disk, though it knew 14 others. |
 | 58f5207f | 2200 | `hung-disk`, `dead-disk`, `repair-frozen-sources`, `hung-leader-disk`, with four clients, at loads of 90 to 120 | 17, 237, 378 | None broken. No watchdog took a sound disk for failed. |
+| 8d26424f | 2301 | `covered-loss`, `replaced-batch`, `timeouts`, `full-disks`, `frozen-leader`, `during-split`, `tangle`, `link-bytes`, `stutter`, `during-repair`, `flapping`, `havoc`, `during-widening` | 70, 335, 618 | None broken. |
+| 8d26424f | 2302 | `recover-then-loss`, `submitted-job-fails-over`, `expiry`, `recover-from-one-survivor`, `recover-then-old-seats`, `lost-voter-then-site`, `rolled-back-majority`, `crash-and-roll-back` | 27, 148, 313 | **P52** in `expiry`: 7.57 MB stayed, with a limit of 7.18. The limit was at fault; see below. |
+| 687e9a68 | 2302 | `expiry`, with its old measure and its new one | 4, 61, 119 | None broken. |
+| 687e9a68 | 2303 | `during-drain`, `during-compaction`, `repair-frozen-sources`, `rolled-back-voters`, `quantile-at-wiped-site`, `drain-wiped-voter`, `blackout`, `lost-voter-then-restored`, `rolling-restart` | 34, 289, 498 | None broken. |
+| 687e9a68 | 2304 | `expiry`, `recover-then-loss`, `restored-machines`, `strike-when-whole`, `crash-while-seating`, `seats-change-unseen` | 23, 152, 239 | None broken. |
+| ae0f85fb | 2305 | `covered-loss`, `spare-takes-the-seat`, `wiped-founders` | 5, 191, 389 | None broken. |
+| ae0f85fb | 2306 | `replaced-batch`, `timeouts` | 8, 10, 23 | None broken. |
 
 Seeds 1101 to 1403 had four clients, and ran two at a time on 32 shared cores, at loads of up to 173. With seed 1501 they cover all 48 scenarios, with 276 faults, 2,003 acknowledged writes and
 3,601 answers. No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 1301.
@@ -68,3 +75,15 @@ They had four clients. No answer was wrong at its snapshot, and all 23 planted l
   destroyed its first days, in two runs of two. With the same two lost before the ingest, every cell survived. A script showed this; no scenario has an ingest that is long enough.
 - **`timeouts` now sees B37, and `dead-disk` B11.** In seed 2102 the scrub found the dead disk first, so the scenario now waits until the scrub rests.
 - **A node that is restarted on a wholly full disk waits for room, and `start-node` with it**, for over five minutes in seed 2104, until room was made by hand. `full-disks` has since been changed to make the room itself.
+
+### Seeds 2301 to 2306
+
+They had four clients, and ran two at a time, at loads of up to 213. They cover 36 scenarios, with 171 faults, 1,186 acknowledged writes and 2,199 answers.
+No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 2301.
+
+- **`expiry` counted live cells as space that had not returned.** It deleted two grids, and wanted a quarter of the earlier bytes. But the swath stayed, in as many batches as the timing left:
+  by the histories, five in the run that failed, and four in the next, which kept 6.8 MB. Deleting the swath and the scenarios' grid took that down to 0.35 MB.
+  The scenario now deletes those too, and wants a fiftieth, in the same time. The disks of the run that failed were not kept, so its cause is inferred.
+  Eight of its nodes also had 23 kB more than their peers, the size of the timeless grid. That fits an interrupted ingest, whose lease outlasts the scenario.
+- **A leader's log appenders ended in `stutter`** (seed 2301), as its term passed, with an `IllegalStateException` as in S7. No client noticed.
+- **`start-node` took 117 s in `wiped-founders`,** at a wiped site that was cut off and had a spare (seed 2305). It then succeeded.

@@ -93,9 +93,11 @@ def expiry(faults, recorder, clients):
         _write_and_read_as_versions_expire(faults, recorder, 45)
         in_parallel(lambda job: recorder.result(job, expect="refused P49"), submitted[:3])
         in_parallel(lambda name: recorder.delete(name, list(range(24))), ["a", "b"])
+        in_parallel(lambda granule: _must(recorder.delete("s", [granule])), range(data.DATASETS["s"].units))
+        _must(recorder.delete("p", [0, 1]))
         faults.recover()
-        wait_for(lambda: _stored(faults) < before / 4, 120, 2)
-        recorder.measure("P52", "bytes stored once the grids are deleted", _stored(faults), before / 4)
+        wait_for(lambda: _stored(faults) < before / 50, 120, 2)
+        recorder.measure("P52", "bytes stored once only the timeless grid is left", _stored(faults), before / 50)
         _must(recorder.command("retention", "--keep-versions", "7d", "--keep-jobs", "1d"))
         recorder.run(jobs.job("census-a"), pinned, expect="refused P40")
     finally:
