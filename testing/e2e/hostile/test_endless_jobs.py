@@ -1,6 +1,7 @@
 """Jobs that would take days, and that nobody waits for, keep no one else from an answer."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -13,6 +14,12 @@ from harness.streams import Stream, describe, grid_source, slab
 @pytest.fixture(scope="module")
 def cluster_options():
     return {"sites": 1, "nodes_per_site": 1, "heap": "1g", "processors": 2}
+
+
+def outcome(call):
+    """Both ends of a call watch its deadline. If the node's gRPC is first, it resets the stream: CANCELLED."""
+    was_reset = error_code(call) == "CANCELLED" and "trixel-error" not in dict(call.trailing_metadata() or ())
+    return "DEADLINE_EXCEEDED" if was_reset and call.time_remaining() < 0.25 else error_code(call)
 
 
 def test_joins_that_reach_over_decades(mirror, bare, assert_healthy):
@@ -39,7 +46,9 @@ def test_joins_that_reach_over_decades(mirror, bare, assert_healthy):
     requests = [{"id": new_id(), "text": json.dumps(job), "timeout_millis": 60_000} for _ in range(20)]
     calls = [bare.clients.Fetch(client.FetchRequest(submission=request), timeout=20) for request in requests]
 
-    assert {error_code(call) for call in calls} <= {"OK", "DEADLINE_EXCEEDED"}
+    # A thread for each call, so that each is judged as it ends.
+    with ThreadPoolExecutor(len(calls)) as pool:
+        assert set(pool.map(outcome, calls)) <= {"OK", "DEADLINE_EXCEEDED"}
     assert_healthy()
 
 

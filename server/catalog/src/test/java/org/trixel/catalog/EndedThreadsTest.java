@@ -2,15 +2,20 @@ package org.trixel.catalog;
 
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.catalog.TestFederation.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.state.CatalogReplica;
 
 /** A passing error ends one of Ratis's threads, and Ratis goes on without it. */
 class EndedThreadsTest {
@@ -106,6 +111,37 @@ class EndedThreadsTest {
             assertThat(nodes.ingest(leader, 0)).isEqualTo(1);
             assertThat(nodes.seat(seat.node())).isEqualTo(seat);
         }
+    }
+
+    /** As on a full disk, which is a reason to stop Ratis and also makes entries fail. */
+    @Test
+    void ratisStopsThoughAnEntryFailsMeanwhile() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            Pair pair = leaveTwo(nodes);
+            CatalogReplica replica = nodes.catalog(pair.follower()).replica();
+            Thread applier =
+                    threads(nodes.seat(pair.follower()), "StateMachineUpdater").getFirst();
+            FutureTask<Boolean> stopping = new FutureTask<>(() -> {
+                nodes.stop(pair.follower());
+                return true;
+            });
+            synchronized (replica) {
+                nodes.ingest(pair.leader(), 1);
+                await("an entry is being applied", () -> applier.getState() == Thread.State.BLOCKED);
+                Thread.ofPlatform().daemon().start(stopping);
+                await("Ratis waits for that entry", () -> isAnyThreadIn("stopAndJoin"));
+                assertThatThrownBy(replica::stopAsForked).hasMessageContaining("another history");
+            }
+
+            assertThat(applier.join(Duration.ofSeconds(30))).isTrue();
+            assertThat(stopping).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    private static boolean isAnyThreadIn(String method) {
+        return Thread.getAllStackTraces().values().stream()
+                .flatMap(Arrays::stream)
+                .anyMatch(frame -> frame.getMethodName().equals(method));
     }
 
     private static Path voteFile(TestFederation nodes, VoterSeat seat, String runningNode) {

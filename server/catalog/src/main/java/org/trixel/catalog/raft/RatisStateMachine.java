@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.raft.workarounds.CacheEviction;
+import org.trixel.catalog.raft.workarounds.FailedApplier;
 import org.trixel.catalog.raft.workarounds.JointElections;
 import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
 import org.trixel.catalog.raft.workarounds.TruncationWatch;
@@ -59,6 +61,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final PromiseRecorder promises;
     private final VoteFloor floor;
     private volatile @Nullable LogPurger purger;
+    private volatile Runnable letStop = () -> {};
     private volatile boolean awaitsCopy;
     private volatile boolean logFailed;
     /** The latest configuration entry. Ratis announces its content just before it announces its term and index. */
@@ -134,6 +137,7 @@ final class RatisStateMachine extends BaseStateMachine {
         }
         RaftServer.Division division = server.getDivision(group);
         promises.watch(division);
+        letStop = () -> FailedApplier.letStop(division);
         floor.raiseTerm(storage, server.getId());
         if (floor.isReachedBy(start.state())) {
             promises.begin(promises.withVote(start.state().toBuilder()).build());
@@ -161,10 +165,7 @@ final class RatisStateMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        promises.recordApplied(TermIndex.valueOf(entry));
-        replica.apply(decode(entry));
-        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-        purgeIfDue(entry.getSerializedSize());
+        apply(TermIndex.valueOf(entry), () -> decode(entry), entry.getSerializedSize());
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
@@ -178,14 +179,23 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
-        promises.recordApplied(TermIndex.valueOf(term, index));
         Entry last = settled;
-        replica.apply(
-                last.getTerm() == term && last.getIndex() == index
-                        ? last
-                        : at(term, index).build());
-        updateLastAppliedTermIndex(term, index);
-        purgeIfDue(0);
+        Entry entry = last.getTerm() == term && last.getIndex() == index
+                ? last
+                : at(term, index).build();
+        apply(TermIndex.valueOf(term, index), () -> entry, 0);
+    }
+
+    private void apply(TermIndex place, Supplier<Entry> entry, long bytes) {
+        try {
+            promises.recordApplied(place);
+            replica.apply(entry.get());
+            updateLastAppliedTermIndex(place.getTerm(), place.getIndex());
+            purgeIfDue(bytes);
+        } catch (RuntimeException | Error e) {
+            letStop.run();
+            throw e;
+        }
     }
 
     private void purgeIfDue(long entryBytes) {

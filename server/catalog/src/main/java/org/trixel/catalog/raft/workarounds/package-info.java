@@ -44,6 +44,8 @@
  *   <li>{@link EndedThreads}. Ratis stays alive when an error ends its election, its timer, its leader's thread or the
  *       writer of its log. Shown by {@code EndedThreadsTest}. Recheck which threads a voter needs, that roles change
  *       under the server's lock, and that the writer has an executor of one thread to itself.
+ *   <li>{@link FailedApplier}. Ratis never stops if applying an entry fails while it is stopping. Shown by
+ *       {@code EndedThreadsTest.ratisStopsThoughAnEntryFailsMeanwhile}. Recheck {@code StateMachineUpdater.run}.
  *   <li>{@link RestartedAppenders}. A leader takes a voter whose appender it has started again for a newcomer, and
  *       ignores its term. Shown by {@code EndedThreadsTest.aLeaderHeedsTheTermOfAVoterWhoseAppenderHasFailed}. Recheck
  *       that the voter's entries count towards a majority meanwhile ({@code SnapshotNoticeTest}).

@@ -1,0 +1,18 @@
+# B57: a voter never voted again if its disk filled just as Ratis was stopping
+
+**How it showed.** `test_disks_that_fill_while_ratis_starts_again_cost_no_seat` failed, once in a full run and in one of twelve runs beside it. One of the three voters that were left
+did not vote although its disk had room again, so the catalog did not answer. It had logged a failed entry just after it began to stop Ratis. Nothing was lost.
+
+**Found by** that test.
+
+**Cause.** Stopping waits until the thread that applies entries has applied all that is committed. If an entry fails meanwhile, that thread asks Ratis to stop, which it is
+already doing, and then spins for ever without applying any more. The thread that was stopping Ratis is the one that would have started it again.
+
+**Fix.** As an entry fails, `FailedApplier` tells that thread that it has nothing left to apply.
+
+**Test.** `EndedThreadsTest.ratisStopsThoughAnEntryFailsMeanwhile`.
+
+**What is left,** by an independent reading. A failure in Ratis's own part of that thread, such as an error of reading the log, can still hang it at that moment. And if the entry
+fails just before the wait begins, the thread may write its last checkpoint, a valid one, after Ratis has stopped.
+
+**Cost.** None.
