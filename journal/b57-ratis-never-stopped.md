@@ -1,9 +1,9 @@
 # B57: a voter never voted again if its disk filled just as Ratis was stopping
 
-**How it showed.** `test_disks_that_fill_while_ratis_starts_again_cost_no_seat` failed, once in a full run and in one of twelve runs beside it. One of the three voters that were left
+**How it showed.** `test_disks_that_fill_while_ratis_starts_again_cost_no_seat` failed once in a full run. One of the three voters that were left
 did not vote although its disk had room again, so the catalog did not answer. It had logged a failed entry just after it began to stop Ratis. Nothing was lost.
 
-**Found by** that test.
+**Found by** that test. The cause is inferred from that log and from Ratis's code, since no threads were dumped.
 
 **Cause.** Stopping waits until the thread that applies entries has applied all that is committed. If an entry fails meanwhile, that thread asks Ratis to stop, which it is
 already doing, and then spins for ever without applying any more. The thread that was stopping Ratis is the one that would have started it again.

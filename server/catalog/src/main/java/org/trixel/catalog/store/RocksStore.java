@@ -219,8 +219,8 @@ public final class RocksStore implements KeyValueStore {
                 throw new IOException("The catalog is closed");
             }
             database.close();
-            // Should it fail to open, that is tried again as after a full disk.
-            condition = Condition.FULL;
+            // Should it fail to open, that is tried again as after any error of the disk.
+            condition = Condition.FAILED;
             new StoreFolder(folder).replaceWith(transfer.folder());
             database = RocksDB.open(options, folder.toString());
             condition = Condition.WORKING;
@@ -287,7 +287,10 @@ public final class RocksStore implements KeyValueStore {
             }
             return true;
         } catch (RocksDBException e) {
-            throw noted(e);
+            StoreFailure failure = noted(e);
+            // Even if the disk was only full: a closed store answers no reads, so room alone does not end its stall.
+            condition = Condition.FAILED;
+            throw failure;
         } catch (IOException e) {
             throw new StoreFailure(e);
         } finally {
