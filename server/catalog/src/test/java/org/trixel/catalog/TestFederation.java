@@ -4,20 +4,26 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -268,12 +274,39 @@ final class TestFederation implements AutoCloseable {
         MoreFiles.deleteRecursively(folder(name), RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
-    void backUp(String name) throws IOException {
-        try (Stream<Path> files = Files.walk(folder(name))) {
+    /** Of one instant, like a volume's snapshot: if a running node changes its files meanwhile, they are copied again. */
+    void backUp(String name) throws InterruptedException {
+        await(name + " is backed up", () -> copiedUnchanged(folder(name), folder(name + "-backup")));
+    }
+
+    private static boolean copiedUnchanged(Path from, Path to) {
+        try {
+            if (Files.exists(to)) {
+                MoreFiles.deleteRecursively(to, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+            SortedMap<Path, FileTime> before = lastChanges(from);
+            for (Path file : before.keySet()) {
+                Files.copy(file, to.resolve(from.relativize(file)));
+            }
+            return before.equals(lastChanges(from));
+        } catch (IOException | UncheckedIOException e) {
+            // Ratis renames its open segment at every election.
+            Throwable cause = Throwables.getRootCause(e);
+            if (cause instanceof NoSuchFileException) {
+                return false;
+            }
+            throw new IllegalStateException(cause);
+        }
+    }
+
+    private static SortedMap<Path, FileTime> lastChanges(Path folder) throws IOException {
+        SortedMap<Path, FileTime> times = new TreeMap<>();
+        try (Stream<Path> files = Files.walk(folder)) {
             for (Path file : files.toList()) {
-                Files.copy(file, folder(name + "-backup").resolve(folder(name).relativize(file)));
+                times.put(file, Files.getLastModifiedTime(file));
             }
         }
+        return times;
     }
 
     void rollBack(String name) throws IOException {
