@@ -52,12 +52,9 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
             case LEAVE -> {
                 // Leaving is final, so a repeat needs no proofs.
                 if (!nodes.stream().allMatch(catalog.view().federation()::hasLeft)) {
-                    memberWriter.leave(
-                            nodes,
-                            collector
-                                    .collect(catalog.view().federation().active())
-                                    .set(),
-                            timeout);
+                    CompletenessCollector.Findings findings =
+                            collector.collect(catalog.view().federation().active());
+                    memberWriter.leave(nodes, collector.ofLivingNodes(findings.set()), timeout);
                 }
             }
             case CHANGE_NOT_SET -> {}

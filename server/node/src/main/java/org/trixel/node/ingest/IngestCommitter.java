@@ -6,10 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
@@ -74,22 +73,12 @@ final class IngestCommitter {
     }
 
     private IngestManifest withoutDeadNodes(IngestManifest manifest) {
-        List<Member> named = manifest.getBatchesList().stream()
-                .flatMap(batch -> batch.getReceiptsList().stream())
-                .map(Receipt::getNode)
-                .distinct()
-                .flatMap(name -> catalog.view().federation().find(name).stream())
-                .toList();
-        Set<String> alive =
-                witnesses.aliveAmong(named).stream().map(Member::name).collect(Collectors.toSet());
-        if (alive.size() == named.size()) {
-            return manifest;
-        }
+        Predicate<Receipt> isAlive = witnesses.ofLivingNodes(
+                manifest.getBatchesList().stream().flatMap(batch -> batch.getReceiptsList().stream()));
         IngestManifest.Builder pruned = manifest.toBuilder();
         for (BatchManifest.Builder batch : pruned.getBatchesBuilderList()) {
-            List<Receipt> kept = batch.getReceiptsList().stream()
-                    .filter(receipt -> alive.contains(receipt.getNode()))
-                    .toList();
+            List<Receipt> kept =
+                    batch.getReceiptsList().stream().filter(isAlive).toList();
             batch.clearReceipts().addAllReceipts(kept);
         }
         return pruned.build();

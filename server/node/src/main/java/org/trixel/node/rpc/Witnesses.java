@@ -2,10 +2,13 @@ package org.trixel.node.rpc;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.view.CatalogView;
@@ -18,18 +21,28 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.Receipt;
 
 /**
- * Pings the nodes on which an acknowledgement would rest. The catalog cannot do that, since its state machine knows
- * only the log. Thread-safe.
+ * Pings the nodes on which an acknowledgement, or the release of a copy, would rest. The catalog cannot do that, since
+ * its state machine knows only the log. Thread-safe.
  */
 public record Witnesses(PeerNetwork network, CatalogView catalog) {
     private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
     private static final Duration PAUSE = Duration.ofMillis(100);
 
-    /** Those that answer, and have registered their present start. Of any other, the disk may be gone. */
-    public Set<Member> aliveAmong(Collection<Member> nodes) {
-        return answering(nodes, Pong::getReady);
+    /**
+     * Returns a test for those receipts whose nodes answer now, and have registered their present start. Of any other,
+     * the disk may be gone.
+     */
+    public Predicate<Receipt> ofLivingNodes(Stream<Receipt> receipts) {
+        List<Member> named = receipts.map(Receipt::getNode)
+                .distinct()
+                .flatMap(name -> catalog.federation().find(name).stream())
+                .toList();
+        Set<String> alive =
+                answering(named, Pong::getReady).stream().map(Member::name).collect(Collectors.toSet());
+        return receipt -> alive.contains(receipt.getNode());
     }
 
     /** Makes a change that a user will rely on. It waits before it too, so that one which fails seldom takes effect. */

@@ -20,6 +20,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.PeriodicTask;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
@@ -134,6 +135,9 @@ final class CompactionAttempt {
                 LOG.info("Node {} did not build its compacted pieces: {}", share.getKey(), e.getMessage());
             }
         });
-        return receipts;
+        // The slowest builder may have taken minutes, in which others have died.
+        return receipts.stream()
+                .filter(new Witnesses(network, catalog.view()).ofLivingNodes(receipts.stream()))
+                .toList();
     }
 }

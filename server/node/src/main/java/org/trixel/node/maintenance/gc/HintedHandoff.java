@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.placement.TileMap;
@@ -20,6 +21,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.Witnesses;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.rpc.TaskGroup;
@@ -96,6 +98,10 @@ final class HintedHandoff {
         // Holders read and verify a piece only once all of them report having it: one may lack it for days.
         List<HintedCopy> present = withAllReceipts(reachable, ask(reachable, false));
         Map<HintedCopy, List<Receipt>> receipts = ask(present, true);
+        // A holder may have died while another was verifying.
+        Predicate<Receipt> isAlive = new Witnesses(network, catalog)
+                .ofLivingNodes(receipts.values().stream().flatMap(List::stream));
+        receipts.values().forEach(given -> given.removeIf(isAlive.negate()));
         if (!withAllReceipts(present, receipts).isEmpty()) {
             ingestRegistry.handoff(network.self(), tileMap, receipts, SweepService.CATALOG_TIMEOUT);
         }

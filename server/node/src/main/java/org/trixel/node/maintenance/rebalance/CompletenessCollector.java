@@ -6,17 +6,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.commands.CompletenessProofs;
 import org.trixel.catalog.v1.ProofSet;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.Witnesses;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompletenessProof;
 import org.trixel.protocol.v1.CompletenessReply;
 import org.trixel.protocol.v1.CompletenessRequest;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Receipt;
 
 /**
  * Collects completeness proofs from nodes ({@link CompletenessReporter}), all as of one entry of the catalog's log. A
@@ -58,6 +61,18 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
                         .build(),
                 new CompletenessProofs(proofs, catalog.view().copyRule()),
                 replies.keySet());
+    }
+
+    /** Leaves out the proofs of nodes that have died while others were being waited for. No copy is released on those. */
+    public ProofSet ofLivingNodes(ProofSet set) {
+        Predicate<Receipt> isAlive = new Witnesses(network, catalog.view())
+                .ofLivingNodes(set.getProofsList().stream().map(CompletenessProof::getSignature));
+        return set.toBuilder()
+                .clearProofs()
+                .addAllProofs(set.getProofsList().stream()
+                        .filter(proof -> isAlive.test(proof.getSignature()))
+                        .toList())
+                .build();
     }
 
     /**

@@ -85,7 +85,9 @@ public final class MapSwitchover implements MaintenancePlanner {
             return false;
         }
         LOG.info("Switching {} moves and {} splits", slots.size(), splits.size());
-        catalog.tileMapWriter().switchOver(slots, splits, findings.set(), MaintenanceController.CATALOG_TIMEOUT);
+        catalog.tileMapWriter()
+                .switchOver(
+                        slots, splits, collector.ofLivingNodes(findings.set()), MaintenanceController.CATALOG_TIMEOUT);
         return true;
     }
 

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.MethodDescriptor;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -35,15 +35,18 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RepairRateLimiter;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.GiveReceiptsRequest;
+import org.trixel.protocol.v1.Pong;
 
 class HintedHandoffTest implements PeerNetwork {
     private final CpuScheduler cpu = new CpuScheduler(1);
-    private final Set<Member> down = new HashSet<>();
+    private final Set<Member> down = ConcurrentHashMap.newKeySet();
 
     private final List<Integer> tilesAskedOfReturned = new ArrayList<>();
 
     private OneNode node;
+    private Runnable afterVerifying = () -> {};
 
     /** The disk of the holder that was away. The others answer from the handoff node's own. */
     private PieceStore returned;
@@ -138,6 +141,14 @@ class HintedHandoffTest implements PeerNetwork {
     }
 
     @Test
+    void aHolderThatDiesBetweenItsReceiptAndTheEntryDoesNotCount() {
+        returned.put(Map.of(key, OneNode.PIECE));
+        afterVerifying = () -> down.add(node.holders.getFirst());
+
+        assertThat(keepsItsCopy()).isTrue();
+    }
+
+    @Test
     void aHandoffThatTimesOutRemovesNothingUntilItsEntryArrives() {
         returned.put(Map.of(key, OneNode.PIECE));
         node.catalogIsDown = true;
@@ -171,10 +182,14 @@ class HintedHandoffTest implements PeerNetwork {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // Only holders are asked, and only for receipts.
+    @SuppressWarnings("unchecked") // Only holders are asked, and only for receipts and pongs.
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         if (down.contains(to)) {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s is down.", to);
+        }
+        if (method.equals(ClientsGrpc.getPingMethod())) {
+            replies.accept((R) Pong.newBuilder().setReady(true).build());
+            return;
         }
         if (to.equals(node.holders.getFirst())) {
             tilesAskedOfReturned.add(((GiveReceiptsRequest) request)
@@ -192,6 +207,9 @@ class HintedHandoffTest implements PeerNetwork {
                         new PieceRemovalGuard(node.replica.view()),
                         cpu)
                 .giveReceipts((GiveReceiptsRequest) request));
+        if (to.equals(node.holders.getFirst()) && ((GiveReceiptsRequest) request).getVerify()) {
+            afterVerifying.run();
+        }
     }
 
     @Override

@@ -1,0 +1,113 @@
+package org.trixel.node.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.grpc.MethodDescriptor;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Registration;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tiling;
+import org.trixel.protocol.v1.BuildCompactedRequest;
+import org.trixel.protocol.v1.CompletenessProof;
+import org.trixel.protocol.v1.CompletenessReply;
+import org.trixel.protocol.v1.CompletenessRequest;
+import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.Receipt;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
+
+/**
+ * Three sites of six nodes with a real catalog. Every node says that it has, or has built, whatever it is asked for.
+ * Those that are {@link #dying} answer nothing after that.
+ */
+public final class DyingNodes implements PeerNetwork, AutoCloseable {
+    public final Set<Member> dying = ConcurrentHashMap.newKeySet();
+    public final UnreplicatedCatalog catalog;
+    public final List<Member> members = Stream.of("a", "b", "c")
+            .flatMap(site -> IntStream.range(0, 6).mapToObj(n -> new Member(site + n, site, "localhost", 1, 2)))
+            .toList();
+
+    private final Set<Member> dead = ConcurrentHashMap.newKeySet();
+
+    public DyingNodes(Path folder) {
+        catalog = new UnreplicatedCatalog(folder, new Federation(members, Tiling.DEFAULT)) {
+            // It is not thread-safe, and a lease is renewed on a thread of its own.
+            @Override
+            public long write(Command command, Duration timeout) {
+                return command.hasRenew() ? 0 : super.write(command, timeout);
+            }
+        };
+        for (Member member : members) {
+            Registration.Builder start =
+                    Registration.newBuilder().setNode(member.name()).setDisk("disk");
+            catalog.write(Command.newBuilder().setRegister(start).build(), Duration.ZERO);
+        }
+    }
+
+    public void reviveAll() {
+        dying.clear();
+        dead.clear();
+    }
+
+    public Receipt.Builder blankReceipt(Member node) {
+        return catalog.view().blankReceipt(node, "disk");
+    }
+
+    @Override
+    public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        if (dead.contains(to)) {
+            throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s is down.", to);
+        }
+        if (dying.contains(to)) {
+            dead.add(to);
+        }
+        replies.accept(method.parseResponse(answer(to, request).toByteString().newInput()));
+    }
+
+    private MessageLite answer(Member node, Object request) {
+        return switch (request) {
+            case BuildCompactedRequest build ->
+                blankReceipt(node).setTiles(build.getTiles()).build();
+            case CompletenessRequest _ ->
+                CompletenessReply.newBuilder()
+                        .setHasRoom(true)
+                        .setProof(CompletenessProof.newBuilder().setSignature(blankReceipt(node)))
+                        .build();
+            default -> Pong.newBuilder().setReady(true).build();
+        };
+    }
+
+    @Override
+    public Member self() {
+        return members.getFirst();
+    }
+
+    @Override
+    public boolean isSuspect(Member member) {
+        return false;
+    }
+
+    @Override
+    public RepairRateLimiter repairRateLimiter() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public JobTrafficLedger jobTraffic() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void close() {
+        catalog.close();
+    }
+}
