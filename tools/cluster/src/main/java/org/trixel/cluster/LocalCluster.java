@@ -240,6 +240,18 @@ public final class LocalCluster {
         return variables;
     }
 
+    /** Says why the sites are cut apart, if the link emulator has ended though nodes run. */
+    public Optional<String> emulatorFailure() {
+        boolean hasEnded = spec().wan().needsEmulator()
+                && folder.emulator().find(folder.state().emulatorPid()).isEmpty()
+                && nodes().stream().anyMatch(this::isRunning);
+        return hasEnded
+                ? Optional.of(
+                        "The link emulator has ended, which cuts all sites apart. 'cluster up' and 'cluster start-node'"
+                                + " start it again. " + folder.emulator().logTail())
+                : Optional.empty();
+    }
+
     /** The bytes sent between sites, up to a tenth of a second ago. Empty unless links are emulated. */
     public List<LinkTraffic> traffic() {
         return Files.exists(folder.trafficFile())

@@ -57,7 +57,9 @@ class LocalClusterTest {
             assertThat(cluster.traffic()).hasSize(6).anyMatch(link -> link.bytes() > 0);
 
             var folder = ClusterFolder.create(dir);
+            assertThat(cluster.emulatorFailure()).isEmpty();
             folder.emulator().stop(folder.state().emulatorPid());
+            assertThat(cluster.emulatorFailure().orElseThrow()).contains("cuts all sites apart", "links.log");
             assertThat(Await.until(TIMEOUT, () -> !client.status().getCatalogAvailable()))
                     .isTrue();
             assertThat(client.status().getNodesList())

@@ -50,6 +50,16 @@ public final class ClusterCommand {
                 required = true,
                 description = "The cluster's data, settings and logs.")
         Path dir;
+
+        LocalCluster open() {
+            return noting(LocalCluster.open(dir));
+        }
+
+        /** To the nodes, the end of the emulator looks like a partition, so only these commands can tell of it. */
+        LocalCluster noting(LocalCluster cluster) {
+            cluster.emulatorFailure().ifPresent(terminal()::note);
+            return cluster;
+        }
     }
 
     @Command(
@@ -88,7 +98,10 @@ public final class ClusterCommand {
             // Bad settings are refused before anything starts.
             retention.applyTo(RetentionPolicy.DEFAULT);
             SplitSettingsProto settings = splitting.change();
-            ClusterSpec base = LocalCluster.find(dir).map(LocalCluster::spec).orElse(ClusterSpec.DEFAULT);
+            ClusterSpec base = LocalCluster.find(dir)
+                    .map(this::noting)
+                    .map(LocalCluster::spec)
+                    .orElse(ClusterSpec.DEFAULT);
             LocalCluster cluster = LocalCluster.prepare(dir, options.applyTo(base));
             String nodes = HumanFormat.count(cluster.nodes().size(), "node");
             try (var line = new ProgressLine(terminal(), "Starting " + nodes)) {
@@ -139,7 +152,7 @@ public final class ClusterCommand {
 
         @Override
         public void run() {
-            LocalCluster cluster = LocalCluster.open(dir);
+            LocalCluster cluster = open();
             Map<String, String> variables =
                     cluster.environment(site.map(cluster::nodesAt).orElseGet(cluster::nodes));
             terminal()
@@ -162,7 +175,7 @@ public final class ClusterCommand {
         public void run() {
             boolean ready;
             try (var _ = new ProgressLine(terminal(), "Starting " + name)) {
-                ready = LocalCluster.open(dir).startNode(name);
+                ready = open().startNode(name);
             }
             String state = ready
                     ? "serves."
@@ -184,7 +197,7 @@ public final class ClusterCommand {
 
         @Override
         public void run() {
-            LocalCluster cluster = LocalCluster.open(dir);
+            LocalCluster cluster = open();
             if (!oneWay) {
                 cluster.cut(to, from);
             }
@@ -202,7 +215,7 @@ public final class ClusterCommand {
     static final class Heal extends FolderCommand {
         @Override
         public void run() {
-            LocalCluster.open(dir).heal();
+            open().heal();
             terminal().answer(Map.of("cuts", Set.of()), () -> "All links are whole.");
         }
     }
@@ -211,7 +224,7 @@ public final class ClusterCommand {
     static final class Down extends FolderCommand {
         @Override
         public void run() {
-            int stopped = LocalCluster.open(dir).down();
+            int stopped = open().down();
             terminal().answer(Map.of("stopped", stopped), () -> "Stopped " + HumanFormat.count(stopped, "node") + ".");
         }
     }

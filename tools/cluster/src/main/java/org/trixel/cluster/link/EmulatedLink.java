@@ -8,8 +8,9 @@ import java.time.Duration;
  * Thread-safe.
  */
 final class EmulatedLink {
+    static final int MIN_PACKET = 1500;
+
     private static final int MAX_PACKET = 64 << 10;
-    private static final int MIN_PACKET = 1500;
     private static final double PACKET_NANOS = 1e6;
 
     /** A sender that wakes late may use this much of the idle time behind it, or a link would never be full. */

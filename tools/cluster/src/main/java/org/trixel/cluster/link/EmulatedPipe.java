@@ -1,5 +1,7 @@
 package org.trixel.cluster.link;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -8,26 +10,23 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 
 /**
  * Copies one direction of one TCP connection, at the pace of an {@link EmulatedLink}. One thread reads packets and
  * stamps each with its time of arrival; another writes them out when that time has come.
  */
 final class EmulatedPipe {
-    /** Like a TCP window: a receiver that stops reading soon stops the sender. */
-    private static final int WINDOW_BYTES = 8 << 20;
-
     /** No bytes mark the end of the stream. */
     private record Packet(byte[] bytes, long arrival) {}
 
     private final BlockingQueue<Packet> inFlight = new LinkedBlockingQueue<>();
-    private final Semaphore window = new Semaphore(WINDOW_BYTES);
+    private final PipeWindow window;
     private final Socket from;
     private final Socket to;
     private final EmulatedLink link;
 
-    EmulatedPipe(Socket from, Socket to, EmulatedLink link) {
+    EmulatedPipe(Socket from, Socket to, EmulatedLink link, PipeWindow window) {
+        this.window = window;
         this.from = from;
         this.to = to;
         this.link = link;
@@ -41,16 +40,22 @@ final class EmulatedPipe {
         } catch (IOException | InterruptedException receiverGone) {
             taker.interrupt();
         }
+        Uninterruptibles.joinUninterruptibly(taker);
+        window.releaseAll();
     }
 
     private void take() {
-        byte[] buffer = new byte[link.packetBytes()];
+        // Thousands of connections are idle, and each waits with this buffer alone.
+        byte[] head = new byte[EmulatedLink.MIN_PACKET];
         try {
             InputStream input = from.getInputStream();
-            for (int length = input.read(buffer); length > 0; length = input.read(buffer)) {
-                window.acquire(length);
+            for (int read = input.read(head); read > 0; read = input.read(head)) {
+                int ready = read < head.length ? read : Math.min(read + input.available(), link.packetBytes());
+                int length = window.acquire(read, ready);
+                byte[] bytes = Arrays.copyOf(head, length);
+                new DataInputStream(input).readFully(bytes, read, length - read);
                 long departure = link.depart(length, System.nanoTime());
-                inFlight.add(new Packet(Arrays.copyOf(buffer, length), departure + link.delayNanos()));
+                inFlight.add(new Packet(bytes, departure + link.delayNanos()));
                 sleepUntil(link.roomAfter(departure));
             }
         } catch (IOException | InterruptedException senderGone) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
@@ -35,6 +36,9 @@ public final class LinkEmulator implements AutoCloseable {
     private final Map<Member, Set<String>> reachedFrom = new HashMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final List<ServerSocket> listeners = new ArrayList<>();
+
+    /** For the packets in flight on all connections. */
+    private final AtomicLong freeBytes = new AtomicLong(Runtime.getRuntime().maxMemory() / 4);
 
     /** @param initialSites how many sites the round trips were given for */
     public LinkEmulator(Federation federation, WanSpec wan, int initialSites) throws IOException {
@@ -114,7 +118,7 @@ public final class LinkEmulator implements AutoCloseable {
         }
     }
 
-    private static void relay(Socket caller, EmulatedLink out, EmulatedLink back) {
+    private void relay(Socket caller, EmulatedLink out, EmulatedLink back) {
         try (caller;
                 var callee = new Socket()) {
             // TCP's handshake takes a round trip.
@@ -125,8 +129,9 @@ public final class LinkEmulator implements AutoCloseable {
                     new InetSocketAddress(InetAddress.ofLiteral(EmulatorRoutes.LOOPBACK), caller.getLocalPort()));
             caller.setTcpNoDelay(true);
             callee.setTcpNoDelay(true);
-            Thread replies = Thread.startVirtualThread(new EmulatedPipe(callee, caller, back)::run);
-            new EmulatedPipe(caller, callee, out).run();
+            Thread replies =
+                    Thread.startVirtualThread(new EmulatedPipe(callee, caller, back, new PipeWindow(freeBytes))::run);
+            new EmulatedPipe(caller, callee, out, new PipeWindow(freeBytes)).run();
             replies.join();
         } catch (IOException | InterruptedException nodeIsDown) {
             // The caller finds its connection closed.
