@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.trixel.compute.match.JoinMatcher;
+import org.trixel.compute.match.reduce.StepWindows;
 import org.trixel.compute.match.reduce.TrixelSummary;
 import org.trixel.compute.plain.JoinMatchers;
 import org.trixel.compute.task.TileInput;
@@ -27,6 +28,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
+import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
 
 /** Every matcher against {@link BruteForceJoin}, on real pieces with their halos. */
@@ -194,7 +196,10 @@ class MatchersTest {
                     .filter(other ->
                             other.trixel().ancestor(level).equals(tile.trixel().ancestor(level)))
                     .map(other -> TrixelSummary.of(
-                                    join, tile.trixel().ancestor(level), owned(requireNonNull(partners.get(other))))
+                                    join,
+                                    tile.trixel().ancestor(level),
+                                    owned(requireNonNull(partners.get(other))),
+                                    StepWindows.stepsOf(join, owned(driving), TimeRange.ALWAYS))
                             .bytes())
                     .toList();
             return new TileInput(tile, owned(driving), Map.of(), Map.of(join.alias(), summaries));

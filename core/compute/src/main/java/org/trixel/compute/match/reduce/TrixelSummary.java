@@ -3,6 +3,9 @@ package org.trixel.compute.match.reduce;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.trixel.compute.match.JoinMatcher;
 import org.trixel.compute.match.search.EligibleTimes;
 import org.trixel.compute.match.search.QueryPoints;
@@ -26,7 +29,9 @@ import org.trixel.piece.Patch;
 /**
  * The {@link JoinMatcher} for a {@code trixel} match whose trixel is larger than a tile, by partial aggregation. Each
  * tile in the trixel reduces its own cells, exactly, for each distinct time ({@link #of}). A driving tile then needs
- * only those summaries, which a node's {@code TrixelSummaryService} gathers, and none of the partners' cells. But where each cell has its own time, as along a track, a summary is no less than its cells.
+ * only those summaries, which a node's {@code TrixelSummaryService} gathers, and none of the partners' cells. Along a track each
+ * cell has its own time, so a summary is no less than its cells, unless it is reduced by a driving grid's
+ * {@link StepWindows}.
  *
  * <p>A serialised summary holds the number of its times; for each time, ascending, its distance from the one before (at
  * first from 0) and, under {@code within: bounds}, its bounds; and then each time's {@link PartnerTotals}.
@@ -39,7 +44,19 @@ public final class TrixelSummary implements JoinMatcher {
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     public record Serialised(byte[] bytes, boolean isReduced) {}
 
-    private record Part(Patch patch, BitSet cells) {}
+    private record Part(Patch patch, BitSet cells) {
+        /** Of a swath's cells. */
+        LongStream times() {
+            return cells.stream().mapToLong(cell -> patch.time(0, cell));
+        }
+
+        /** Likewise. */
+        Part within(StepWindows windows) {
+            BitSet admitted = new BitSet();
+            cells.stream().filter(cell -> windows.admits(patch.time(0, cell))).forEach(admitted::set);
+            return new Part(patch, admitted);
+        }
+    }
 
     private final EligibleTimes eligibleTimes;
     private final PartnerTotals byTime;
@@ -63,20 +80,34 @@ public final class TrixelSummary implements JoinMatcher {
         reducer = new RunReducer(byTime, eligibleTimes.size());
     }
 
-    /** Summarises the cells in a trixel, of those of the join's dataset that one tile owns. */
-    public static Serialised of(Join join, Trixel trixel, List<Patch> owned) {
+    /**
+     * Summarises the cells in a trixel, of those of the join's dataset that one tile owns.
+     *
+     * @param steps as given by {@link StepWindows#stepsOf}; if present, the summary serves only these driving times
+     */
+    public static Serialised of(Join join, Trixel trixel, List<Patch> owned, Optional<List<Long>> steps) {
+        Optional<StepWindows> windows =
+                steps.map(times -> new StepWindows((TimeEligibility.Within) join.eligibility(), times));
+        LongUnaryOperator countsAt = windows.isPresent() ? windows.get()::startOfStretch : time -> time;
         MemoryAccount.current().raiseTo(MemoryUse.LAYERS, TileMemory.layerBytes(join.layers().length, owned));
         MemoryAccount.current().add(MemoryUse.PATCHES, (long) owned.size() * Patch.MAX_CELLS / Byte.SIZE);
         List<Part> parts = owned.stream()
                 .map(patch -> new Part(patch, cellsIn(trixel, patch)))
+                .map(part -> windows.map(part::within).orElse(part))
                 .filter(part -> !part.cells().isEmpty())
                 .toList();
         EligibleTimes.Builder times = new EligibleTimes.Builder(join.eligibility());
-        parts.forEach(part -> times.add(part.patch(), part.cells().stream()));
+        for (Part part : parts) {
+            if (windows.isPresent()) {
+                part.times().map(countsAt).distinct().forEach(times::add);
+            } else {
+                times.add(part.patch(), part.cells().stream());
+            }
+        }
         EligibleTimes eligibleTimes = times.build();
         PartnerTotals totals = totals(join, eligibleTimes.size());
         int[] cellsByTime = new int[eligibleTimes.size()];
-        parts.forEach(part -> addValues(part, join.layers(), eligibleTimes, totals, cellsByTime));
+        parts.forEach(part -> addValues(part, join.layers(), countsAt, eligibleTimes, totals, cellsByTime));
         WireWriter out = new WireWriter();
         writeTimes(join, eligibleTimes, out);
         for (int number = 0; number < eligibleTimes.size(); number++) {
@@ -124,7 +155,12 @@ public final class TrixelSummary implements JoinMatcher {
     }
 
     private static void addValues(
-            Part part, int[] layers, EligibleTimes eligibleTimes, PartnerTotals totals, int[] cellsByTime) {
+            Part part,
+            int[] layers,
+            LongUnaryOperator countsAt,
+            EligibleTimes eligibleTimes,
+            PartnerTotals totals,
+            int[] cellsByTime) {
         YieldPoint.offer();
         Patch patch = part.patch();
         List<Layer> stored = Arrays.stream(layers).mapToObj(patch::layer).toList();
@@ -136,7 +172,7 @@ public final class TrixelSummary implements JoinMatcher {
             boolean sharesTime = patch.unit(step) instanceof IngestUnit.Step;
             for (int from = part.cells().nextSetBit(0); from >= 0; ) {
                 int to = sharesTime ? part.cells().nextClearBit(from) : from + 1;
-                int time = eligibleTimes.numberOf(patch.time(step, from));
+                int time = eligibleTimes.numberOf(countsAt.applyAsLong(patch.time(step, from)));
                 totals.add(time, values, from, to);
                 cellsByTime[time] += to - from;
                 from = part.cells().nextSetBit(to);

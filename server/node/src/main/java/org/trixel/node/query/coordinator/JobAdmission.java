@@ -1,28 +1,18 @@
 package org.trixel.node.query.coordinator;
 
-import com.google.common.collect.Comparators;
-import com.google.common.collect.Streams;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.Random;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
-import org.trixel.mesh.Trixel;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.query.plan.CostEstimate;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
-import org.trixel.node.query.plan.OneSitePolicy;
 import org.trixel.node.query.plan.PlanMemory;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.memory.MemoryPool;
@@ -40,9 +30,6 @@ import org.trixel.protocol.v1.SubmitRequest;
  * confirming it. Thread-safe.
  */
 public final class JobAdmission {
-    /** Enough tiles to tell what share of a job's work must go to other sites. */
-    private static final int TILES_SAMPLED = 256;
-
     /** In an array, in a message, and in that message's bytes. */
     private static final long BYTES_PER_AXIS_VALUE = 3 * Double.BYTES;
 
@@ -58,6 +45,7 @@ public final class JobAdmission {
     private final JobPlanner plans;
     private final PlanMemory memory;
     private final JobLimits limits;
+    private final CrossSiteEstimator crossSite;
 
     public JobAdmission(PeerNetwork network, Catalog catalog, JobPlanner plans, PlanMemory memory, JobLimits limits) {
         this.memory = memory;
@@ -65,6 +53,7 @@ public final class JobAdmission {
         this.catalog = catalog;
         this.plans = plans;
         this.limits = limits;
+        crossSite = new CrossSiteEstimator(network, catalog);
     }
 
     /**
@@ -169,12 +158,12 @@ public final class JobAdmission {
     }
 
     private Explanation explain(JobPlan plan, CostEstimate estimate) {
-        long crossSiteBytes = crossSiteBytes(plan);
+        long crossSiteBytes = crossSite.bytesOf(plan);
         long tiles = 0;
         SortedSet<String> nodes = new TreeSet<>();
         for (Tile tile : plan.tiles()) {
             tiles++;
-            workers(tile).forEach(node -> nodes.add(node.name()));
+            crossSite.workers(tile).forEach(node -> nodes.add(node.name()));
         }
         Explanation.Builder explanation = Explanation.newBuilder()
                 .setSnapshot(plan.snapshot())
@@ -197,50 +186,9 @@ public final class JobAdmission {
     private void checkLimits(JobPlan plan) {
         limits.checkResult(plan.estimate().resultBytes());
         // Most jobs would be within the limit even if all their work were remote.
-        if (plan.estimate().crossSiteBytes(1) > limits.crossSiteBytes()) {
-            limits.checkCrossSite(memory.step(plan.record().getUser(), () -> crossSiteBytes(plan)));
+        if (crossSite.mostBytesOf(plan) > limits.crossSiteBytes()) {
+            limits.checkCrossSite(memory.step(plan.record().getUser(), () -> crossSite.bytesOf(plan)));
         }
-    }
-
-    private long crossSiteBytes(JobPlan plan) {
-        Random random = new Random(0);
-        double remoteShare = Streams.stream(plan.tiles())
-                .map(tile -> Map.entry(random.nextLong(), tile))
-                .collect(Comparators.least(TILES_SAMPLED, Map.Entry.comparingByKey()))
-                .stream()
-                .map(Map.Entry::getValue)
-                .mapToInt(tile -> scannedTogether(plan, tile).allMatch(this::isAtThisSite) ? 0 : 1)
-                .average()
-                .orElse(0);
-        CostEstimate estimate = plan.estimate();
-        return remoteShare > 0 && OneSitePolicy.appliesTo(plan)
-                ? estimate.resultBytes() + (long) (remoteShare * estimate.haloBytes())
-                : estimate.crossSiteBytes(remoteShare);
-    }
-
-    /** The tile, and the rest of any larger trixel by which it is joined. */
-    private Stream<Tile> scannedTogether(JobPlan plan, Tile tile) {
-        OptionalInt level = OneSitePolicy.coarsestLevel(plan);
-        if (level.isEmpty()) {
-            return Stream.of(tile);
-        }
-        return Trixel.all(plan.tiling().level()).stream()
-                .filter(tile.trixel().ancestor(level.getAsInt())::contains)
-                .map(trixel -> new Tile(trixel, plan.tiling().baseOf(tile).period()))
-                .flatMap(base -> catalog.view().tileMap().leaves(base, _ -> true).stream());
-    }
-
-    private boolean isAtThisSite(Tile tile) {
-        return workers(tile).stream().anyMatch(network::isAtThisSite);
-    }
-
-    /** The nodes that would be asked first for a tile. */
-    private List<Member> workers(Tile tile) {
-        List<Member> live = catalog.view().tileMap().holders(tile).stream()
-                .filter(node -> !network.isSuspect(node))
-                .toList();
-        List<Member> near = live.stream().filter(network::isAtThisSite).toList();
-        return near.isEmpty() ? live : near;
     }
 
     private JobRecord record(SubmitRequest request) {

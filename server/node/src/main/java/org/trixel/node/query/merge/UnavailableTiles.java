@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.trixel.job.Job;
 import org.trixel.job.join.Match;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
@@ -32,14 +33,16 @@ final class UnavailableTiles {
                 Durations.format(waited.toMillis()),
                 name(tiles, job),
                 mayLackSummaries(job)
-                        ? " If all are up, no one site has all of a trixel that is joined: add 'halo: exchange'."
+                        ? " If no one site has all of a trixel that is joined, 'halo: exchange' may help."
                         : "");
     }
 
     /** Summaries that are single cells stay at their site, unless the job exchanges halos. */
     private static boolean mayLackSummaries(Job job) {
         return job.joins().stream()
-                .anyMatch(join -> join.match() instanceof Match.InTrixel && !job.exchangesHalo(join));
+                .anyMatch(join -> join.match() instanceof Match.InTrixel
+                        && join.dataset().schema().geometry() instanceof Geometry.Swath
+                        && !job.exchangesHalo(join));
     }
 
     /** For tiles whose holders have neither answered nor failed. */

@@ -8,10 +8,12 @@ import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.job.Job;
 import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.tile.OwnedTimes;
@@ -27,25 +29,69 @@ import org.trixel.model.work.YieldPoint;
  * @param cells the driving cells in the job's time and region
  * @param resultBytes the size of the finished result
  * @param haloBytes that must be fetched because a join reaches past its partner's halo
+ * @param summaryBytes of all the summaries of joins by a trixel that is larger than a tile, each counted once
  */
-public record CostEstimate(long cells, long resultBytes, long haloBytes) {
+public record CostEstimate(long cells, long resultBytes, long haloBytes, long summaryBytes) {
     private static final double SPHERE_SQUARE_KM = 510e6;
     /** An unrounded sum takes about this many times the bytes of the finished value. */
     private static final int PARTIAL_TO_RESULT = 2;
 
+    /** A summary's total of one layer, with its count and its time. */
+    private static final int BYTES_PER_TOTAL = 16;
+
+    /** A summary's frame, and its tile in the request. */
+    private static final int BYTES_PER_SUMMARY = 64;
+
     static CostEstimate of(JobPlan plan) {
         Job job = plan.job();
-        long cells = (long) Math.ceil(total(plan, job.driver(), StoredBatch::cells, BucketStatistics::cells));
+        long cells =
+                (long) Math.ceil(total(plan, job.driver(), job.region(), StoredBatch::cells, BucketStatistics::cells));
         double haloBytes = 0;
+        double summaryBytes = 0;
         for (Join join : job.joins()) {
             YieldPoint.offer();
+            summaryBytes += summaryBytes(plan, join);
             Halo reach = plan.reach(join);
             if (!join.dataset().halo().covers(reach)) {
-                haloBytes += total(plan, join.dataset(), StoredBatch::bytes, BucketStatistics::bytes)
+                haloBytes += total(plan, join.dataset(), job.region(), StoredBatch::bytes, BucketStatistics::bytes)
                         * haloShare(plan.tiling(), reach);
             }
         }
-        return new CostEstimate(cells, job.resultBytes(cells), (long) haloBytes);
+        return new CostEstimate(cells, job.resultBytes(cells), (long) haloBytes, (long) summaryBytes);
+    }
+
+    private static double summaryBytes(JobPlan plan, Join join) {
+        Tiling tiling = plan.tiling();
+        if (!(join.match() instanceof Match.InTrixel match)
+                || match.level() >= tiling.level()
+                || join.dataset().schema().isTimeless()) {
+            return 0;
+        }
+        double share =
+                (double) TrixelCover.ofBox(plan.job().region(), match.level()).size() / (8L << 2 * match.level());
+        double trixels = share * (8L << 2 * tiling.level());
+        double steps =
+                Math.min(steps(plan, join.dataset()), 2 * steps(plan, plan.job().driver()));
+        double totals = Math.min(share * cellsAnywhere(plan, join.dataset()), trixels * steps);
+        TimeRange time = plan.job().time();
+        double buckets = Math.ceil((double) (time.end() - time.start()) / tiling.bucketMillis());
+        return (BYTES_PER_TOTAL * totals * Math.max(1, join.layers().length)
+                        + BYTES_PER_SUMMARY * Math.min(totals, trixels * buckets))
+                * (1 + 2.0 * plan.reach(join).millis() / tiling.bucketMillis());
+    }
+
+    /** In the job's time. A swath has no steps to limit its totals. */
+    private static double steps(JobPlan plan, Dataset dataset) {
+        double cells = cellsAnywhere(plan, dataset);
+        return switch (dataset.schema().geometry()) {
+            case RectilinearGrid grid -> cells / grid.rows() / grid.columns();
+            case Geometry.CurvilinearGrid grid -> cells / grid.rows() / grid.columns();
+            case Geometry.Swath _ -> Double.POSITIVE_INFINITY;
+        };
+    }
+
+    private static double cellsAnywhere(JobPlan plan, Dataset dataset) {
+        return total(plan, dataset, Box.WORLD, StoredBatch::cells, BucketStatistics::cells);
     }
 
     /** @param remoteShare of the job's tiles, those that no live node at the job's own site holds */
@@ -56,10 +102,11 @@ public record CostEstimate(long cells, long resultBytes, long haloBytes) {
     private static double total(
             JobPlan plan,
             Dataset dataset,
+            Box region,
             ToLongFunction<StoredBatch> ofBatch,
             ToLongFunction<BucketStatistics> ofBucket) {
         ToDoubleFunction<StoredBatch> inRegion =
-                dataset.schema().geometry() instanceof RectilinearGrid ? _ -> 1 : footprintShare(plan);
+                dataset.schema().geometry() instanceof RectilinearGrid ? _ -> 1 : footprintShare(plan, region);
         double total = 0;
         for (DatasetSpan datasetSpan : plan.spans(dataset, plan.job().time())) {
             total += switch (datasetSpan) {
@@ -76,7 +123,7 @@ public record CostEstimate(long cells, long resultBytes, long haloBytes) {
             };
         }
         return dataset.schema().geometry() instanceof RectilinearGrid grid
-                ? total * cellsIn(grid, plan.job().region()) / grid.rows() / grid.columns()
+                ? total * cellsIn(grid, region) / grid.rows() / grid.columns()
                 : total;
     }
 
@@ -100,8 +147,7 @@ public record CostEstimate(long cells, long resultBytes, long haloBytes) {
         return rows * columns;
     }
 
-    private static ToDoubleFunction<StoredBatch> footprintShare(JobPlan plan) {
-        Box region = plan.job().region();
+    private static ToDoubleFunction<StoredBatch> footprintShare(JobPlan plan, Box region) {
         Set<Trixel> cover = Set.copyOf(TrixelCover.ofBox(region, plan.tiling().level()));
         double ofCover =
                 Math.min(1, sphereShare(region) * (8L << 2 * plan.tiling().level()) / cover.size());

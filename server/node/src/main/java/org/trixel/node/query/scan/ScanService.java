@@ -319,7 +319,9 @@ public final class ScanService {
                         TimeRange times = chunk.times().intersection(tile.period());
                         reduced.put(
                                 join.alias(),
-                                driving.isEmpty() ? List.of() : summaries.gather(join, coarse.get(), times));
+                                driving.isEmpty()
+                                        ? List.of()
+                                        : summaries.gather(join, coarse.get(), tile, driving, times));
                     } else {
                         partners.put(join.alias(), driving.isEmpty() ? List.of() : partners(join, loader));
                     }

@@ -6,20 +6,25 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.compute.match.reduce.StepWindows;
 import org.trixel.compute.match.reduce.TrixelSummary;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -39,6 +44,7 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.MemoryBudget;
+import org.trixel.piece.Patch;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.Answer;
@@ -55,13 +61,15 @@ import org.trixel.protocol.v1.SummariseRequest;
  * states. They are cached, since all the driving tiles of a trixel and period need the same ones.
  *
  * <p>Summaries stay within a site, so the work moves to a site that has all of a trixel's tiles. Only if there is none
- * do they cross. One that is in effect cells crosses only as the halo of a job that exchanges halos.
+ * do they cross. If a grid is on either side of the join, they are totals for its steps, which the job asks for.
+ * Between two swaths they may be in effect cells, and those cross only as the halo of a job that exchanges halos.
  * Thread-safe.
  */
 public final class TrixelSummaryService {
     /** Besides its content: its tile while that is asked for, and its reader. */
     private static final int BYTES_PER_SUMMARY = 256;
 
+    private static final int BYTES_PER_STEP = 32;
     private static final int EXPECTED_BYTES = 1 << 20;
 
     /** A tile as it is listed, tracked, and named in a request at both ends. */
@@ -75,7 +83,13 @@ public final class TrixelSummaryService {
     private final MemoryBudget memory;
 
     /** @param job its reference: work that began from a wrong guess at the snapshot has the same id */
-    private record Key(JobRecord job, String alias, Trixel trixel, TimeRange times) {
+    private record Key(JobRecord job, String alias, Trixel trixel, TimeRange times, Optional<List<Long>> steps) {
+        int bytes() {
+            return 256
+                    + job.getSerializedSize()
+                    + BYTES_PER_STEP * steps.map(List::size).orElse(0);
+        }
+
         boolean overlaps(Trixel other) {
             return trixel.contains(other) || other.contains(trixel);
         }
@@ -103,8 +117,7 @@ public final class TrixelSummaryService {
         this.memory = memory.preparation();
         recent = Caffeine.newBuilder()
                 .maximumWeight(memory.cacheBytes())
-                .<Key, List<byte[]>>weigher(
-                        (key, parts) -> Ints.saturatedCast(256 + key.job().getSerializedSize() + bytesOf(parts)))
+                .<Key, List<byte[]>>weigher((key, parts) -> Ints.saturatedCast(key.bytes() + bytesOf(parts)))
                 .expireAfterAccess(Duration.ofMinutes(1))
                 .executor(Runnable::run)
                 .build();
@@ -136,19 +149,23 @@ public final class TrixelSummaryService {
             this.traffic = traffic;
         }
 
-        /** One summary from each tile that has partners for driving cells in this trixel at these times. */
-        List<byte[]> gather(Join join, Trixel trixel, TimeRange drivingTimes) {
+        /** One summary from each tile that has partners in this trixel, for a tile's driving cells at these times. */
+        List<byte[]> gather(Join join, Trixel trixel, Tile tile, List<Patch> driving, TimeRange drivingTimes) {
+            Optional<List<Long>> steps = StepWindows.stepsOf(join, driving, drivingTimes);
+            if (steps.filter(List::isEmpty).isPresent()) {
+                return List.of();
+            }
             TimeRange times = join.dataset().schema().isTimeless()
                     ? TimeRange.ALWAYS
                     : drivingTimes.widenedBy(plan.reach(join).millis());
-            Key key = new Key(plan.reference(), join.alias(), trixel, times);
+            Key key = new Key(plan.reference(), join.alias(), trixel, times, steps);
             List<byte[]> cached = recent.getIfPresent(key);
             if (cached != null) {
                 MemoryAccount.current().add(MemoryUse.HALOS, bytesOf(cached));
                 return cached;
             }
             Optional<List<byte[]>> summaries =
-                    incomplete.contains(key) ? Optional.empty() : fetch(plan, join, key, mayCrossSites, traffic);
+                    incomplete.contains(key) ? Optional.empty() : fetch(plan, join, key, tile, mayCrossSites, traffic);
             if (summaries.isEmpty()) {
                 incomplete.add(key);
                 throw new TrixelException(
@@ -202,7 +219,13 @@ public final class TrixelSummaryService {
 
     /** Empty if some tile gave none. */
     private Optional<List<byte[]>> fetch(
-            JobPlan plan, Join join, Key key, boolean mayCrossSites, JobTrafficCounter traffic) {
+            JobPlan plan, Join join, Key key, Tile driving, boolean mayCrossSites, JobTrafficCounter traffic) {
+        // A step whose bounds hold these times may be owned by a leaf of another period.
+        Predicate<Tile> isSource = join.eligibility() instanceof TimeEligibility.Bounds
+                ? leaf -> key.overlaps(leaf.trixel())
+                : key::overlaps;
+        List<Tile> sources = baseTiles(plan, join, key);
+        boolean hasNoWholeSite = mayCrossSites && !hasWholeSite(driving, sources, isSource);
         List<byte[]> summaries = new ArrayList<>();
         MemoryAccount account = MemoryAccount.current();
         ScatterGather.Task<Tile> task = (node, tiles, answers) -> {
@@ -212,6 +235,8 @@ public final class TrixelSummaryService {
                     .setTrixel(key.trixel().id())
                     .setTimes(ModelWire.encode(key.times()))
                     .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
+                    .addAllDrivingSteps(key.steps().orElse(List.of()))
+                    .setHasNoWholeSite(hasNoWholeSite)
                     .build();
             traffic.ask(node, PeersGrpc.getSummariseMethod(), request, frame -> {
                 Answer answer = frame.hasHalo() ? frame.getHalo().getAnswers(0) : frame.getPartial();
@@ -225,10 +250,6 @@ public final class TrixelSummaryService {
         };
         TileReplicaLocator<Tile> replicas =
                 new TileReplicaLocator<>(catalog, tile -> tile, tile -> plan.partnerBatches(join, tile, key.times()));
-        // A step whose bounds hold these times may be owned by a leaf of another period.
-        Predicate<Tile> isSource = join.eligibility() instanceof TimeEligibility.Bounds
-                ? leaf -> key.overlaps(leaf.trixel())
-                : key::overlaps;
         List<Tile> lacking = new ScatterGather<>(
                         network,
                         mayCrossSites ? replicas : replicas.only(network::isAtThisSite),
@@ -236,8 +257,19 @@ public final class TrixelSummaryService {
                         new IdleTimeout(Duration.ZERO),
                         traffic::countRetry)
                 .dividedBy(tile -> catalog.tileMap().leaves(tile, isSource))
-                .run(baseTiles(plan, join, key));
+                .run(sources);
         return lacking.isEmpty() ? Optional.of(summaries) : Optional.empty();
+    }
+
+    /** Whether the tile map gives some one site all these tiles, though its nodes may be down. */
+    private boolean hasWholeSite(Tile driving, List<Tile> sources, Predicate<Tile> isSource) {
+        TileMap map = catalog.tileMap();
+        Set<String> sites = new HashSet<>(catalog.federation().sites());
+        Stream.concat(Stream.of(driving), sources.stream())
+                .flatMap(tile -> map.leaves(tile, isSource).stream())
+                .forEach(leaf -> sites.retainAll(
+                        map.holders(leaf).stream().map(Member::site).toList()));
+        return !sites.isEmpty();
     }
 
     public void summarise(Member caller, SummariseRequest request, Consumer<JobFrame> replies) {
@@ -258,6 +290,7 @@ public final class TrixelSummaryService {
                 .orElseThrow();
         TimeRange times = ModelWire.decode(request.getTimes());
         Trixel trixel = new Trixel(request.getTrixel());
+        Optional<List<Long>> steps = Optional.of(request.getDrivingStepsList()).filter(all -> !all.isEmpty());
         JobShare share = plan.share(plan.estimate().cells());
         for (int item = 0; item < request.getTilesCount(); item++) {
             Tile tile = ModelWire.decode(request.getTiles(item));
@@ -269,23 +302,44 @@ public final class TrixelSummaryService {
                                     share,
                                     () -> account.call(() -> {
                                         TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
-                                        return loader.attempt(() ->
-                                                TrixelSummary.of(join, trixel, loader.ownedPartners(join, times)));
+                                        return loader.attempt(() -> TrixelSummary.of(
+                                                join, trixel, loader.ownedPartners(join, times), steps));
                                     })))
-                    .flatMap(summary -> frameOf(summary, answer, plan, join, caller))
+                    .flatMap(summary -> frameOf(summary, answer, plan, join, caller, request))
                     .ifPresent(out);
         }
     }
 
     /** Empty if the summary may not go to the caller. */
     private Optional<JobFrame.Builder> frameOf(
-            TrixelSummary.Serialised summary, Answer.Builder answer, JobPlan plan, Join join, Member caller) {
+            TrixelSummary.Serialised summary,
+            Answer.Builder answer,
+            JobPlan plan,
+            Join join,
+            Member caller,
+            SummariseRequest request) {
         answer.setContent(UnsafeByteOperations.unsafeWrap(summary.bytes()));
         if (summary.isReduced() || network.isAtThisSite(caller)) {
             return Optional.of(JobFrame.newBuilder().setPartial(answer));
         }
-        return plan.job().exchangesHalo(join)
-                ? Optional.of(JobFrame.newBuilder().setHalo(Answers.newBuilder().addAnswers(answer)))
-                : Optional.empty();
+        if (plan.job().exchangesHalo(join)) {
+            return Optional.of(
+                    JobFrame.newBuilder().setHalo(Answers.newBuilder().addAnswers(answer)));
+        }
+        boolean isBySteps =
+                request.getDrivingStepsCount() > 0 || !(join.dataset().schema().geometry() instanceof Geometry.Swath);
+        if (isBySteps) {
+            return Optional.of(JobFrame.newBuilder().setPartial(answer));
+        }
+        if (request.getHasNoWholeSite()) {
+            throw new TrixelException(
+                    ErrorCode.HALO_TOO_NARROW,
+                    "No one site holds all of trixel %s, and join '%s' needs the cells of '%s' there one by one, at"
+                            + " their own times. To let those cross between sites, add 'halo: exchange' to the job.",
+                    request.getTrixel(),
+                    join.alias(),
+                    join.dataset().name());
+        }
+        return Optional.empty();
     }
 }

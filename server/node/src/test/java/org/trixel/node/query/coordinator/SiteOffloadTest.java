@@ -28,7 +28,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
 
 class SiteOffloadTest {
-    private static final CostEstimate HEAVY = new CostEstimate(10_000_000_000L, 1_000_000, 0);
+    private static final CostEstimate HEAVY = new CostEstimate(10_000_000_000L, 1_000_000, 0, 0);
 
     private final FakeNetwork network = new FakeNetwork();
     private int pings;
@@ -67,7 +67,7 @@ class SiteOffloadTest {
 
     @Test
     void aResultThatIsLargeForItsWorkStays() {
-        assertThat(spill(50, 0, JobLimits.DEFAULT).mergerFor(new CostEstimate(1_000_000_000, 100_000_000, 0)))
+        assertThat(spill(50, 0, JobLimits.DEFAULT).mergerFor(new CostEstimate(1_000_000_000, 100_000_000, 0, 0)))
                 .isEmpty();
     }
 

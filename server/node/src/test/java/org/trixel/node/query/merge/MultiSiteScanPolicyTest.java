@@ -9,7 +9,7 @@ import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.query.plan.CostEstimate;
 
 class MultiSiteScanPolicyTest {
-    private static final CostEstimate JOB = new CostEstimate(50_000_000, 1_000_000, 0);
+    private static final CostEstimate JOB = new CostEstimate(50_000_000, 1_000_000, 0, 0);
     private static final List<Match> NEAREST = List.of(new Match.Nearest(25_000_000));
 
     @Test
@@ -25,10 +25,10 @@ class MultiSiteScanPolicyTest {
     @Test
     void aJobThatWouldSendMuchStays() {
         assertThat(MultiSiteScanPolicy.pays(
-                        new CostEstimate(JOB.cells(), 100_000_000, 0), false, NEAREST, 5, JobLimits.DEFAULT))
+                        new CostEstimate(JOB.cells(), 100_000_000, 0, 0), false, NEAREST, 5, JobLimits.DEFAULT))
                 .isFalse();
         assertThat(MultiSiteScanPolicy.pays(
-                        new CostEstimate(JOB.cells(), 1000, 1000), false, NEAREST, 5, JobLimits.DEFAULT))
+                        new CostEstimate(JOB.cells(), 1000, 1000, 0), false, NEAREST, 5, JobLimits.DEFAULT))
                 .isFalse();
         assertThat(MultiSiteScanPolicy.pays(JOB, false, NEAREST, 5, new JobLimits(1L << 30, 5_000_000)))
                 .isFalse();
