@@ -17,11 +17,25 @@ If no one site has all the tiles, the chunk is merged as before, since a replica
 **Tests.** `faults/test_bytes_between_sites.py`: `test_work_moves_to_a_whole_site_rather_than_single_cells`. The simulation's `trixel` joins take these paths under faults.
 
 **Cost.** A new field in `Merge` and `Scan`. Such a job that fails over sends its whole result across, where a few tiles' partials may have been less, and a chunk whose site loses a tile midway begins again.
-It is not hedged or spread across sites, and a submitted one whose site lacks a tile is computed only when it is fetched. None of this was timed. A join with a track waits, and then fails,
-if no site has all of one trixel and it does not say `halo: exchange`. Thin partials still cross if no site has all of a chunk, and the policy goes by the job's mean cells for a group.
+It is not hedged or spread across sites, and a submitted one whose site lacks a tile is computed only when it is fetched. None of this was timed.
+Thin partials still cross if no site has all of a chunk, and the policy goes by the job's mean cells for a group.
 
-**Still open.** An independent tester found that the failing join needs no fault: with more than three sites, none holds every tile. It worked before this fix, by sending cells (`known/test_four_sites.py`).
-The error now names `halo: exchange`. To keep both promises, holders would have to reduce a track by the driving cells' times, and not by its own. That was not tried.
+## Where no site holds a whole trixel
+
+**How it showed.** An independent tester found that the failing join needs no fault: with more than three sites, none holds every tile. It had worked before the fix, by sending cells, and now failed after its timeout.
+So did a join with a grid that has under 8 cells in some tile.
+
+**Fix.** A scan of a grid names its steps, and holders reduce a swath by the windows of those (`StepWindows`): at most two totals for a step, and nothing of the cells that no step can see.
+Totals for the steps of a grid, on either side, are what the job asks for, so they cross as `partial` however few cells they have. The estimate counts each once for every scanning node whose site lacks it (`CrossSiteEstimator`).
+
+Between two swaths no such fix exists. With `within: 0s`, `max(a.v * b.v)` needs pairs of cells from different sites. So if the tile map gives no site the whole trixel, a holder that would have to send
+single cells refuses the job at once, and names `halo: exchange`. A submitted job is confirmed first, and refused when it is fetched.
+
+**Tests.** `test_a_coarse_trixel_join_where_no_site_holds_a_whole_trixel`, and `MatchersTest`, which compares the reduced summaries with brute force.
+
+**Cost.** Two new fields in `Summarise`, which lists up to 8,192 steps. A grid with more in one bucket is treated as a swath. Speed was not measured.
+
+## The estimate
 
 The estimate takes a partial for twice its result. It leaves out a quantile's passes, and the scans that are repeated when a chunk is halved (`known/test_estimates.py`).
 A worst case would refuse jobs that fit, so it was left to the limit at the senders.
