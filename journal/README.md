@@ -133,6 +133,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b16-write-errors-outlast-their-cause](b16-write-errors-outlast-their-cause.md) | After passing write errors, the catalog stayed down. |
 | [b17-widening-fills-disks](b17-widening-fills-disks.md) | A widening that did not fit filled the disks, succeeded, and could not be cancelled. |
 | [b18-nearly-full-disk-stalls-drain](b18-nearly-full-disk-stalls-drain.md) | A nearly full disk stalled a drain. |
+| [s1-emulator-out-of-memory](s1-emulator-out-of-memory.md) | S1: the link emulator ran out of memory under 60 nodes. |
 | [s2-full-disks-blamed-on-voters](s2-full-disks-blamed-on-voters.md) | S2: on full disks, commands blamed dead voters. |
 | [s3-jobs-use-up-a-reserve](s3-jobs-use-up-a-reserve.md) | S3: long jobs used up one voter's reserve. |
 | [s9-oversized-pieces](s9-oversized-pieces.md) | S9: a leaf or a halo was unavailable if its piece grew too large. |
