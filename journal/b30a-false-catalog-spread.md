@@ -37,4 +37,4 @@ not grow, and `recover` never ended if that node was the only survivor. Now an e
 And once the founder had been removed, a node with a corrupt `identity` waited for ever: it had no bootstrap, and its replica knew that a teller of every peer's had left. A node without a bootstrap now believes a peer
 that knows of those removals too, which a misled one does not (`MisledPeersTest.aNodeThatHasLostItsIdentityBelievesAPeerThatKnowsOfTheTellersRemoval`).
 
-A recovery still takes every removal in the kept log's unapplied end for one that will succeed. If that names the only survivor, it would refuse to recover. That was found by reading, and two tries did not show it.
+A recovery also took every removal in the kept log's unapplied end for one that would succeed. That is [B69](b69-refused-removal-stops-recovery.md).

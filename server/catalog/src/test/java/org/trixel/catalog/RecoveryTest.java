@@ -136,10 +136,14 @@ class RecoveryTest {
             List<String> lost = List.of("a3", "a4", "a5");
             each(lost, nodes::stop);
             String first = bootstrapOf(nodes, "a1");
+            await(
+                    "no leader is left",
+                    () -> survivors.stream()
+                            .allMatch(name -> nodes.catalog(name).leader().isEmpty()));
 
             // Its coordinator is lost half way through fencing, and a repeat of that request is not obeyed.
-            assertThat(fence(nodes, "a1", first, 1).getNewSeat()).isNotEmpty();
-            assertThat(fence(nodes, "a1", first, 1).getNewSeat()).isEmpty();
+            assertThat(fence(nodes, root, "a1", first, 1).getNewSeat()).isNotEmpty();
+            assertThat(fence(nodes, root, "a1", first, 1).getNewSeat()).isEmpty();
             each(survivors, nodes::stop);
             each(survivors, nodes::start);
 
@@ -351,6 +355,27 @@ class RecoveryTest {
         }
     }
 
+    /** The removal will be refused, but the survivor has yet to apply it (B69). */
+    @Test
+    void theOnlySurvivorRecoversThoughItsLogEndsWithItsOwnRemoval() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            nodes.found();
+            String leader = nodes.leaderKnownTo("a1");
+            long acknowledged = nodes.ingest(leader, 0);
+            List<String> lost = nodes.allBut(leader);
+            List<RatisHook> hooks = refuseEntries(nodes, lost);
+            assertThatThrownBy(() -> nodes.remove(leader, leader, Duration.ofSeconds(2)))
+                    .isInstanceOf(TrixelException.class);
+            each(lost, nodes::stop);
+            hooks.forEach(RatisHook::close);
+
+            RecoverReply reply = recover(nodes, leader, lost);
+
+            assertThat(reply.getVersion()).isEqualTo(acknowledged);
+            assertThat(reply.getVotersList()).containsExactly(leader);
+        }
+    }
+
     /** Its replica has the first recovery's founding entry, and cannot take that back. */
     @Test
     void aNodeThatSawOneRecoveryAndMissedASecondShouldJoinIfItHasNoVersionOfItsOwn() throws Exception {
@@ -379,7 +404,7 @@ class RecoveryTest {
         return recover(nodes, through, List.of());
     }
 
-    private static RecoverReply recover(TestFederation nodes, String through, List<String> lost) {
+    static RecoverReply recover(TestFederation nodes, String through, List<String> lost) {
         return recover(nodes, through, request(lost));
     }
 
@@ -398,7 +423,7 @@ class RecoveryTest {
         }
     }
 
-    private static RecoverRequest request(List<String> lost) {
+    static RecoverRequest request(List<String> lost) {
         return RecoverRequest.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .addAllLost(lost)
@@ -406,7 +431,7 @@ class RecoveryTest {
                 .build();
     }
 
-    private Standing fence(TestFederation nodes, String name, String origin, long number) throws IOException {
+    static Standing fence(TestFederation nodes, Path root, String name, String origin, long number) throws IOException {
         try (Dialer.CloseableChannel channel =
                 TestNode.connect(nodes.federation.member(name), TestNode.credentials(root))) {
             return CatalogPeerGrpc.newBlockingStub(channel)

@@ -2,10 +2,12 @@ package org.trixel.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.ForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
+import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,12 +24,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.membership.BootstrapPermit;
 import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.Standing;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -52,6 +57,7 @@ final class TestNode implements AutoCloseable {
     final AtomicLong timesAsked = new AtomicLong();
 
     private final Map<Member, Dialer.CloseableChannel> channels = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable CompletableFuture<Runnable>> heldFence = new AtomicReference<>();
     private final Server server;
     private volatile Optional<Consumer<ServerCall<?, ?>>> diversion = Optional.empty();
 
@@ -89,10 +95,48 @@ final class TestNode implements AutoCloseable {
         diversion = Optional.of(answer);
     }
 
+    /**
+     * Holds back the next answer that says that this node was fenced, which pauses the coordinator of that recovery.
+     * The result completes then, with what sends the answer.
+     */
+    CompletableFuture<Runnable> holdBackFence() {
+        CompletableFuture<Runnable> held = new CompletableFuture<>();
+        heldFence.set(held);
+        return held;
+    }
+
+    private <Q, R> ServerCall<Q, R> holdingBackFence(ServerCall<Q, R> call) {
+        return new ForwardingServerCall.SimpleForwardingServerCall<>(call) {
+            private Optional<CompletableFuture<Runnable>> held = Optional.empty();
+            private Runnable send = () -> {};
+
+            @Override
+            public void sendMessage(R answer) {
+                if (answer instanceof Standing standing
+                        && !standing.getNewSeat().isEmpty()) {
+                    held = Optional.ofNullable(heldFence.getAndSet(null));
+                }
+                send = () -> call.sendMessage(answer);
+            }
+
+            @Override
+            public void close(Status status, Metadata trailers) {
+                Runnable finish = () -> {
+                    send.run();
+                    call.close(status, trailers);
+                };
+                held.ifPresentOrElse(pause -> pause.complete(finish), finish);
+            }
+        };
+    }
+
     private <Q, R> ServerCall.Listener<Q> intercept(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         if (call.getMethodDescriptor() == CatalogPeerGrpc.getDescribeMethod()) {
             timesAsked.incrementAndGet();
+        }
+        if (call.getMethodDescriptor() == CatalogPeerGrpc.getSurveyMethod()) {
+            return next.startCall(holdingBackFence(call), headers);
         }
         if (diversion.isEmpty() || call.getMethodDescriptor() != CatalogPeerGrpc.getProposeMethod()) {
             return next.startCall(call, headers);

@@ -68,7 +68,8 @@ public final class MembershipManager implements AutoCloseable {
         this.voterAssignment = new VoterAssignment(node, peers, settings.maxSilence(), health);
         this.rollCall = new RollCall(node, peers);
         this.watchdog = new StuckLogWatchdog(node.replica()::index, health);
-        this.recovery = new RecoveryParticipant(node, logFolder, this::renewDisk);
+        this.recovery =
+                new RecoveryParticipant(node, logFolder, settings.maxSilence().multipliedBy(2), this::renewDisk);
         node.identity().bootstrap().ifPresent(bootstrap -> {
             catalogBootstrap.checkFederation(bootstrap);
             permit.revoke();

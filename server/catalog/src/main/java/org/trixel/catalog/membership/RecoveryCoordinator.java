@@ -87,6 +87,10 @@ public final class RecoveryCoordinator {
         if (!takesWrites(Duration.ofMillis(request.getTimeoutMillis()))) {
             throw unfinished("the new voters have elected no leader in time");
         }
+        if (!node.identity().bootstrap().orElse(own).getRecovery().getRequest().equals(request.getId())) {
+            // The old catalog has come back, or another recovery has overtaken this one.
+            throw hasLeaderError();
+        }
         Head head = node.replica().head();
         long kept = VersionGaps.lastKept(head);
         return RecoverReply.newBuilder()
@@ -117,6 +121,8 @@ public final class RecoveryCoordinator {
 
     private Bootstrap found(Bootstrap own, RecoverRequest request) throws InterruptedException {
         SurveyRequest.Builder survey = SurveyRequest.newBuilder().setOrigin(CatalogLineage.origin(own));
+        // Taken first, so that a pause cannot make this the later of two recoveries.
+        long timeMillis = System.currentTimeMillis();
         long applied = node.replica().index();
         Map<Member, Standing> answers = surveyWithoutLeader(survey.build());
         checkWellInformed(own, applied, answers.values());
@@ -143,6 +149,9 @@ public final class RecoveryCoordinator {
         if (fenced.values().stream().anyMatch(answer -> answer.getLatestRecovery() >= number)) {
             throw unfinished("another recovery is under way");
         }
+        if (fenced.values().stream().anyMatch(answer -> !answer.getLeader().isEmpty())) {
+            throw unfinished("a leader has been elected meanwhile");
+        }
         checkWellInformed(own, node.replica().index(), fenced.values());
         if (!silentNodes(own, fenced, lost).isEmpty()) {
             throw unfinished("a node has stopped answering");
@@ -165,7 +174,7 @@ public final class RecoveryCoordinator {
                 .setRecovery(Recovery.newBuilder()
                         .setOrigin(survey.getOrigin())
                         .setNumber(number)
-                        .setTimeMillis(System.currentTimeMillis())
+                        .setTimeMillis(timeMillis)
                         .setRequest(request.getId())
                         .setKeptTerm(kept.getTerm())
                         .setKeptIndex(kept.getIndex()))

@@ -29,17 +29,19 @@ import org.trixel.protocol.rpc.IdleTimeout;
 final class RecoveryParticipant {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryParticipant.class);
 
-    /** How long a fenced node keeps its new disk incarnation unused, for the recovery that fenced it. */
-    private static final Duration HOLD = Duration.ofMinutes(1);
-
     private final CatalogNodeContext node;
     private final SurvivingLogs logs;
     private final Runnable giveUpSeat;
+    private final Duration timeHeld;
     private IdleTimeout hold = new IdleTimeout(Duration.ZERO);
     private String caughtUpWith = "";
 
-    /** @param giveUpSeat stops Ratis, and durably draws a new disk incarnation */
-    RecoveryParticipant(CatalogNodeContext node, Path logFolder, Runnable giveUpSeat) {
+    /**
+     * @param timeHeld how long a fenced node keeps its new disk incarnation unused, for the recovery that fenced it
+     * @param giveUpSeat stops Ratis, and durably draws a new disk incarnation
+     */
+    RecoveryParticipant(CatalogNodeContext node, Path logFolder, Duration timeHeld, Runnable giveUpSeat) {
+        this.timeHeld = timeHeld;
         this.node = node;
         this.logs = new SurvivingLogs(logFolder, node.replica());
         this.giveUpSeat = giveUpSeat;
@@ -52,7 +54,7 @@ final class RecoveryParticipant {
         }
         Optional<Hearsay> successor = node.recovery().successor();
         if (successor.isPresent()) {
-            adopt(successor.get());
+            consider(successor.get());
         }
         node.recovery().answerSurveys(this::answer);
         Optional<Bootstrap> recovered = node.identity().bootstrap().filter(Bootstrap::hasRecovery);
@@ -67,14 +69,16 @@ final class RecoveryParticipant {
         long promised = Math.max(node.identity().fencedBy(), own.getRecovery().getNumber());
         Standing.Builder standing =
                 Standing.newBuilder().setBootstrap(own).setLeader(node.leader()).setLatestRecovery(promised);
-        if (request.getFence() > promised) {
+        if (request.getFence() > promised && standing.getLeader().isEmpty()) {
             LOG.warn("{} gives up its seat, if it has one, since an operator is recovering the catalog.", node.self());
             giveUpSeat.run();
             node.identity().fence(request.getFence());
-            hold = new IdleTimeout(HOLD);
+            hold = new IdleTimeout(timeHeld);
             standing.setNewSeat(node.identity().seat().id());
         }
-        return standing.setApplied(node.replica().index()).setEnd(logs.end()).build();
+        return standing.setApplied(node.replica().index())
+                .setEnd(logs.end(node.self().name()))
+                .build();
     }
 
     /** A state may have writes that were acknowledged, so only a node without one starts afresh by itself. */
@@ -90,6 +94,26 @@ final class RecoveryParticipant {
         giveUpSeat.run();
         node.identity().forgetBootstrap();
         hold = new IdleTimeout(Duration.ZERO);
+    }
+
+    /**
+     * A coordinator may have been paused for any time. So what it has founded comes into being only here, on the thread
+     * that obeys fences, and only if its own fence still holds. And while a fence holds, a node joins no earlier recovery:
+     * the later one would not keep that founding entry.
+     */
+    private void consider(Hearsay hearsay) throws IOException {
+        Recovery recovery = hearsay.bootstrap().getRecovery();
+        long fencedBy = node.identity().fencedBy();
+        boolean isHeld = !hold.isOver();
+        if (hearsay.toldBy().isEmpty()
+                && !(isHeld
+                        && recovery.getNumber() == fencedBy
+                        && keeps(recovery, node.replica().head()))) {
+            LOG.warn("{} gives up its recovery of the catalog, which is out of date.", node.self());
+            node.recovery().forget(hearsay);
+        } else if (!isHeld || recovery.getNumber() >= fencedBy) {
+            adopt(hearsay);
+        }
     }
 
     private void adopt(Hearsay hearsay) throws IOException {
@@ -135,12 +159,15 @@ final class RecoveryParticipant {
         return true;
     }
 
-    /** Such a state may be all that is left of some ingests, so it is neither served nor discarded. */
-    private void checkNotBeyond(Recovery recovery, Head head) {
-        boolean isKept = head.getIndex() < recovery.getKeptIndex()
+    private static boolean keeps(Recovery recovery, Head head) {
+        return head.getIndex() < recovery.getKeptIndex()
                 ? head.getTerm() <= recovery.getKeptTerm()
                 : head.getIndex() == recovery.getKeptIndex() && head.getTerm() == recovery.getKeptTerm();
-        if (!isKept) {
+    }
+
+    /** Such a state may be all that is left of some ingests, so it is neither served nor discarded. */
+    private void checkNotBeyond(Recovery recovery, Head head) {
+        if (!keeps(recovery, head)) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
                     "The catalog was recovered without node %s, which is at version %d and has entries that were not"

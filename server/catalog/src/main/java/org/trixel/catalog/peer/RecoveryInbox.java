@@ -47,6 +47,13 @@ public final class RecoveryInbox {
                 .map(_ -> latest);
     }
 
+    /** For a recovery that this node has coordinated, and must not found after all. */
+    public synchronized void forget(Hearsay founded) {
+        if (latest.equals(founded)) {
+            latest = Hearsay.firstHand(Bootstrap.getDefaultInstance());
+        }
+    }
+
     /** Notes that this node's catalog came from a node that had been removed. */
     synchronized void expose(Bootstrap own) {
         exposed = own.getId();

@@ -32,8 +32,13 @@ public record SurvivingLogs(Path folder, CatalogReplica replica) {
                 .compareTo(TermIndex.valueOf(other.getTerm(), other.getIndex()));
     }
 
-    /** The furthest that the replica or any log reaches. */
-    public LogEnd end() throws IOException {
+    /**
+     * The furthest that the replica or any log reaches.
+     *
+     * @param self this node. Raft sent it these entries, so it had a seat or was getting one, and its removal among them
+     *     will be refused
+     */
+    public LogEnd end(String self) throws IOException {
         Head head = replica.head();
         LogEnd applied = LogEnd.newBuilder()
                 .setTerm(head.getTerm())
@@ -49,8 +54,9 @@ public record SurvivingLogs(Path folder, CatalogReplica replica) {
                     entry.getConfigurationEntry()
                             .getPeersList()
                             .forEach(peer -> end.addSeats(peer.getId().toStringUtf8()));
-                    end.addAllLeavers(ProposalCodec.leavers(
-                            RatisStateMachine.decode(entry).getProposal()));
+                    ProposalCodec.leavers(RatisStateMachine.decode(entry).getProposal()).stream()
+                            .filter(leaver -> !leaver.equals(self))
+                            .forEach(end::addLeavers);
                 }
             });
             furthest = compare(end.build(), furthest) > 0 ? end.build() : furthest;
