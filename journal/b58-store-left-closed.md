@@ -10,6 +10,6 @@ there was room. Only the next entry would have opened it, and a node that cannot
 
 **Fix.** A store that is left closed, by that or by a failed replacement, counts as failed. It is stalled until it has been opened, which the node keeps trying.
 
-**Test.** `RocksStoreTest.aStoreThatWasLeftClosedIsStalledThoughItsDiskHasRoom`, for the replacement. Only the test that first showed it can reach the opening on a full disk, and only now and then.
+**Tests.** `RocksStoreTest`, for the replacement and for the opening. In the second, a file that RocksDB writes as it opens is a link to `/dev/full`.
 
 **Cost.** None.

@@ -2,11 +2,15 @@ package org.trixel.catalog.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 class RocksStoreTest {
     @TempDir
@@ -23,6 +27,32 @@ class RocksStoreTest {
 
             assertThat(store.resume(() -> true)).isTrue();
             assertThat(store.isStalled()).isFalse();
+            assertThat(store.get(StoreKey.of(new byte[] {1}))).isEmpty();
+        }
+    }
+
+    /** RocksDB writes a missing identity anew as it opens, through a file of this name. */
+    @Test
+    void aStoreThatFoundNoRoomToOpenAgainIsStalledThoughItsDiskHasRoom() throws IOException {
+        Path fullDisk = Path.of("/dev/full");
+        assumeTrue(Files.isWritable(fullDisk));
+        Path folder = root.resolve("state");
+        try (RocksStore store = new RocksStore(folder)) {
+            try (KeyValueStore.Replacement neverReceived = store.beginReplacement()) {
+                assertThatThrownBy(neverReceived::install).isInstanceOf(StoreFailure.class);
+            }
+            Files.delete(folder.resolve("IDENTITY"));
+            Path link = Files.createSymbolicLink(folder.resolve("000000.dbtmp"), fullDisk);
+
+            assertThatThrownBy(() -> store.resume(() -> true))
+                    .cause()
+                    .isInstanceOfSatisfying(
+                            RocksDBException.class,
+                            e -> assertThat(e.getStatus().getSubCode()).isEqualTo(Status.SubCode.NoSpace));
+            Files.deleteIfExists(link);
+
+            assertThat(store.isStalled()).isTrue();
+            assertThat(store.resume(() -> true)).isTrue();
             assertThat(store.get(StoreKey.of(new byte[] {1}))).isEmpty();
         }
     }
