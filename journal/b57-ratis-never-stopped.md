@@ -8,11 +8,11 @@ did not vote although its disk had room again, so the catalog did not answer. It
 **Cause.** Stopping waits until the thread that applies entries has applied all that is committed. If an entry fails meanwhile, that thread asks Ratis to stop, which it is
 already doing, and then spins for ever without applying any more. The thread that was stopping Ratis is the one that would have started it again.
 
-**Fix.** As an entry fails, `FailedApplier` tells that thread that it has nothing left to apply.
+**Fix.** Whoever closes Ratis has `FailedApplier` watch that thread, and end it if it has failed while it is waited for.
 
-**Test.** `EndedThreadsTest.ratisStopsThoughAnEntryFailsMeanwhile`.
+The first fix acted where an entry fails. An independent reading found that too shallow: a failure in Ratis's own part of the thread, such as an error of reading the log, still hung it.
+And the thread could write a last checkpoint after Ratis had stopped. Now a thread that has failed writes none.
 
-**What is left,** by an independent reading. A failure in Ratis's own part of that thread, such as an error of reading the log, can still hang it at that moment. And if the entry
-fails just before the wait begins, the thread may write its last checkpoint, a valid one, after Ratis has stopped.
+**Tests.** `EndedThreadsTest.ratisStopsThoughAnEntryFailsMeanwhile` and `ratisStopsThoughItsOwnPartOfApplyingFailsMeanwhile`.
 
 **Cost.** None.

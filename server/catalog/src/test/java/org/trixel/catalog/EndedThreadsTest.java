@@ -12,6 +12,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.apache.ratis.server.raftlog.RaftLogIndex;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.placement.VoterSeat;
@@ -136,6 +140,43 @@ class EndedThreadsTest {
             assertThat(applier.join(Duration.ofSeconds(30))).isTrue();
             assertThat(stopping).succeedsWithin(Duration.ofSeconds(30));
         }
+    }
+
+    /** As when it cannot read the log. Here Ratis finds that it has miscounted the entries. */
+    @Test
+    void ratisStopsThoughItsOwnPartOfApplyingFailsMeanwhile() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            Pair pair = leaveTwo(nodes);
+            RatisCatalog catalog = nodes.catalog(pair.follower());
+            Object applier = fieldOf(catalog, "node.voter.division.state.stateMachineUpdater", Supplier.class)
+                    .get();
+            Thread thread = fieldOf(applier, "updater", Thread.class);
+            FutureTask<Boolean> stopping = new FutureTask<>(() -> {
+                nodes.stop(pair.follower());
+                return true;
+            });
+            synchronized (catalog.replica()) {
+                nodes.ingest(pair.leader(), 1);
+                await(
+                        "an entry is being applied",
+                        () -> Arrays.stream(thread.getStackTrace())
+                                .anyMatch(frame -> frame.getClassName().equals(CatalogReplica.class.getName())));
+                Thread.ofPlatform().daemon().start(stopping);
+                await(
+                        "Ratis waits for that entry",
+                        () -> fieldOf(applier, "stopIndex", AtomicReference.class)
+                                        .get()
+                                != null);
+                fieldOf(applier, "appliedIndex", RaftLogIndex.class).setUnconditionally(-1, _ -> {});
+            }
+
+            assertThat(thread.join(Duration.ofSeconds(30))).isTrue();
+            assertThat(stopping).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    private static <T> T fieldOf(Object owner, String path, Class<T> type) {
+        return FieldSupport.EXTRACTION.fieldValue(path, type, owner);
     }
 
     private static boolean isAnyThreadIn(String method) {

@@ -39,6 +39,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.workarounds.EndedThreads;
+import org.trixel.catalog.raft.workarounds.FailedApplier;
 import org.trixel.catalog.raft.workarounds.JointElections;
 import org.trixel.catalog.raft.workarounds.RestartedAppenders;
 import org.trixel.catalog.raft.workarounds.StaleConnectionReset;
@@ -144,6 +145,7 @@ public final class RaftVoter implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             // Ratis would leave its port and its lock behind if it were closed by an interrupted thread.
             boolean interrupted = Thread.interrupted();
+            stateMachine.division().ifPresent(FailedApplier::letStop);
             server.close();
             if (interrupted) {
                 throw new InterruptedException();
@@ -366,6 +368,7 @@ public final class RaftVoter implements AutoCloseable {
     /** Falls silent at once, and then waits for the disk. So does a second caller, who may want to start Ratis again. */
     @Override
     public synchronized void close() {
+        FailedApplier.letStop(division);
         try {
             server.close();
         } catch (IOException e) {

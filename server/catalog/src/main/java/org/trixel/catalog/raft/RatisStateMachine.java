@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.raft.workarounds.CacheEviction;
-import org.trixel.catalog.raft.workarounds.FailedApplier;
 import org.trixel.catalog.raft.workarounds.JointElections;
 import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
 import org.trixel.catalog.raft.workarounds.TruncationWatch;
@@ -61,7 +60,6 @@ final class RatisStateMachine extends BaseStateMachine {
     private final PromiseRecorder promises;
     private final VoteFloor floor;
     private volatile @Nullable LogPurger purger;
-    private volatile Runnable letStop = () -> {};
     private volatile boolean awaitsCopy;
     private volatile boolean logFailed;
     /** The latest configuration entry. Ratis announces its content just before it announces its term and index. */
@@ -137,7 +135,6 @@ final class RatisStateMachine extends BaseStateMachine {
         }
         RaftServer.Division division = server.getDivision(group);
         promises.watch(division);
-        letStop = () -> FailedApplier.letStop(division);
         floor.raiseTerm(storage, server.getId());
         if (floor.isReachedBy(start.state())) {
             promises.begin(promises.withVote(start.state().toBuilder()).build());
@@ -187,15 +184,10 @@ final class RatisStateMachine extends BaseStateMachine {
     }
 
     private void apply(TermIndex place, Supplier<Entry> entry, long bytes) {
-        try {
-            promises.recordApplied(place);
-            replica.apply(entry.get());
-            updateLastAppliedTermIndex(place.getTerm(), place.getIndex());
-            purgeIfDue(bytes);
-        } catch (RuntimeException | Error e) {
-            letStop.run();
-            throw e;
-        }
+        promises.recordApplied(place);
+        replica.apply(entry.get());
+        updateLastAppliedTermIndex(place.getTerm(), place.getIndex());
+        purgeIfDue(bytes);
     }
 
     private void purgeIfDue(long entryBytes) {
