@@ -114,7 +114,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | page | bug |
 |---|---|
 | [b01-restored-disk-votes](b01-restored-disk-votes.md) | A restored disk voted, and an acknowledged ingest was lost. |
-| [b01a-frozen-leader](b01a-frozen-leader.md) | A frozen leader could count an acknowledgement that a restored voter had forgotten. |
+| [b01a-frozen-leader](b01a-frozen-leader.md) | A frozen leader or candidate could count an acknowledgement or a vote that a restored voter had forgotten. |
 | [b02-restored-first-node](b02-restored-first-node.md) | A restored first node led a catalog of its own. |
 | [b03-lost-majority](b03-lost-majority.md) | With one machine lost earlier, the promised loss ended the catalog, and `status` did not warn of it. |
 | [b03a-long-poll-across-a-recovery](b03a-long-poll-across-a-recovery.md) | A returning voter stopped for good after a recovery. |

@@ -44,7 +44,7 @@ stamp on each proposal, and, before the state is replaced by a copy, against the
 ## What it does not cover
 
 - A virtual machine that is resumed from a snapshot of its memory has its old mark and its old process. Only the second defence is left. The same goes for a disk that is taken to another machine, and whose old copy is then started on the first before that has rebooted.
-- A candidate that is frozen across a voter's restore. [A later page](b01a-frozen-leader.md) has that, and the fix for a frozen leader.
+- A leader or a candidate that is frozen across a voter's restore. [A later page](b01a-frozen-leader.md) has the fixes for those.
 - [B2](b02-restored-first-node.md) has the case in which no node that the restored one has ever heard of is left.
 
 ## Tests

@@ -10,9 +10,22 @@ The leader goes on, gets one more acknowledgement, and commits. The restored vot
 **Fix.** While any seat is silent, the survey also needs an answer from a leader of the newest term. If that is the old leader, its log has all that the voter can have acknowledged. If it is a later one, a quorum has elected it
 without this voter, and takes no more from the old. Four seats or fewer are exempt: with three, all answer anyway, and with four, two quorums share a second voter. No clock is used.
 
-**What remains.** A candidate could count a forgotten vote in a term of which no answer knows. It must be frozen across the restore, one of its requests must reach another voter only after the survey, and it must read that reply
-before it notices that its election has timed out. Then the restored voter must vote again in that very term. To rule that out, every reply would have to name the restarts that its sender knows of, which Ratis's cannot.
-
 **Tests.** `VoterSurveyTest.aSilentSeatIsWaitedForUntilALeaderOfTheNewestTermAnswers`. `aRebootedVoterNeedsEightProvenOnesOfFifteen` now has a leader among the eight.
 
 **Cost.** With an odd number of seats, the witnesses are a quorum, so the voter only waits for their election. With an even number from six, half the seats and a rebooted voter no longer elect a leader, and need one more, or `recover`.
+
+## A frozen candidate
+
+**How it showed.** By reading, and then with a scripted voter. A candidate has one voter's vote, and is frozen. That voter is restored, and its survey finds no trace of the term. The candidate goes on, one of its requests
+arrives late, and it is elected. The restored voter may vote again in that term, or help the old leader to commit an entry that the new one lacks.
+
+**Cause.** The survey finds whatever a quorum has on its disks. But these votes were never on a quorum of disks at one time.
+
+**Fix** (`ConfirmedVotes`). Once a majority has voted, the candidate asks exactly those voters again, and counts only the second answers. A voter gives one only for a vote that it still has. So between the rounds the whole
+majority had the term on its disks. A voter that forgets before its second answer is not counted. One that forgets after it surveys after that moment, and finds the term as it finds a committed entry. No clock is used.
+
+We also weighed a floor of one term more. A candidate can get several terms ahead, since a pre-vote changes no voter's term, and each reboot would have deposed the leader.
+
+**Tests.** `ConfirmedVotesTest`, one for each side. The whole sequence was not brought about on running nodes.
+
+**Cost.** An election takes one more round trip, and one more write on each voter of the majority. If one of those fails between the rounds, the election is repeated.

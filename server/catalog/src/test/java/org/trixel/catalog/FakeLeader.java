@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,10 +31,14 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.io.grpc.BindableService;
 import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.Grpc;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.Server;
 import org.apache.ratis.thirdparty.io.grpc.TlsChannelCredentials;
+import org.apache.ratis.thirdparty.io.grpc.TlsServerCredentials;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.DiskMark;
@@ -237,16 +242,39 @@ final class FakeLeader implements AutoCloseable {
         var _ = ask(LEADER, last, true).join();
     }
 
+    /** The second round of {@link #askForVote}, as ConfirmedVotes marks it. */
+    CompletableFuture<RequestVoteReplyProto> confirmVote(long last) {
+        return ask(from(RIVAL).setCallId(-1), RIVAL, last, false);
+    }
+
+    /** Answers at the Raft port of one of the other two. */
+    Server listenAsRival(BindableService service) throws IOException {
+        NodeCredentials keys = nodes.certify(RIVAL.node());
+        Member member = nodes.federation.member(RIVAL.node());
+        return NettyServerBuilder.forAddress(
+                        new InetSocketAddress(member.host(), member.raftPort()),
+                        TlsServerCredentials.create(
+                                keys.certificate().toFile(), keys.key().toFile()))
+                .addService(service)
+                .build()
+                .start();
+    }
+
     boolean isFollowed() {
         return voter.expectsEntries();
     }
 
     private CompletableFuture<RequestVoteReplyProto> ask(VoterSeat candidate, long last, boolean preVote) {
+        return ask(from(candidate), candidate, last, preVote);
+    }
+
+    private CompletableFuture<RequestVoteReplyProto> ask(
+            RaftRpcRequestProto.Builder header, VoterSeat candidate, long last, boolean preVote) {
         Reply<RequestVoteReplyProto> reply = new Reply<>();
         RaftServerProtocolServiceGrpc.newStub(channelOf(candidate.node()))
                 .requestVote(
                         RequestVoteRequestProto.newBuilder()
-                                .setServerRequest(from(candidate))
+                                .setServerRequest(header)
                                 .setPreVote(preVote)
                                 .setCandidateTerm(preVote ? TERM : TERM + 1)
                                 .setCandidateLastEntry(TermIndexProto.newBuilder()

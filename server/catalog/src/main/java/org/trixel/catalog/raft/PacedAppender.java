@@ -2,6 +2,7 @@ package org.trixel.catalog.raft;
 
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
+import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -9,6 +10,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.raft.workarounds.ConfirmedVotes;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
@@ -25,6 +27,11 @@ final class PacedAppender extends GrpcLogAppender {
     PacedAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower, LocalHealth health) {
         super(server, state, follower);
         this.health = health;
+    }
+
+    @Override
+    public GrpcServicesImpl getServerRpc() {
+        return ConfirmedVotes.transportOf(getServer().getRaftServer());
     }
 
     @Override

@@ -21,6 +21,7 @@ import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.workarounds.AddresseeGuard;
 import org.trixel.catalog.raft.workarounds.CallerGuard;
 import org.trixel.catalog.raft.workarounds.CommitIndexGuard;
+import org.trixel.catalog.raft.workarounds.ConfirmedVotes;
 import org.trixel.catalog.raft.workarounds.EmptyLogVotes;
 import org.trixel.catalog.raft.workarounds.FastLogBacktracking;
 import org.trixel.catalog.raft.workarounds.HandshakeLimit;
@@ -82,6 +83,7 @@ public record RaftSettings(
                         .intercept(new EmptyLogVotes())
                         .intercept(new FastLogBacktracking(stateMachine::log))
                         .intercept(new CommitIndexGuard())
+                        .intercept(new ConfirmedVotes.Guard(stateMachine::division))
                         .intercept(new SerialRpcInterceptor(stateMachine::log, stateMachine.data()))
                         .intercept(new ShortErrors())
                         .intercept(stateMachine.promises())

@@ -24,6 +24,9 @@
  *       between servers: it lets other kinds pass.
  *   <li>{@link CallerGuard}. Ratis serves its client and admin services to every signed certificate, and never checks
  *       who sent a message. Shown by {@code CallerGuardTest}. Recheck that voters need no further call of each other.
+ *   <li>{@link ConfirmedVotes}. Raft takes for granted that no voter forgets a vote. Shown by {@code ConfirmedVotesTest}.
+ *       Recheck that a candidate asks each voter on a thread of its own and interrupts those, that a voter grants a
+ *       repeated request, and that only {@code GrpcLogAppender} casts the transport to its class.
  *   <li>{@link JointElections#keepJoint}. A leader that is elected in a joint configuration goes straight to the new
  *       seats, while the old ones may elect another. Shown by
  *       {@code SeatChangesTest.aLeaderElectedHalfWayStillNeedsTheOldSeats}. Recheck that Ratis announces a leader before
@@ -44,8 +47,8 @@
  *   <li>{@link EndedThreads}. Ratis stays alive when an error ends its election, its timer, its leader's thread or the
  *       writer of its log. Shown by {@code EndedThreadsTest}. Recheck which threads a voter needs, that roles change
  *       under the server's lock, and that the writer has an executor of one thread to itself.
- *   <li>{@link FailedApplier}. Ratis never stops if applying an entry fails while it is stopping. Shown by
- *       {@code EndedThreadsTest.ratisStopsThoughAnEntryFailsMeanwhile}. Recheck {@code StateMachineUpdater.run}.
+ *   <li>{@link FailedApplier}. Ratis never stops if the thread that applies entries fails while it is stopping. Shown
+ *       by {@code EndedThreadsTest.ratisStopsThough*}. Recheck {@code StateMachineUpdater.run} and {@code stopAndJoin}.
  *   <li>{@link RestartedAppenders}. A leader takes a voter whose appender it has started again for a newcomer, and
  *       ignores its term. Shown by {@code EndedThreadsTest.aLeaderHeedsTheTermOfAVoterWhoseAppenderHasFailed}. Recheck
  *       that the voter's entries count towards a majority meanwhile ({@code SnapshotNoticeTest}).
@@ -87,7 +90,7 @@
  * <h2>Workarounds in other packages</h2>
  *
  * <ul>
- *   <li>{@code raft.PacedAppender} overrides four methods of Ratis's {@code GrpcLogAppender}, since a starved leader
+ *   <li>{@code raft.PacedAppender} overrides five methods of Ratis's {@code GrpcLogAppender}, since a starved leader
  *       sends more messages than it can handle ({@code StarvedVotersTest}). Recheck that Ratis still takes null for
  *       "nothing to send".
  *   <li>{@code raft.RatisStateMachine} declines a snapshot that would end before the log does, since Ratis would move
