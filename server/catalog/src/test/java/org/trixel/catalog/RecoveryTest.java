@@ -376,6 +376,25 @@ class RecoveryTest {
         }
     }
 
+    /** It is no member, so every node would stop at an entry that gave it a seat (B71). */
+    @Test
+    void aNewNodeAtTheAddressOfALostOneDoesNotAnswerForIt() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            nodes.found();
+            nodes.ingest("a1", 0);
+            List<String> lost = List.of("b1", "c1");
+            each(lost, nodes::stop);
+            nodes.startNew("b2", nodes.federation.member("b1").port());
+            await("b2 knows its federation", () -> !bootstrapOf(nodes, "b1").isEmpty());
+
+            assertRefused("newest ingests: b1.", () -> recover(nodes, "a1", List.of("c1")));
+            RecoverReply reply = recover(nodes, "a1", lost);
+
+            assertThat(reply.getVotersList()).containsExactly("a1");
+            assertThat(versionsAt(nodes, "a1")).containsExactly(1L);
+        }
+    }
+
     /** Its replica has the first recovery's founding entry, and cannot take that back. */
     @Test
     void aNodeThatSawOneRecoveryAndMissedASecondShouldJoinIfItHasNoVersionOfItsOwn() throws Exception {

@@ -210,7 +210,10 @@ final class TestFederation implements AutoCloseable {
 
     /** Starts a new node, at the site that its first letter names. No other node's configuration lists it. */
     void startNew(String name) throws IOException {
-        int port = freePorts(2);
+        startNew(name, freePorts(2));
+    }
+
+    void startNew(String name, int port) throws IOException {
         joined.put(name, new Member(name, name.substring(0, 1), TestNode.LOOPBACK, port, port + 1));
         start(name);
     }

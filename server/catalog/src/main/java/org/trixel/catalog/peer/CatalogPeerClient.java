@@ -118,7 +118,12 @@ public final class CatalogPeerClient {
     /** For a recovery. Asks them all at once, and returns the answers that come. */
     public Map<Member, Standing> survey(List<Member> members, SurveyRequest request) throws InterruptedException {
         Map<Member, CompletableFuture<Standing>> calls = Maps.toMap(
-                members, member -> call(member, SURVEY_TIMEOUT, (stub, reply) -> stub.survey(request, reply)));
+                members,
+                member -> call(
+                        member,
+                        SURVEY_TIMEOUT,
+                        (stub, reply) -> stub.survey(
+                                request.toBuilder().setAddressee(member.name()).build(), reply)));
         Map<Member, Standing> answers = new LinkedHashMap<>();
         for (Map.Entry<Member, CompletableFuture<Standing>> call : calls.entrySet()) {
             try {
@@ -132,8 +137,13 @@ public final class CatalogPeerClient {
 
     /** Makes this node known to another, and does not wait for the answer. */
     public void greet(Member member) {
-        DescribePeerRequest request = question().build();
-        var _ = this.<Description>call(member, DESCRIBE_TIMEOUT, (stub, reply) -> stub.describe(request, reply));
+        var _ = ask(member, question().build());
+    }
+
+    private CompletableFuture<Description> ask(Member member, DescribePeerRequest request) {
+        DescribePeerRequest addressed =
+                request.toBuilder().setAddressee(member.name()).build();
+        return call(member, DESCRIBE_TIMEOUT, (stub, reply) -> stub.describe(addressed, reply));
     }
 
     private DescribePeerRequest.Builder question() {
@@ -185,7 +195,7 @@ public final class CatalogPeerClient {
 
     /** Fails if nothing of the answer may be believed. */
     private CompletableFuture<Description> askScreened(Member member, DescribePeerRequest request) {
-        return this.<Description>call(member, DESCRIBE_TIMEOUT, (stub, reply) -> stub.describe(request, reply))
+        return ask(member, request)
                 .thenApply(answer -> MisledPeers.screen(
                                 answer,
                                 node.identity().bootstrapId(),

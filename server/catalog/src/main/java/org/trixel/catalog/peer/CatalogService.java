@@ -58,6 +58,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     @Override
     public void describe(DescribePeerRequest request, StreamObserver<Description> reply) {
         handleAtOnce(reply, () -> {
+            checkAddressee(request.getAddressee());
             if (request.hasAskerAddress()) {
                 node.noteCaller(MemberRegistry.memberOf(request.getAskerAddress()));
             }
@@ -133,6 +134,13 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
 
     @Override
     public void survey(SurveyRequest request, StreamObserver<Standing> reply) {
+        handleAtOnce(reply, () -> {
+            checkAddressee(request.getAddressee());
+            queue(request, reply);
+        });
+    }
+
+    private void queue(SurveyRequest request, StreamObserver<Standing> reply) {
         CompletableFuture<Standing> standing = node.recovery().submit(request);
         ((ServerCallStreamObserver<Standing>) reply).setOnCancelHandler(() -> standing.cancel(false));
         var _ = standing.whenComplete((answer, failure) -> {
@@ -185,6 +193,11 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                     .build()));
         }
         return description.build();
+    }
+
+    /** A new node may have been given the address of a lost one. What it says of its disk must not pass for that one's. */
+    private void checkAddressee(String name) {
+        checkState(name.isEmpty() || name.equals(node.self().name()), "This is %s, not %s", node.self(), name);
     }
 
     private void checkBootstrap(String id) {
