@@ -68,7 +68,7 @@ record VoterSurvey(Map<String, Description> answers) {
         long term = answers.values().stream()
                 .mapToLong(answer -> stateOf(answer).getTerm())
                 .reduce(0, Math::max);
-        if (!hasLeaderIn(term)) {
+        if (!hasLatestLeader()) {
             awaited.addAll(mayLeadUnseen(log.getSeatsList()));
             awaited.addAll(mayLeadUnseen(log.getFormerSeatsList()));
         }
@@ -92,10 +92,18 @@ record VoterSurvey(Map<String, Description> answers) {
         return seats.size() <= 4 ? List.of() : silentAmong(seats);
     }
 
-    private boolean hasLeaderIn(long term) {
+    /**
+     * Any later leader's term would be on one of the proven disks. An unproven one may have a term that elected nobody,
+     * of which the leader will not hear until that disk votes again.
+     */
+    private boolean hasLatestLeader() {
+        long term = answers.values().stream()
+                .filter(answer -> answer.getTestimony().getStanding() == Testimony.Standing.PROVEN)
+                .mapToLong(answer -> stateOf(answer).getTerm())
+                .reduce(0, Math::max);
         return answers.entrySet().stream()
                 .anyMatch(answer -> answer.getValue().getLeader().equals(answer.getKey())
-                        && stateOf(answer.getValue()).getTerm() == term);
+                        && stateOf(answer.getValue()).getTerm() >= term);
     }
 
     private List<String> silentAmong(List<String> seats) {

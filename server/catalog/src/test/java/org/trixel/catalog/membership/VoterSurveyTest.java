@@ -84,6 +84,24 @@ class VoterSurveyTest {
         assertThat(new VoterSurvey(answers).outcome()).isInstanceOf(VoterSurvey.Floor.class);
     }
 
+    /** It stood for election just before its reboot. The leader cannot hear of that term until it runs Ratis (B72). */
+    @Test
+    void aRebootedVoterDoesNotWaitForALeaderOfATermThatOnlyItHas() {
+        List<String> nodes = nodes(5);
+        Description.Builder rebooted = answer(UNPROVEN, 1, nodes).toBuilder();
+        rebooted.getTestimonyBuilder().getStateBuilder().setTerm(2);
+        Map<String, Description> answers = new HashMap<>(Map.of("n0", rebooted.build()));
+        nodes.subList(1, 4)
+                .forEach(node -> answers.put(
+                        node,
+                        answer(PROVEN, 1, nodes).toBuilder().setLeader("n1").build()));
+
+        assertThat(new VoterSurvey(answers).outcome())
+                .isInstanceOfSatisfying(
+                        VoterSurvey.Floor.class,
+                        floor -> assertThat(floor.state().getTerm()).isEqualTo(2));
+    }
+
     @Test
     void theSeatsAreThoseOfTheLongestLog() {
         Map<String, Description> answers = Map.of(
