@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.TestFederation.await;
 import static org.trixel.catalog.TestFederation.each;
 
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +18,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.catalog.state.tables.StateFormat;
+import org.trixel.catalog.v1.Bootstrap;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.DescribePeerRequest;
+import org.trixel.catalog.v1.Description;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.security.TlsContexts;
 import org.trixel.testing.KnownBug;
 
 /**
@@ -115,6 +126,41 @@ class BootstrapTest {
             nodes.start("a3");
 
             assertThat(nodes.ingest(survivor, 1)).isEqualTo(2);
+        }
+    }
+
+    /** It would replay the log by other rules (B73). */
+    @Test
+    void aNodeWithAnEmptyDiskDoesNotJoinACatalogOfAnotherFormat() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1)) {
+            nodes.found();
+            Bootstrap.Builder bootstrap = nodes.describe("a1").getBootstrap().toBuilder();
+            assertThat(bootstrap.getFormat()).isEqualTo(StateFormat.CURRENT);
+            nodes.stop("a1");
+            Description answer = Description.newBuilder()
+                    .setBootstrapId(bootstrap.getId())
+                    .setBootstrap(bootstrap.setFormat(StateFormat.CURRENT + 1))
+                    .build();
+            Member founder = nodes.federation.member("a1");
+            Server laterRelease = NettyServerBuilder.forAddress(
+                            new InetSocketAddress(founder.host(), founder.port()),
+                            TlsContexts.forServer(nodes.certify("a1")))
+                    .addService(new CatalogPeerGrpc.CatalogPeerImplBase() {
+                        @Override
+                        public void describe(DescribePeerRequest request, StreamObserver<Description> reply) {
+                            reply.onNext(answer);
+                            reply.onCompleted();
+                        }
+                    })
+                    .build()
+                    .start();
+            try {
+                nodes.startNew("b1");
+
+                assertThat(nodes.node("b1").awaitFatal()).hasMessageContaining("Run the release that wrote it");
+            } finally {
+                laterRelease.shutdownNow();
+            }
         }
     }
 
