@@ -15,9 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -61,6 +61,7 @@ final class FailoverNodes implements AutoCloseable {
 
     private final List<URI> urls;
     private final Dialer dialer;
+    private final Duration failbackAfter;
     private final Map<Integer, NodeConnection> connections = new ConcurrentHashMap<>();
     private final ReentrantLock choosing = new ReentrantLock();
     private final Stopwatch sinceChosen = new Stopwatch();
@@ -73,6 +74,11 @@ final class FailoverNodes implements AutoCloseable {
     private boolean hasSearched;
 
     FailoverNodes(List<String> urls, Dialer dialer) {
+        this(urls, dialer, FAILBACK_AFTER);
+    }
+
+    FailoverNodes(List<String> urls, Dialer dialer, Duration failbackAfter) {
+        this.failbackAfter = failbackAfter;
         this.urls = urls.stream().map(FailoverNodes::parse).toList();
         this.dialer = dialer;
     }
@@ -158,11 +164,11 @@ final class FailoverNodes implements AutoCloseable {
 
     /** Repeats an attempt, at one node after another, for as long as its failures may be that node's own. */
     void withFailover(IdleTimeout idleTimeout, Consumer<NodeConnection> attempt) {
-        withFailover(idleTimeout, () -> false, attempt);
+        withFailover(idleTimeout, _ -> idleTimeout.isOver(), attempt);
     }
 
-    /** @param isOver a second limit, which a node that is slow to fail does not restart */
-    void withFailover(IdleTimeout idleTimeout, BooleanSupplier isOver, Consumer<NodeConnection> attempt) {
+    /** @param givesUpAfter asked after each such failure, in place of whether the timeout is over */
+    void withFailover(IdleTimeout idleTimeout, Predicate<ErrorCode> givesUpAfter, Consumer<NodeConnection> attempt) {
         TrixelException mostTelling = null;
         while (true) {
             int node = -1;
@@ -187,7 +193,7 @@ final class FailoverNodes implements AutoCloseable {
                         && tried.elapsed().compareTo(SLOW_FAILURE) > 0) {
                     idleTimeout.progressed();
                 }
-                if (idleTimeout.isOver() || isOver.getAsBoolean()) {
+                if (givesUpAfter.test(e.code())) {
                     throw mostTelling;
                 }
                 failOver(node, e.code());
@@ -221,7 +227,7 @@ final class FailoverNodes implements AutoCloseable {
     private int choose() {
         choosing.lock();
         try {
-            if (current != 0 && sinceChosen.elapsed().compareTo(FAILBACK_AFTER) > 0) {
+            if (current != 0 && sinceChosen.elapsed().compareTo(failbackAfter) > 0) {
                 current = 0;
                 currentAnswers = false;
                 avoidedSite = "";
@@ -267,6 +273,8 @@ final class FailoverNodes implements AutoCloseable {
                 boolean isNodesOwn = reason == ErrorCode.NODE_UNREACHABLE || reason == ErrorCode.OVERLOADED;
                 avoidedSite = isNodesOwn ? avoidedSite : currentSite;
                 current = (current + 1) % urls.size();
+                // Or a long call that failed at the first node would fail back to it at once.
+                sinceChosen.restart();
                 currentAnswers = false;
             }
         } finally {

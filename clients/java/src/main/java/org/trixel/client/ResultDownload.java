@@ -67,7 +67,7 @@ final class ResultDownload {
         };
         nodes.withFailover(
                 idleTimeout,
-                jobTimeout::isOver,
+                _ -> idleTimeout.isOver() || jobTimeout.isOver(),
                 node -> node.stream(
                         ClientsGrpc.getFetchMethod(),
                         request(nodes.millisForTry(idleTimeout)),

@@ -12,6 +12,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.DuplexCall;
 import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.IngestReply;
@@ -23,12 +24,19 @@ import org.trixel.protocol.v1.IngestRequest;
  * the earlier attempt committed; so the ingest takes effect once.
  */
 final class StreamedIngest implements IngestAttempts.Attempt {
+    /** An attempt that outlasts the timeout by this much did not just wait: it was sending cells for a while. */
+    private static final Duration LONG_ATTEMPT_MARGIN = Duration.ofSeconds(5);
+
     private final FailoverNodes nodes;
     private final Duration timeout;
     private final String user;
     private final List<Function<Dataset, CellSource>> files;
     private final ProgressListener progress;
     private final IdleTimeout idleTimeout;
+    private final Stopwatch attemptAge = new Stopwatch();
+
+    /** Attempts that may still begin after the timeout: one for each other site of three. */
+    private int lateAttemptsLeft = 2;
 
     /** The last attempt that was told to commit. */
     private IngestReply.Staged staged = IngestReply.Staged.getDefaultInstance();
@@ -78,7 +86,8 @@ final class StreamedIngest implements IngestAttempts.Attempt {
             IngestRequest.Start.Builder start, Consumer<DuplexCall<IngestRequest, IngestReply>> sendFiles) {
         List<IngestReply.Committed> outcomes = new ArrayList<>();
         idleTimeout.progressed();
-        nodes.withFailover(idleTimeout, node -> {
+        nodes.withFailover(idleTimeout, this::givesUpAfter, node -> {
+            attemptAge.restart();
             try (DuplexCall<IngestRequest, IngestReply> call = node.open(ClientsGrpc.getIngestMethod())) {
                 start.setEarlierAttempt(staged.getAttempt());
                 call.send(IngestRequest.newBuilder().setStart(start).build());
@@ -93,6 +102,19 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         IngestReply.Committed outcome = outcomes.getLast();
         nodes.noteVersion(outcome.getVersion());
         return new IngestReport(outcome.getVersion(), staged.getCells(), staged.getDropped(), outcome.getReplaced());
+    }
+
+    /**
+     * The coordinator of a long attempt waits for the whole timeout, and may be the one that is cut off. Another site
+     * then gets a turn. If it can do no better, its young attempt fails within seconds.
+     */
+    private boolean givesUpAfter(ErrorCode failure) {
+        if (!idleTimeout.isOver()) {
+            return false;
+        }
+        boolean mayBeCutOff = failure == ErrorCode.TOO_FEW_COPIES || failure == ErrorCode.CATALOG_UNAVAILABLE;
+        boolean wasLong = attemptAge.elapsed().compareTo(timeout.plus(LONG_ATTEMPT_MARGIN)) > 0;
+        return !(mayBeCutOff && wasLong && lateAttemptsLeft-- > 0);
     }
 
     private IngestRequest.Start.Builder start(Dataset dataset, long maxCells) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,6 +14,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Empty;
@@ -86,6 +88,24 @@ class FailoverNodesTest {
             nodes.withFailover(new IdleTimeout(Duration.ofSeconds(2)), _ -> tries.incrementAndGet());
         }
         assertThat(tries).hasValue(1);
+    }
+
+    @Test
+    void aLongCallThatFailsAtTheFirstNodeGoesOnAtAnotherSite() {
+        Dialer dialer = (host, _) -> new ScriptedChannel(
+                _ -> Pong.newBuilder().setReady(true).setSite(host).build());
+        Duration failbackAfter = Duration.ofSeconds(4);
+        List<NodeConnection> tried = new ArrayList<>();
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1"), dialer, failbackAfter)) {
+            nodes.withFailover(new IdleTimeout(Duration.ofMinutes(1)), node -> {
+                tried.add(node);
+                if (tried.size() == 1) {
+                    InterruptibleWaits.sleep(failbackAfter);
+                    throw new TrixelException(ErrorCode.TOO_FEW_COPIES, "Cut off");
+                }
+            });
+        }
+        assertThat(tried).hasSize(2).doesNotHaveDuplicates();
     }
 
     /** On a busy federation a large job waits minutes for its turn, and may outlive several coordinators. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.trixel.model.dataset.Dataset;
@@ -17,6 +18,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.IngestReply;
@@ -71,6 +73,32 @@ class IngestAttemptsTest {
         atCommit = madeAnew();
         assertThatThrownBy(this::ingest).hasMessageContaining("dropped");
         assertThat(committed).isEmpty();
+    }
+
+    @Test
+    void aLongAttemptThatUsesUpTheTimeoutIsFollowedByAnother() {
+        assertThat(ingestCutOff(1).version()).isEqualTo(1);
+    }
+
+    @Test
+    void theTimeoutEndsTheIngestIfThatOneFailsSoon() {
+        assertThatThrownBy(() -> ingestCutOff(2)).hasMessage("Cut off");
+    }
+
+    /** The first attempt fails long after the timeout, and the others at once. */
+    private IngestReport ingestCutOff(int failures) {
+        AtomicInteger attempts = new AtomicInteger();
+        return OneCellIngest.run(
+                request -> {
+                    if (request instanceof IngestRequest step
+                            && step.hasEnd()
+                            && attempts.incrementAndGet() <= failures) {
+                        InterruptibleWaits.sleep(Duration.ofSeconds(attempts.get() == 1 ? 7 : 0));
+                        throw new TrixelException(ErrorCode.TOO_FEW_COPIES, "Cut off");
+                    }
+                    return answer(request);
+                },
+                Duration.ofSeconds(2));
     }
 
     private static Dataset madeAnew() {

@@ -1,0 +1,16 @@
+# B83: a long ingest did not fail over when its coordinator's site was cut off
+
+**How it showed.** On 3 x 5, the coordinator's site was cut off 70 s into an ingest. It exited with 3 a minute later, though the ten other nodes were well and the client reached them.
+The same cut after 15 s did no harm. Nothing was lost.
+
+**Found by** an independent tester of the core.
+
+**Cause.** A coordinator waits for as long as its attempt has run, up to the client's timeout. So one whose attempt was older than the timeout used all of it, and the client gave up.
+Besides, after any call of over a minute at the first node listed, the client failed back to that node instead of over to the next.
+
+**Fix.** A long attempt that ends in `TOO_FEW_COPIES` or `CATALOG_UNAVAILABLE` is followed by one at another site, even after the timeout; twice at most (`StreamedIngest`).
+The minute before failing back now starts at the failure (`FailoverNodes`).
+
+**Tests.** `IngestAttemptsTest` and `FailoverNodesTest`.
+
+**Cost.** A long ingest that no site can take ends some seconds after its timeout. If each attempt fails only at its end, the cells are sent three times.
