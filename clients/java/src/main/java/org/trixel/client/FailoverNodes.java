@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -27,8 +28,10 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Committed;
+import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Pong;
 
@@ -215,6 +218,33 @@ final class FailoverNodes implements AutoCloseable {
                 || code == ErrorCode.OVERLOADED
                 || code == ErrorCode.TOO_FEW_COPIES
                 || code == ErrorCode.DISK_FULL;
+    }
+
+    /** Whether this node cannot reach the catalog, while another of those listed can. It may take a while to tell. */
+    boolean isCutOff(NodeConnection node) {
+        if (reachesCatalog(node)) {
+            return false;
+        }
+        try (TaskGroup probes = new TaskGroup(urls.size())) {
+            List<Future<Boolean>> answers = IntStream.range(0, urls.size())
+                    .mapToObj(other -> probes.compute(() -> reachesCatalog(connection(other))))
+                    .toList();
+            return answers.stream().anyMatch(InterruptibleWaits::join) && !reachesCatalog(node);
+        }
+    }
+
+    private boolean reachesCatalog(NodeConnection node) {
+        // No dataset's name sorts after this one, so the call is just a read barrier.
+        DescribeRequest barrier = DescribeRequest.newBuilder()
+                .setAfter("~")
+                .setTimeoutMillis(LocalHealth.stretch(MIN_TRY, currentStretch).toMillis())
+                .build();
+        try {
+            node.stream(ClientsGrpc.getDescribeDatasetsMethod(), barrier, _ -> {});
+            return true;
+        } catch (TrixelException _) {
+            return false;
+        }
     }
 
     /** Pings the nodes that are listed, all of them. */

@@ -12,6 +12,7 @@ import org.trixel.model.result.ResultSink;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.UsageCounters;
 import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.ClientsGrpc;
@@ -60,24 +61,32 @@ final class ResultDownload {
 
     JobReport from(FailoverNodes nodes) {
         JobTimeout jobTimeout = new JobTimeout(timeout, JobTimeout.GRACE, nodes::stretch);
-        Runnable check = () -> {
-            if (jobTimeout.isOver()) {
-                throw jobTimeout.error();
-            }
-        };
         nodes.withFailover(
-                idleTimeout,
-                _ -> idleTimeout.isOver() || jobTimeout.isOver(),
-                node -> node.stream(
-                        ClientsGrpc.getFetchMethod(),
-                        request(nodes.millisForTry(idleTimeout)),
-                        frame -> {
-                            accept(frame, jobTimeout);
-                            check.run();
-                        },
-                        check));
+                idleTimeout, _ -> idleTimeout.isOver() || jobTimeout.isOver(), node -> fetch(nodes, node, jobTimeout));
         sink.finish();
         return new JobReport(job, snapshot.orElseThrow(), cellsScanned, unmatched, usage);
+    }
+
+    private void fetch(FailoverNodes nodes, NodeConnection node, JobTimeout jobTimeout) {
+        try (CutOffWatch cutOff = new CutOffWatch(() -> nodes.isCutOff(node))) {
+            Runnable check = () -> {
+                if (jobTimeout.isOver()) {
+                    throw jobTimeout.error();
+                }
+                cutOff.check();
+            };
+            node.stream(
+                    ClientsGrpc.getFetchMethod(),
+                    request(nodes.millisForTry(idleTimeout)),
+                    frame -> {
+                        accept(frame, jobTimeout);
+                        if (frame.getProgress().getObstacle().getIsData()) {
+                            cutOff.suspect();
+                        }
+                        check.run();
+                    },
+                    check);
+        }
     }
 
     private FetchRequest request(long millis) {

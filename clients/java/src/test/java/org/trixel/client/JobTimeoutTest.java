@@ -1,6 +1,7 @@
 package org.trixel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
@@ -9,6 +10,8 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
@@ -17,7 +20,11 @@ import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.DatasetList;
+import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.LayoutProto;
 import org.trixel.protocol.v1.Obstacle;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.Progress;
@@ -26,19 +33,44 @@ import org.trixel.protocol.v1.ResultFrame;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class JobTimeoutTest {
     private static final Duration TIMEOUT = Duration.ofMillis(100);
+    private static final ResultFrame LACKS_CELLS = ResultFrame.newBuilder()
+            .setProgress(Progress.newBuilder()
+                    .setObstacle(Obstacle.newBuilder().setIsData(true).setMessage("trixels 128")))
+            .build();
 
     @Test
     void aNodeThatAnswersPingsButNeverEndsTheCallDoesNotHangTheClient() {
-        Obstacle obstacle =
-                Obstacle.newBuilder().setIsData(true).setMessage("trixels 128").build();
-        ResultFrame frame = ResultFrame.newBuilder()
-                .setProgress(Progress.newBuilder().setObstacle(obstacle))
-                .build();
-
-        assertThatThrownBy(() -> fetch(() -> new ScriptedChannel.NoEnd(frame)))
+        assertThatThrownBy(() -> fetch(() -> new ScriptedChannel.NoEnd(LACKS_CELLS)))
                 .hasMessage("trixels 128")
                 .isInstanceOfSatisfying(
                         TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.DATA_UNAVAILABLE));
+    }
+
+    @Test
+    void aCoordinatorThatLacksCellsAndIsCutOffIsLeftForAnother() {
+        assertThatNoException().isThrownBy(() -> fetchWithCatalogAt("b", Duration.ofSeconds(20)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ab", ""})
+    void itIsKeptIfNoOtherIsBetterOff(String nodes) {
+        assertThatThrownBy(() -> fetchWithCatalogAt(nodes, Duration.ofSeconds(1)))
+                .hasMessage("trixels 128");
+    }
+
+    /** Node a lacks cells, and node b has the result. */
+    private static void fetchWithCatalogAt(String nodes, Duration timeout) {
+        Dialer dialer = (host, _) -> new ScriptedChannel(request -> switch (request) {
+            case DescribeRequest _ when nodes.contains(host) -> DatasetList.getDefaultInstance();
+            case DescribeRequest _ -> throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
+            case FetchRequest _ when host.equals("a") -> new ScriptedChannel.NoEnd(LACKS_CELLS);
+            case FetchRequest _ ->
+                ResultFrame.newBuilder()
+                        .setLayout(LayoutProto.getDefaultInstance())
+                        .build();
+            default -> Pong.newBuilder().setReady(true).setSite(host).build();
+        });
+        fetch(dialer, timeout);
     }
 
     @Test
@@ -59,8 +91,15 @@ class JobTimeoutTest {
     }
 
     private static void fetch(Supplier<Object> coordinator) {
-        Dialer dialer = (_, _) -> new ScriptedChannel(request ->
-                request instanceof Empty ? Pong.newBuilder().setReady(true).build() : coordinator.get());
+        Dialer dialer = (_, _) -> new ScriptedChannel(request -> switch (request) {
+            case Empty _ -> Pong.newBuilder().setReady(true).build();
+            case DescribeRequest _ -> DatasetList.getDefaultInstance();
+            default -> coordinator.get();
+        });
+        fetch(dialer, TIMEOUT);
+    }
+
+    private static void fetch(Dialer dialer, Duration timeout) {
         ResultSink sink = new ResultSink() {
             @Override
             public void begin(ResultLayout layout) {}
@@ -72,7 +111,7 @@ class JobTimeoutTest {
             public void finish() {}
         };
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1"), dialer)) {
-            var _ = new ResultDownload(new JobId(UUID.randomUUID().toString()), sink, _ -> {}, TIMEOUT).from(nodes);
+            var _ = new ResultDownload(new JobId(UUID.randomUUID().toString()), sink, _ -> {}, timeout).from(nodes);
         }
     }
 }
