@@ -6,7 +6,7 @@ import pytest
 
 from harness.cluster import REPOSITORY, Cluster, eventually, trixel
 from harness.impostor import Impostor
-from harness.known import within
+from harness.known import known_bug, promise, within
 
 
 @pytest.fixture(scope="module")
@@ -18,6 +18,15 @@ def removal(tmp_path_factory):
         impostor = Impostor(cluster, gone)
         trixel("cluster", "remove-node", gone, dir=cluster.folder).succeeded()
         yield cluster, impostor
+
+
+@known_bug("B30")
+def test_a_client_that_still_lists_the_removed_node_gives_it_no_token(removal):
+    cluster, impostor = removal
+    with impostor.overhears() as headers:
+        cluster.call("status", env={"TRIXEL_URL": impostor.url}, timeout="5s")
+    token = cluster.env()["TRIXEL_TOKEN"]
+    promise(not any(token in header for header in headers), "it has the token")
 
 
 def test_a_wiped_node_believes_its_peers_and_not_the_removed_one(removal):

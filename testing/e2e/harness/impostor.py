@@ -40,7 +40,8 @@ class Impostor:
         config = yaml.safe_load((cluster.folder / f"config/{name}.yaml").read_text())
         files = [(cluster.folder / config[part]).read_bytes() for part in ("authority", "key", "certificate")]
         self._key_and_certificate = tuple(files[1:])
-        self._address = cluster.node(name)["url"].removeprefix("https://")
+        self.url = cluster.node(name)["url"]
+        self._address = self.url.removeprefix("https://")
         self.name = name
         self.times_asked = 0
         keys = grpc.ssl_channel_credentials(*files)
@@ -57,13 +58,28 @@ class Impostor:
         return self._answering({2: identity, 3: recovered, 40: self._origin, 41: recovered})
 
     @contextlib.contextmanager
+    def overhears(self):
+        """Yields a list that gets the value of each header of each call that comes."""
+        heard = []
+
+        class Listener(grpc.GenericRpcHandler):
+            def service(self, call):
+                heard.extend(str(value) for _, value in call.invocation_metadata)
+
+        with self._serving(Listener()):
+            yield heard
+
     def _answering(self, description):
         def describe(*_):
             self.times_asked += 1
             return _encode(description)
 
         methods = {"Describe": grpc.unary_unary_rpc_method_handler(describe)}
-        server = grpc.server(ThreadPoolExecutor(4), [grpc.method_handlers_generic_handler(_CATALOG, methods)])
+        return self._serving(grpc.method_handlers_generic_handler(_CATALOG, methods))
+
+    @contextlib.contextmanager
+    def _serving(self, handler):
+        server = grpc.server(ThreadPoolExecutor(4), [handler])
         server.add_secure_port(self._address, grpc.ssl_server_credentials([self._key_and_certificate]))
         server.start()
         try:

@@ -5,6 +5,7 @@ import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 import static org.trixel.catalog.TestFederation.each;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
@@ -17,19 +18,27 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.store.PendingWrites;
+import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.CopyStateRequest;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.FollowReply;
 import org.trixel.catalog.v1.FollowRequest;
 import org.trixel.catalog.v1.Recovery;
+import org.trixel.catalog.v1.StatePage;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.security.TlsContexts;
 import org.trixel.testing.KnownBug;
 
@@ -40,6 +49,9 @@ class RemovedNodeTest {
     private final AtomicInteger timesFollowed = new AtomicInteger();
     private final List<Entry> trueLog = new ArrayList<>();
     private final List<Server> liars = new ArrayList<>();
+    /** What the liar sends instead of its log, if anything. */
+    private final List<StatePage> falseState = new ArrayList<>();
+
     private TestFederation nodes;
     private Member removed;
     private Bootstrap trueBootstrap;
@@ -118,6 +130,54 @@ class RemovedNodeTest {
                 "B30", "it takes no false entry", misled.catalog.replica().index() < 0);
     }
 
+    /** It has the true hash, so the true log goes on from it. Only the dataset is missing. */
+    @Test
+    void aNodeThatCopiedTheStateFromTheRemovedOneStopsOnceItHasTheRemoval(@TempDir Path folder) throws Exception {
+        RocksStore store = new RocksStore(folder.resolve("state"));
+        try (CatalogReplica imitation = new CatalogReplica(store, nodes.federation, 100, () -> {})) {
+            trueLog.stream()
+                    .takeWhile(entry -> !imitation.wouldRemove(entry, removed.name()))
+                    .forEach(imitation::apply);
+            PendingWrites lie = new PendingWrites();
+            lie.remove(CatalogTable.DATASETS.key.and("rain"));
+            store.write(lie);
+            imitation.export(page -> falseState.add(page.toBuilder()
+                    .setPart(ByteString.copyFrom(page.getPart().toByteArray()))
+                    .build()));
+        }
+        TestNode misled = mislead(trueBootstrap, List.of());
+        await("c1 has the copy", () -> misled.catalog.replica().index() >= 0);
+        nodes.stop("c1");
+        TestNode restarted = nodes.startKnowingAll("c1");
+
+        assertTheOthersGoOn();
+
+        assertThat(restarted.awaitFatal()).hasMessageContaining("from a node that had been removed");
+    }
+
+    /** The entries are applied as the Raft port of a voter that has missed the removal would take them. */
+    @Test
+    void aFalseLogThatHasTheRemovalShouldNotBePassedOn() throws Exception {
+        TestNode misled = mislead(trueBootstrap, trueLog);
+        CatalogReplica replica = misled.catalog.replica();
+        trueLog.forEach(replica::apply);
+        long term = replica.head().getTerm();
+        while (replica.index() < trueLog.size() + 100) {
+            replica.apply(Entry.newBuilder()
+                    .setTerm(term)
+                    .setIndex(replica.index() + 1)
+                    .build());
+        }
+
+        TestNode honest = nodes.start("a1");
+
+        BooleanSupplier isHarmed =
+                () -> honest.fatal.isDone() || honest.catalog.replica().index() == replica.index();
+        IdleTimeout patience = new IdleTimeout(TIMEOUT.dividedBy(2));
+        await("a1 is harmed, or has had its time", () -> isHarmed.getAsBoolean() || patience.isOver());
+        KnownBug.breaks("B30", "a node that knows of the removal takes no harm", !isHarmed.getAsBoolean());
+    }
+
     private void assertTheOthersGoOn() throws Exception {
         each(HONEST, nodes::start);
         for (String name : HONEST) {
@@ -168,8 +228,17 @@ class RemovedNodeTest {
                         timesFollowed.incrementAndGet();
                         LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
                         reply.onNext(FollowReply.newBuilder()
-                                .addAllEntries(log.subList((int) request.getAfterIndex() + 1, log.size()))
+                                .addAllEntries(log.stream()
+                                        .skip(request.getAfterIndex() + 1)
+                                        .toList())
+                                .setTooFarBehind(!falseState.isEmpty() && request.getAfterIndex() < 0)
                                 .build());
+                        reply.onCompleted();
+                    }
+
+                    @Override
+                    public void copyState(CopyStateRequest request, StreamObserver<StatePage> reply) {
+                        falseState.forEach(reply::onNext);
                         reply.onCompleted();
                     }
                 })

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.CommandWriter;
+import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.v1.Command;
@@ -81,7 +82,7 @@ public final class MembershipManager implements AutoCloseable {
      * while its disk has no room for the log, so that clients go to another node.
      */
     public boolean isReady() {
-        return ready && !supervisor.isOutOfRoom();
+        return ready && !node.hasStateOfRemovedNode() && !supervisor.isOutOfRoom();
     }
 
     /** Why this node does not use its seat yet, and for whom it waits. Empty if it does not wait. */
@@ -119,6 +120,7 @@ public final class MembershipManager implements AutoCloseable {
         if (!ready || shouldStart) {
             join(shouldStart);
         }
+        reviewCopySources();
         Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
     }
 
@@ -134,6 +136,18 @@ public final class MembershipManager implements AutoCloseable {
     public void close() {
         ready = false;
         supervisor.close();
+    }
+
+    /** A write that began after the copy comes after any earlier removal. A liar's own entry for it would show as a fork. */
+    private void reviewCopySources() {
+        NodeIdentity.CopySources sources = node.identity().copySources();
+        if (!sources.names().isEmpty()
+                && isReady()
+                && writer.knowsLeader()
+                && catalogWorks()
+                && !node.hasStateOfRemovedNode()) {
+            node.identity().trust(sources);
+        }
     }
 
     private boolean hasSeatOrOffer() {

@@ -49,7 +49,7 @@ final class RecoveryParticipant {
 
     /** Does what is due, and returns whether the node may take part in its catalog now. */
     boolean step() throws IOException {
-        if (node.recovery().takeExposure()) {
+        if (node.recovery().takeExposure() || node.hasStateOfRemovedNode()) {
             disown();
         }
         Optional<Hearsay> successor = node.recovery().successor();

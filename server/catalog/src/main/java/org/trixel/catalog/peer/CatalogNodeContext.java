@@ -149,6 +149,12 @@ public final class CatalogNodeContext {
         this.testimonyAtRest = testimony;
     }
 
+    /** Whether the state is a copy from a node that may have been removed before it sent that, and so may be false. */
+    public boolean hasStateOfRemovedNode() {
+        Federation federation = federation();
+        return identity.copySources().names().stream().anyMatch(federation::hasLeft);
+    }
+
     /** The error with which a node stops once it has left the federation. */
     public TrixelException hasLeftError() {
         return new TrixelException(

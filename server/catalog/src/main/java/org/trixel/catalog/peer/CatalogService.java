@@ -107,6 +107,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
             FollowReply.Builder answer = FollowReply.newBuilder()
                     .addAllEntries(entries)
                     .setTooFarBehind(ahead && entries.isEmpty())
+                    .addAllCopiedFrom(node.identity().copySources().names())
                     .setLeader(node.leader());
             if (answer.getTooFarBehind()) {
                 node.replica().historyOf(request.getVersion()).ifPresent(answer::setVersionHistory);

@@ -1,6 +1,7 @@
 package org.trixel.catalog.peer;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
@@ -10,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -76,7 +79,7 @@ final class LogFetcher {
             if (before < 0 && reply.getEntriesCount() > MAX_REPLAYED_BY_NEWCOMER && !hasTriedToSkipLog) {
                 hasTriedToSkipLog = true;
                 LOG.info("Taking the catalog's state from {}, rather than replaying its whole log.", source);
-                copyState(source);
+                copyState(source, reply);
             }
             for (Entry entry : reply.getEntriesList()) {
                 if (node.replica().wouldRemove(entry, source.name())) {
@@ -88,7 +91,7 @@ final class LogFetcher {
             if (reply.getTooFarBehind()) {
                 checkHistory(head.getVersion(), reply);
                 LOG.info("Copying the catalog from {}, since entry {} is no longer kept.", source, before + 1);
-                copyState(source);
+                copyState(source, reply);
             }
             return Optional.of(new Fetched(reply.getLeader(), node.replica().index() > before));
         } catch (ExecutionException | StatusException | TimeoutException | IOException e) {
@@ -116,7 +119,8 @@ final class LogFetcher {
         }
     }
 
-    private void copyState(Member source) throws IOException, StatusException, TimeoutException, InterruptedException {
+    private void copyState(Member source, FollowReply reply)
+            throws IOException, StatusException, TimeoutException, InterruptedException {
         BlockingClientCall<?, StatePage> pages = CatalogPeerGrpc.newBlockingV2Stub(peers.channel(source))
                 .copyState(CopyStateRequest.newBuilder()
                         .setBootstrapId(node.identity().bootstrapId())
@@ -126,7 +130,15 @@ final class LogFetcher {
                     (page = pages.read(CatalogService.COPY_STALL.toMillis(), TimeUnit.MILLISECONDS)) != null; ) {
                 copy.add(page);
             }
-            node.replica().install(copy);
+            Set<String> sources = new TreeSet<>(reply.getCopiedFromList());
+            sources.add(source.name());
+            // First, and with those of the present state, which stays if the copy fails or is no further.
+            node.identity()
+                    .setCopySources(Sets.union(
+                            sources, Set.copyOf(node.identity().copySources().names())));
+            if (node.replica().install(copy)) {
+                node.identity().setCopySources(sources);
+            }
         } finally {
             pages.cancel("The copy has ended", null);
         }

@@ -249,16 +249,18 @@ public final class CatalogReplica implements AutoCloseable {
         return new StateCopy(store, source);
     }
 
-    /** Does nothing if this replica has come as far by itself. */
-    public void install(StateCopy copy) throws IOException {
+    /** Does nothing, and returns false, if this replica has come as far by itself. */
+    public boolean install(StateCopy copy) throws IOException {
         long copied = copy.finish();
         synchronized (this) {
             resumeAfterFailure();
             checkHistory();
-            if (copied > index()) {
-                copy.install();
-                announceReplacedState();
+            if (copied <= index()) {
+                return false;
             }
+            copy.install();
+            announceReplacedState();
+            return true;
         }
     }
 

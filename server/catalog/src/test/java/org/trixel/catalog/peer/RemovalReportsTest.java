@@ -19,6 +19,7 @@ import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
+import org.trixel.testing.KnownBug;
 
 class RemovalReportsTest {
     private static final Member SELF = new Member("self", "a", "host", 1, 2);
@@ -52,6 +53,15 @@ class RemovalReportsTest {
         assertThat(reports.doubt("late")).isTrue();
         assertThat(reports.doubt("peer")).isFalse();
         assertThat(reports.areAheadOfReplica()).isTrue();
+    }
+
+    /** Here it is "late" that has left. This node cannot tell which of the two lies. */
+    @Test
+    void aRemovedNodeThatAccusesItsAccuserShouldNotKeepThisNodeFromIt() throws InterruptedException {
+        reports.hearAll(Map.of(PEER, answer("ours", "gone", "late"), LATE, answer("ours", "gone", "peer")));
+
+        assertThat(reports.doubt("late")).isTrue();
+        KnownBug.breaks("B30", "it catches up from the member", !reports.doubt("peer"));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.trixel.catalog.state.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.trixel.catalog.Samples.assertRefused;
 
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.DatasetProto;
+import org.trixel.testing.KnownBug;
 import org.trixel.testing.RandomSearch;
 
 class DatasetCheckTest {
@@ -106,6 +108,17 @@ class DatasetCheckTest {
             log.append(Command.newBuilder().setCollect(Command.CollectGarbage.getDefaultInstance()));
             create.accept(5);
         }
+    }
+
+    /** All users share one token, so the catalog cannot tell whose they are. */
+    @Test
+    void oneUsersDatasetsShouldLeaveRoomForAnothers() {
+        List<Dataset> ofOneUser = Collections.nCopies(DatasetCheck.MAX_DATASETS, Samples.SWATH);
+
+        Throwable refusal = catchThrowable(() -> DatasetCheck.checkRoomFor(Samples.RAIN, ofOneUser));
+
+        KnownBug.breaks("The room for datasets", "another user can create one", refusal == null);
+        assertThat(refusal).hasMessageContaining("Drop some");
     }
 
     private static void assertAllRefused(ErrorCode code, List<Consumer<DatasetProto.Builder>> flaws) {
