@@ -150,6 +150,52 @@ class RestoredDisksTest {
         }
     }
 
+    /** Its federation has grown to two nodes, or was recovered from it alone and has one more again (B74). */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredLoneVoterWaitsForAMemberWithoutASeat(boolean wasRecovered) throws Exception {
+        try (TestFederation nodes = wasRecovered ? new TestFederation(root, 1, 1, 1) : new TestFederation(root, 1)) {
+            nodes.found();
+            List<String> lost = nodes.allBut("a1");
+            each(lost, nodes::stop);
+            if (wasRecovered) {
+                RecoveryTest.recover(nodes, "a1", lost);
+            }
+            nodes.join("a2");
+            nodes.catalog("a1").sync(TIMEOUT);
+            assertThat(nodes.voters("a1")).containsExactly("a1");
+            nodes.stop("a1");
+            nodes.backUp("a1");
+            nodes.start("a1");
+            long acknowledged = nodes.ingest("a2", 0);
+            each(List.of("a1", "a2"), nodes::stop);
+            nodes.rollBack("a1");
+            nodes.reboot("a1");
+
+            RatisCatalog restored = nodes.start("a1").catalog;
+
+            await("it waits or serves", () -> restored.waitsFor().contains("a2") || restored.isReady());
+            assertThatThrownBy(() -> restored.sync(ELECTIONS)).hasMessageContaining("trixel recover");
+            nodes.start("a2");
+            assertThat(RecoveryTest.recover(nodes, "a1", lost).getVersion()).isEqualTo(acknowledged);
+        }
+    }
+
+    @Test
+    void aRebootedLoneVoterGoesOnOnceTheOtherMemberHasAnswered() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1)) {
+            nodes.found();
+            nodes.join("a2");
+            nodes.ingest("a2", 0);
+            nodes.stop("a1");
+            nodes.reboot("a1");
+
+            nodes.start("a1");
+
+            assertThat(nodes.ingest("a1", 1)).isEqualTo(2);
+        }
+    }
+
     @Test
     void aLoneNodeCanBeRestoredFromItsBackup() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1)) {

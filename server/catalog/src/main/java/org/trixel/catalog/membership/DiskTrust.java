@@ -121,7 +121,7 @@ final class DiskTrust {
                                 .build()));
         return switch (new VoterSurvey(byName).outcome()) {
             case VoterSurvey.Floor(VoterState floor, boolean isWitnessed) ->
-                isWitnessed || !mayBeOutgrown(answers) ? Optional.of(floor) : Optional.empty();
+                isWitnessed || !mayBeOutgrown(floor, answers) ? Optional.of(floor) : Optional.empty();
             case VoterSurvey.Awaited(var nodes) -> {
                 everAwaited.addAll(nodes);
                 await(UNPROVEN, nodes);
@@ -133,8 +133,9 @@ final class DiskTrust {
     /**
      * Whether all the disks that answer may be from before nodes joined that have the catalog now. Such nodes call, or
      * are in the configuration. A proven disk or two do not rule that out, since their nodes may have been down.
+     * And while the seats are few, a promised loss may take them all, and leave the latest entries to members without one.
      */
-    private boolean mayBeOutgrown(Map<Member, Description> answers) {
+    private boolean mayBeOutgrown(VoterState floor, Map<Member, Description> answers) {
         if (timeToBeCalled == null) {
             timeToBeCalled = new IdleTimeout(TIME_TO_BE_CALLED);
         }
@@ -142,8 +143,11 @@ final class DiskTrust {
         noFurther.addAll(Maps.filterValues(
                         answers, answer -> answer.getIndex() <= node.replica().index())
                 .keySet());
+        boolean seatsAreFew = floor.getSeatsCount() == 1
+                || floor.getSeatsCount() < node.replica().view().seatPlan().seats();
         List<String> unheard = node.known().stream()
-                .filter(member -> !node.federation().members().contains(member) && !noFurther.contains(member))
+                .filter(member -> seatsAreFew || !node.federation().members().contains(member))
+                .filter(member -> !noFurther.contains(member))
                 .filter(member -> !member.equals(node.self()))
                 .map(Member::name)
                 .toList();
