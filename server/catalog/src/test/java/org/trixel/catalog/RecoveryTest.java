@@ -395,6 +395,29 @@ class RecoveryTest {
         }
     }
 
+    /** Beyond the promise: no disk remembers the first recovery (B85). */
+    @Test
+    void twoRecoveriesFromOneBackupShareNoVersion() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            each(nodes.names(), nodes::stop);
+            nodes.backUp("a1");
+            List<String> lost = nodes.allBut("a1");
+            nodes.start("a1");
+            recover(nodes, "a1", lost);
+            long first = nodes.ingest("a1", 0);
+            nodes.stop("a1");
+            nodes.rollBack("a1");
+            nodes.start("a1");
+
+            recover(nodes, "a1", lost);
+
+            assertThat(nodes.ingest("a1", 1)).isNotEqualTo(first);
+            assertThatThrownBy(() -> nodes.catalog("a1").confirm(Samples.job("old"), OptionalLong.of(first), TIMEOUT))
+                    .hasMessageContaining("There is no version " + first);
+        }
+    }
+
     /** Its replica has the first recovery's founding entry, and cannot take that back. */
     @Test
     void aNodeThatSawOneRecoveryAndMissedASecondShouldJoinIfItHasNoVersionOfItsOwn() throws Exception {

@@ -175,6 +175,7 @@ public final class RecoveryCoordinator {
                         .setOrigin(survey.getOrigin())
                         .setNumber(number)
                         .setTimeMillis(timeMillis)
+                        .setVersionLeap(VersionGaps.leapOf(number, timeMillis))
                         .setRequest(request.getId())
                         .setKeptTerm(kept.getTerm())
                         .setKeptIndex(kept.getIndex()))

@@ -37,6 +37,7 @@ public final class CatalogLineage {
                 .setIndex(recovery.getKeptIndex() + 1)
                 .addAllSeats(recovered.getSeatsList())
                 .setRecovery(recovery.getNumber())
+                .setVersionLeap(recovery.getVersionLeap())
                 .build();
     }
 }

@@ -170,7 +170,7 @@ public final class CatalogStateMachine {
     private static Head advance(Head before, Entry entry) {
         Head.Builder head = before.toBuilder().setTerm(entry.getTerm()).setIndex(entry.getIndex());
         if (entry.getRecovery() > 0) {
-            VersionGaps.open(head, entry.getRecovery());
+            VersionGaps.open(head, entry);
         }
         if (entry.getSeatsCount() > 0) {
             head.clearSeats().addAllSeats(entry.getSeatsList());

@@ -1,6 +1,7 @@
 package org.trixel.catalog.state.tables;
 
 import java.util.Map;
+import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.HeadOrBuilder;
 import org.trixel.model.error.ErrorCode;
@@ -12,12 +13,23 @@ import org.trixel.model.error.TrixelException;
  */
 public final class VersionGaps {
     private static final long WIDTH = 1_000_000;
+    private static final long DAY_MILLIS = 86_400_000;
+    private static final long MILLIS_A_VERSION = 10;
 
     private VersionGaps() {}
 
-    /** Later recoveries leap further, in case the log of an earlier one is what was lost. */
-    public static void open(Head.Builder head, long recovery) {
-        head.putVersionGaps(head.getVersion(), head.getVersion() + recovery * WIDTH);
+    /**
+     * Later recoveries leap further, in case the log of an earlier one is what was lost. If every trace of it is, as when
+     * all nodes are restored from one backup twice, only the time of day tells the two apart. The whole time would make
+     * versions too long to read, or to fit in 32 bits.
+     */
+    public static long leapOf(long recovery, long timeMillis) {
+        return (10 * recovery - 9) * WIDTH + Math.floorMod(timeMillis, DAY_MILLIS) / MILLIS_A_VERSION;
+    }
+
+    public static void open(Head.Builder head, Entry founding) {
+        long leap = founding.getVersionLeap() > 0 ? founding.getVersionLeap() : founding.getRecovery() * WIDTH;
+        head.putVersionGaps(head.getVersion(), head.getVersion() + leap);
     }
 
     /** The version that follows another. */
