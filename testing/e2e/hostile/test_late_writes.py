@@ -63,6 +63,22 @@ def test_a_write_held_at_a_frozen_node_is_refused(mirror, bare, kind):
     mirror.check(total(name))
 
 
+def test_a_change_of_weight_held_at_a_frozen_node_is_refused(cluster, bare):
+    frozen, other, _ = cluster.names()
+    wait = {"timeout_millis": 1000 * PATIENCE_SECONDS}
+    seen = bare.clients.ChangeMembers(client.MembersRequest(**wait)).registry_index
+    request = client.MembersRequest(names=[other], weight=3, seen_registry_index=seen, **wait)
+    cluster.freeze(frozen)
+    try:
+        call = bare.clients.ChangeMembers.future(request, timeout=PATIENCE_SECONDS)
+        cluster.call("member", "weight", other, 1, node=other).succeeded()
+    finally:
+        cluster.thaw(frozen)
+
+    assert call.exception() and error_code(call.exception()) == "WRITE_CONFLICT"
+    assert bare.clients.ChangeMembers(client.MembersRequest(names=[other], **wait)).nodes[0].weight == 1
+
+
 def test_a_streamed_commit_held_at_a_frozen_node_waits_for_its_clients_word(mirror, cluster):
     mirror.load("held_stream", step(mirror, 1))
     with BareClient(cluster) as bare:

@@ -33,22 +33,22 @@ public final class MembersClient {
 
     /** Returns at once. Data follows in the background. */
     public List<NodeStatus> setWeight(List<String> names, double weight) {
-        return call(names, MembersRequest.newBuilder().setWeight(weight));
+        return update(names, MembersRequest.newBuilder().setWeight(weight)).getNodesList();
     }
 
     /** Returns at once. Refused if the other nodes could not keep the copy rule. */
     public List<NodeStatus> beginDrain(List<String> names) {
-        return call(names, MembersRequest.newBuilder().setDraining(true));
+        return update(names, MembersRequest.newBuilder().setDraining(true)).getNodesList();
     }
 
     /** Cancels a drain, finished or not. The nodes get their share again. */
     public List<NodeStatus> resume(List<String> names) {
-        return call(names, MembersRequest.newBuilder().setDraining(false));
+        return update(names, MembersRequest.newBuilder().setDraining(false)).getNodesList();
     }
 
     /** Returns when nothing depends on the nodes. If this fails or is interrupted, the drain goes on. */
     public List<NodeStatus> drain(List<String> names, ProgressListener progress) {
-        MemberList now = ask(names, MembersRequest.newBuilder().setDraining(true));
+        MemberList now = update(names, MembersRequest.newBuilder().setDraining(true));
         DrainProgress drainProgress = new DrainProgress(now);
         long atFirst = Math.max(1, slotsOf(now));
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
@@ -75,7 +75,8 @@ public final class MembersClient {
      * without them.
      */
     public List<NodeStatus> remove(List<String> names) {
-        return call(names, MembersRequest.newBuilder().setLeave(Empty.getDefaultInstance()));
+        return ask(names, MembersRequest.newBuilder().setLeave(Empty.getDefaultInstance()))
+                .getNodesList();
     }
 
     /**
@@ -108,8 +109,26 @@ public final class MembersClient {
                 draining.getNodesList().stream().filter(MembersClient::hasSeat).count());
     }
 
-    private List<NodeStatus> call(List<String> names, MembersRequest.Builder request) {
-        return ask(names, request).getNodesList();
+    /**
+     * Optimistic concurrency control. Only this loop reads the registry's index, so a request that outlives it can undo
+     * nothing that came later.
+     */
+    private MemberList update(List<String> names, MembersRequest.Builder request) {
+        IdleTimeout conflicts = new IdleTimeout(timeout);
+        for (boolean isFirstTry = true; ; isFirstTry = false) {
+            long seen = ask(List.of(), MembersRequest.newBuilder()).getRegistryIndex();
+            try {
+                return ask(names, request.clone().setSeenRegistryIndex(seen));
+            } catch (TrixelException e) {
+                if (isFirstTry) {
+                    // A try at a node that then failed may itself have been the change, however long that took.
+                    conflicts.progressed();
+                }
+                if (e.code() != ErrorCode.WRITE_CONFLICT || conflicts.isOver()) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private MemberList ask(List<String> names, MembersRequest.Builder request) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.error.ErrorCode;
@@ -38,6 +40,29 @@ class MembersClientTest {
         assertThatThrownBy(() -> drain(reports)).hasMessage("No answer");
     }
 
+    @Test
+    void aChangeNamesTheRegistryThatItSawAndIsRepeatedIfThatHasChanged() {
+        AtomicLong registryIndex = new AtomicLong(7);
+        List<Long> named = new ArrayList<>();
+        Dialer dialer = (_, _) -> new ScriptedChannel(request -> {
+            if (!(request instanceof MembersRequest asked)) {
+                return Pong.newBuilder().setReady(true).build();
+            }
+            if (asked.hasWeight()) {
+                named.add(asked.getSeenRegistryIndex());
+                if (registryIndex.getAndSet(9) != 9) {
+                    throw new TrixelException(ErrorCode.WRITE_CONFLICT, "Changed");
+                }
+            }
+            return MemberList.newBuilder().setRegistryIndex(registryIndex.get()).build();
+        });
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
+            new MembersClient(nodes, Duration.ofMinutes(1)).setWeight(List.of("node"), 2);
+        }
+
+        assertThat(named).containsExactly(7L, 9L);
+    }
+
     private static List<NodeStatus> drain(long... piecesAwaited) {
         return drain(LongStream.of(piecesAwaited));
     }
@@ -45,8 +70,8 @@ class MembersClientTest {
     /** Its last slot moves after these reports. The timeout is shorter than one poll, so each must show progress. */
     private static List<NodeStatus> drain(LongStream piecesAwaited) {
         Iterator<Long> reports = piecesAwaited.iterator();
-        Dialer dialer = (_, _) -> new ScriptedChannel(request -> request instanceof MembersRequest
-                ? report(reports)
+        Dialer dialer = (_, _) -> new ScriptedChannel(request -> request instanceof MembersRequest asked
+                ? asked.getNamesCount() == 0 ? MemberList.getDefaultInstance() : report(reports)
                 : Pong.newBuilder().setReady(true).build());
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
             return new MembersClient(nodes, Duration.ofMillis(100)).drain(List.of("leaver"), _ -> {});

@@ -8,6 +8,7 @@ import org.trixel.catalog.state.commands.MemberCommands;
 import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.ProofSet;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
 
@@ -35,16 +36,31 @@ public final class MemberWriter {
      * Changes all of them or none. Refuses a drain that would leave too few for the copy rule ({@code BAD_ARGUMENT}).
      */
     public void updateMembers(Collection<Member> members, UnaryOperator<MemberSettings> change, Duration timeout) {
-        Command.UpdateMembers.Builder updateMembers;
-        do {
-            MemberRegistry seen = registry.get();
-            updateMembers = Command.UpdateMembers.newBuilder().setRegistryIndex(seen.index());
-            for (Member member : members) {
-                updateMembers.addMembers(MemberRegistry.encode(
-                        member, change.apply(seen.federation().settingsOf(member))));
-            }
-        } while (log.write(Command.newBuilder().setUpdateMembers(updateMembers).build(), timeout)
-                == MemberCommands.OUTDATED);
+        while (!updateMembersIfStillAt(registryIndex(), members, change, timeout)) {
+            TrixelException.throwIfInterrupted();
+        }
+    }
+
+    /** Likewise, but does nothing and returns false if the registry has changed since it had that index. */
+    public boolean updateMembersIfStillAt(
+            long registryIndex, Collection<Member> members, UnaryOperator<MemberSettings> change, Duration timeout) {
+        MemberRegistry seen = registry.get();
+        if (seen.index() != registryIndex) {
+            return false;
+        }
+        Command.UpdateMembers.Builder updateMembers =
+                Command.UpdateMembers.newBuilder().setRegistryIndex(registryIndex);
+        for (Member member : members) {
+            updateMembers.addMembers(
+                    MemberRegistry.encode(member, change.apply(seen.federation().settingsOf(member))));
+        }
+        return log.write(Command.newBuilder().setUpdateMembers(updateMembers).build(), timeout)
+                != MemberCommands.OUTDATED;
+    }
+
+    /** Of the log entry that changed the registry last. */
+    public long registryIndex() {
+        return registry.get().index();
     }
 
     /**

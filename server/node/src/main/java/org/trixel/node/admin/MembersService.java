@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.TileMap;
@@ -38,17 +39,8 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
                 .toList();
         MemberWriter memberWriter = catalog.members();
         switch (request.getChangeCase()) {
-            case WEIGHT ->
-                memberWriter.updateMembers(
-                        nodes, old -> new MemberSettings(request.getWeight(), old.draining()), timeout);
-            case DRAINING -> {
-                // A drain is repeated to wait for it, and then needs no second write.
-                if (!request.getDraining()
-                        || nodes.stream().anyMatch(catalog.view().federation()::isActive)) {
-                    memberWriter.updateMembers(
-                            nodes, old -> new MemberSettings(old.weight(), request.getDraining()), timeout);
-                }
-            }
+            case WEIGHT -> update(request, nodes, old -> new MemberSettings(request.getWeight(), old.draining()));
+            case DRAINING -> update(request, nodes, old -> new MemberSettings(old.weight(), request.getDraining()));
             case LEAVE -> {
                 // Leaving is final, so a repeat needs no proofs.
                 if (!nodes.stream().allMatch(catalog.view().federation()::hasLeft)) {
@@ -66,12 +58,25 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
         NodeAssignments assignments = new NodeAssignments(catalog);
         return MemberList.newBuilder()
                 .setMapIndex(map.index())
+                .setRegistryIndex(memberWriter.registryIndex())
                 .putAllPiecesAwaited(awaited)
                 .addAllNodes(nodes.stream()
                         .map(node -> assignments.describe(
                                 node, NodeStatus.newBuilder().setUp(isUp(node))))
                         .toList())
                 .build();
+    }
+
+    /** It writes even what is so already, since that too must outdate the requests that are still on their way. */
+    private void update(MembersRequest request, List<Member> nodes, UnaryOperator<MemberSettings> change) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        if (!request.hasSeenRegistryIndex()) {
+            catalog.members().updateMembers(nodes, change, timeout);
+        } else if (!catalog.members().updateMembersIfStillAt(request.getSeenRegistryIndex(), nodes, change, timeout)) {
+            throw new TrixelException(
+                    ErrorCode.WRITE_CONFLICT,
+                    "The members were changed meanwhile. See 'trixel status', and repeat the command if need be.");
+        }
     }
 
     private static List<Member> receiversFrom(List<Member> sources, TileMap map) {

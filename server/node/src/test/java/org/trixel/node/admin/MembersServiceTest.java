@@ -1,0 +1,63 @@
+package org.trixel.node.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.MemberSettings;
+import org.trixel.node.maintenance.rebalance.CompletenessCollector;
+import org.trixel.node.rpc.DyingNodes;
+import org.trixel.protocol.v1.MembersRequest;
+
+class MembersServiceTest {
+    private static final String NODE = "a5";
+
+    private DyingNodes nodes;
+    private MembersService service;
+
+    @BeforeEach
+    void start(@TempDir Path folder) {
+        nodes = new DyingNodes(folder);
+        service = new MembersService(nodes, nodes.catalog, new CompletenessCollector(nodes, nodes.catalog));
+    }
+
+    @AfterEach
+    void stop() {
+        nodes.close();
+    }
+
+    @Test
+    void aLateDrainDoesNotUndoAResume() {
+        MembersRequest late = request().setDraining(true).build();
+        service.change(request().setDraining(false).build());
+
+        assertThatThrownBy(() -> service.change(late)).hasMessageContaining("changed meanwhile");
+        assertThat(settings().draining()).isFalse();
+    }
+
+    @Test
+    void aLateResumeDoesNotUndoADrainThatWasRepeated() {
+        service.change(request().setDraining(true).build());
+        MembersRequest late = request().setDraining(false).build();
+        service.change(request().setDraining(true).build());
+
+        assertThatThrownBy(() -> service.change(late)).hasMessageContaining("changed meanwhile");
+        assertThat(settings().draining()).isTrue();
+    }
+
+    private MembersRequest.Builder request() {
+        MembersRequest.Builder request = MembersRequest.newBuilder().setTimeoutMillis(600_000);
+        long seen = service.change(request.build()).getRegistryIndex();
+        return request.addNames(NODE).setSeenRegistryIndex(seen);
+    }
+
+    private MemberSettings settings() {
+        Federation federation = nodes.catalog.view().federation();
+        return federation.settingsOf(federation.member(NODE));
+    }
+}
