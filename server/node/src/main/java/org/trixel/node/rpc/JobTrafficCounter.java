@@ -6,9 +6,11 @@ import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.UsageCounters;
 import org.trixel.protocol.v1.JobFrame;
@@ -34,6 +36,9 @@ public final class JobTrafficCounter {
     private Usage unreported = Usage.getDefaultInstance();
     private long crossSiteBytes;
     private final AtomicLong repliesHeard = new AtomicLong();
+
+    /** Where to report the first bytes between sites, until that is done. */
+    private final AtomicReference<@Nullable Consumer<JobFrame.Builder>> toTellOfCrossing = new AtomicReference<>();
 
     /** For work that is no job's, and has no limit. */
     public JobTrafficCounter(PeerNetwork network) {
@@ -64,14 +69,25 @@ public final class JobTrafficCounter {
     public <Q extends MessageLite> void ask(
             Member to, MethodDescriptor<Q, JobFrame> method, Q request, Consumer<JobFrame> replies) {
         count(to, control(request));
+        tellOfFirstCrossing();
         notingGaps(() -> network.stream(to, method, request, frame -> {
             add(frame.getUsage());
             countReceived(to, () -> classify(frame.toBuilder()));
             repliesHeard.incrementAndGet();
-            if (!frame.hasProgress() || method.equals(PeersGrpc.getMergeMethod())) {
+            tellOfFirstCrossing();
+            boolean hasOnlyCounts = frame.getContentCase() == JobFrame.ContentCase.CONTENT_NOT_SET;
+            if (!hasOnlyCounts && (!frame.hasProgress() || method.equals(PeersGrpc.getMergeMethod()))) {
                 replies.accept(frame);
             }
         }));
+    }
+
+    /** Otherwise, if this node died before its next reply, nobody at its site would know to tally the other sites. */
+    private void tellOfFirstCrossing() {
+        if (crossSiteBytes() > 0) {
+            Optional.ofNullable(toTellOfCrossing.getAndSet(null))
+                    .ifPresent(caller -> caller.accept(JobFrame.newBuilder()));
+        }
     }
 
     /** Records a request that may be large, in case its sender dies. */
@@ -85,13 +101,17 @@ public final class JobTrafficCounter {
 
     /** Wraps the replies to a caller, so that each is counted and carries the counts so far. Any thread may send. */
     public Consumer<JobFrame.Builder> replyingTo(Member caller, Consumer<JobFrame> replies) {
-        return new OneAtATime<>(frame -> {
+        Consumer<JobFrame.Builder> out = new OneAtATime<>(frame -> {
             Traffic traffic = classify(frame);
             count(caller, traffic);
             ScopedValue.where(ON_UNSENT, bytes -> refund(traffic, bytes))
                     .run(() -> notingGaps(
                             () -> replies.accept(frame.setUsage(drain()).build())));
         });
+        if (network.isAtThisSite(caller)) {
+            toTellOfCrossing.set(out);
+        }
+        return out;
     }
 
     /** A call that answered for less than it was asked may have sent more after its last reply. */
@@ -132,7 +152,11 @@ public final class JobTrafficCounter {
 
     /** Likewise, for a job that no other site can have begun. It costs the links nothing unless the job has used them. */
     public Optional<Usage> tallyFromThisSiteIfIncomplete() {
-        return account().filter(JobTrafficLedger.Account::hasGaps).map(account -> account.tallyFromThisSite(this::add));
+        return crossSiteBytes() > 0
+                ? tallyIfIncomplete()
+                : account()
+                        .filter(JobTrafficLedger.Account::hasGaps)
+                        .map(account -> account.tallyFromThisSite(this::add));
     }
 
     private boolean hasGaps() {

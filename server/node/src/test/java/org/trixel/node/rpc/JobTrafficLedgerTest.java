@@ -10,6 +10,7 @@ import static org.trixel.node.rpc.FakeNetwork.B2;
 
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.ScanRequest;
 
@@ -140,6 +142,30 @@ class JobTrafficLedgerTest {
         assertThat(b2.talliedPartialBytes()).isEqualTo(counted);
         var _ = new Node(B1);
         assertThat(b2.talliedPartialBytes()).isEqualTo(counted);
+    }
+
+    @Test
+    void whatCrossedForAMergerThatDiedBeforeItsFirstReplyIsCounted() {
+        a2.routes.stream(PeersGrpc.getMergeMethod(), PEER, RpcRoutes.forPeers((caller, _, replies) -> {
+            JobTrafficCounter merger = new JobTrafficCounter(a2, JOB);
+            var _ = merger.replyingTo(caller, replies);
+            merger.ask(B1, PeersGrpc.getScanMethod(), ScanRequest.getDefaultInstance(), _ -> {});
+            alive.remove(A2);
+            throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "gone");
+        }));
+        JobTrafficCounter coordinator = new JobTrafficCounter(a1, JOB);
+        List<JobFrame> frames = new ArrayList<>();
+        assertThatThrownBy(() ->
+                        coordinator.ask(A2, PeersGrpc.getMergeMethod(), MergeRequest.getDefaultInstance(), frames::add))
+                .hasMessage("gone");
+
+        assertThat(frames).isEmpty();
+        assertThat(coordinator
+                        .tallyFromThisSiteIfIncomplete()
+                        .orElseThrow()
+                        .getCrossSite()
+                        .getPartial())
+                .isBetween(10_000L, 10_020L);
     }
 
     @Test
