@@ -3,6 +3,7 @@ package org.trixel.client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trixel.ingest.slab.SlabEncoder;
@@ -26,6 +27,12 @@ import org.trixel.protocol.v1.IngestRequest;
 final class StreamedIngest implements IngestAttempts.Attempt {
     /** An attempt that outlasts the timeout by this much did not just wait: it was sending cells for a while. */
     private static final Duration LONG_ATTEMPT_MARGIN = Duration.ofSeconds(5);
+
+    /** Counting their cells opens each file once more. */
+    private static final int MAX_FILES_COUNTED = 256;
+
+    /** A node reserves as much for more as for an unknown number. */
+    private static final long MAX_CELLS_COUNTED = 2_000_000;
 
     private final FailoverNodes nodes;
     private final Duration timeout;
@@ -58,28 +65,51 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         this.idleTimeout = new IdleTimeout(timeout);
     }
 
-    /** An ingest of one file declares its size, so that a small one need not wait for large ingests to end. */
+    /** A small ingest declares its size, so that it need not wait for others to end. */
     @Override
     public IngestReport run(DatasetList description, Runnable checkpoint) {
         Dataset dataset = IngestAttempts.datasetOf(description);
-        if (files.size() == 1) {
-            try (CellSource lone = files.getFirst().apply(dataset)) {
-                return stream(start(dataset, Math.max(1, cellsOf(lone))), call -> send(call, lone, 0));
-            } catch (TrixelException e) {
-                // Its small size got it little memory, which may be too little for scattered cells or a wide halo.
-                if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
-                    throw e;
-                }
-            }
-        }
-        return stream(start(dataset, 0), call -> {
+        Consumer<DuplexCall<IngestRequest, IngestReply>> sendAll = call -> {
             for (int file = 0; file < files.size(); file++) {
                 checkpoint.run();
                 try (CellSource source = files.get(file).apply(dataset)) {
                     send(call, source, file);
                 }
             }
-        });
+        };
+        try {
+            if (files.size() == 1) {
+                try (CellSource lone = files.getFirst().apply(dataset)) {
+                    return stream(start(dataset, Math.max(1, cellsOf(lone))), call -> send(call, lone, 0));
+                }
+            }
+            OptionalLong cells = cellsIfFew(dataset);
+            if (cells.isPresent()) {
+                return stream(start(dataset, Math.max(1, cells.getAsLong())), sendAll);
+            }
+        } catch (TrixelException e) {
+            // Its small size got it little memory, which may be too little for scattered cells or a wide halo.
+            if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
+                throw e;
+            }
+        }
+        return stream(start(dataset, 0), sendAll);
+    }
+
+    private OptionalLong cellsIfFew(Dataset dataset) {
+        if (files.size() > MAX_FILES_COUNTED) {
+            return OptionalLong.empty();
+        }
+        long cells = 0;
+        for (Function<Dataset, CellSource> file : files) {
+            try (CellSource source = file.apply(dataset)) {
+                cells += cellsOf(source);
+            }
+            if (cells > MAX_CELLS_COUNTED) {
+                return OptionalLong.empty();
+            }
+        }
+        return OptionalLong.of(cells);
     }
 
     private IngestReport stream(

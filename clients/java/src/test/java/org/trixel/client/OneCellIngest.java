@@ -1,6 +1,7 @@
 package org.trixel.client;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.trixel.model.cells.CellPositions;
@@ -34,6 +35,10 @@ final class OneCellIngest {
     }
 
     static IngestReport run(Function<Object, Object> answers, Duration timeout) {
+        return run(1, answers, timeout);
+    }
+
+    static IngestReport run(int files, Function<Object, Object> answers, Duration timeout) {
         CellSource file = ArraySource.ofPoints(
                 SCHEMA,
                 List.of(new IngestUnit.Granule("g")),
@@ -41,7 +46,7 @@ final class OneCellIngest {
                 List.of(List.of(new LayerValues.Doubles(new double[1], Packing.NONE))));
         Dialer dialer = (_, _) -> new ScriptedChannel(answers);
         try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, timeout)) {
-            return client.ingest("track", List.of(_ -> file), ProgressListener.NONE);
+            return client.ingest("track", Collections.nCopies(files, _ -> file), ProgressListener.NONE);
         }
     }
 

@@ -1,0 +1,52 @@
+package org.trixel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.IngestRequest;
+import org.trixel.protocol.v1.Pong;
+
+class StreamedIngestTest {
+    @Test
+    void aFewSmallFilesDeclareTheirSize() {
+        assertThat(cellsDeclaredFor(3, ErrorCode.BAD_FILE)).containsExactly(3L);
+    }
+
+    @Test
+    void ifThatGetsThemTooLittleMemoryTheyAreSentAsOfUnknownSize() {
+        assertThat(cellsDeclaredFor(3, ErrorCode.LIMIT_EXCEEDED)).containsExactly(3L, 0L);
+    }
+
+    @Test
+    void manyFilesAreNotCounted() {
+        assertThat(cellsDeclaredFor(1000, ErrorCode.BAD_FILE)).containsExactly(0L);
+    }
+
+    /** By each start of an ingest of so many files of one cell, at a node that refuses them all. */
+    private static List<Long> cellsDeclaredFor(int files, ErrorCode refusal) {
+        Dataset track = new Dataset("track", OneCellIngest.SCHEMA, Halo.NONE, Map.of());
+        List<Long> declared = new CopyOnWriteArrayList<>();
+        Function<Object, Object> answers = request -> switch (request) {
+            case DescribeRequest _ -> OneCellIngest.describe(track);
+            case IngestRequest ingest -> {
+                declared.add(ingest.getStart().getMaxCells());
+                throw new TrixelException(refusal, "Refused");
+            }
+            default -> Pong.newBuilder().setReady(true).build();
+        };
+        assertThatThrownBy(() -> OneCellIngest.run(files, answers, Duration.ofMinutes(1)))
+                .hasMessage("Refused");
+        return declared;
+    }
+}
