@@ -69,8 +69,13 @@ public record Witnesses(PeerNetwork network, CatalogView catalog) {
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
         long index = catalog.index();
         while (catalog.voters().size() < catalog.seatPlan().seats()) {
-            Set<Member> knowing = answering(catalog.federation().members(), pong -> pong.getIndex() >= index);
-            if (catalog.copyRule().isMet(knowing)) {
+            Predicate<List<Member>> areEnough =
+                    nodes -> catalog.copyRule().isMet(answering(nodes, pong -> pong.getIndex() >= index));
+            List<Member> all = catalog.federation().members();
+            // The nodes that were lost may hang, and each ping would then take seconds.
+            List<Member> likely =
+                    all.stream().filter(node -> !network.isSuspect(node)).toList();
+            if (areEnough.test(likely) || (likely.size() < all.size() && areEnough.test(all))) {
                 return;
             }
             if (idleTimeout.isOver()) {

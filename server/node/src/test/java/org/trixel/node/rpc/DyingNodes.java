@@ -36,6 +36,9 @@ public final class DyingNodes implements PeerNetwork, AutoCloseable {
             .flatMap(site -> IntStream.range(0, 6).mapToObj(n -> new Member(site + n, site, "localhost", 1, 2)))
             .toList();
 
+    public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
+    public final Set<Member> called = ConcurrentHashMap.newKeySet();
+
     private final Set<Member> dead = ConcurrentHashMap.newKeySet();
 
     public DyingNodes(Path folder) {
@@ -64,6 +67,7 @@ public final class DyingNodes implements PeerNetwork, AutoCloseable {
 
     @Override
     public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        called.add(to);
         if (dead.contains(to)) {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s is down.", to);
         }
@@ -82,7 +86,11 @@ public final class DyingNodes implements PeerNetwork, AutoCloseable {
                         .setHasRoom(true)
                         .setProof(CompletenessProof.newBuilder().setSignature(blankReceipt(node)))
                         .build();
-            default -> Pong.newBuilder().setReady(true).build();
+            default ->
+                Pong.newBuilder()
+                        .setReady(true)
+                        .setIndex(catalog.view().index())
+                        .build();
         };
     }
 
@@ -93,7 +101,7 @@ public final class DyingNodes implements PeerNetwork, AutoCloseable {
 
     @Override
     public boolean isSuspect(Member member) {
-        return false;
+        return suspects.contains(member);
     }
 
     @Override
