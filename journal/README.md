@@ -196,6 +196,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b65-tally-missed-a-dead-merger](b65-tally-missed-a-dead-merger.md) | A job's counters missed what had crossed for a merger that died. |
 | [b66-small-ingests-queued](b66-small-ingests-queued.md) | Small ingests of several files ran one at a time. |
 | [b67-writes-waited-for-lost-nodes](b67-writes-waited-for-lost-nodes.md) | After a recovery, every write waited for the lost nodes. |
+| [b68-resent-blocks-passed-the-limit](b68-resent-blocks-passed-the-limit.md) | Blocks that a merger sent again counted twice against the limit on a result. |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
 | [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |
 | [s7-appender-ended](s7-appender-ended.md) | S7: a log appender ended, and its leader then ignored that voter's term. |

@@ -45,6 +45,9 @@ final class ResultDelivery {
     Consumer<JobFrame> newAttempt(int chunk) {
         AtomicLong sent = new AtomicLong();
         return frame -> inTurn.accept(() -> {
+            if (frame.hasValuesDone()) {
+                sent.set(Double.BYTES * frame.getValuesDone());
+            }
             // A dense result's size was known when it was admitted.
             long values =
                     (long) frame.getBlock().getTrixelsCount() * frame.getBlock().getValuesCount();

@@ -257,6 +257,7 @@ public final class MergeService {
         private final JobShare share;
         private final ChunkDone.Builder done = ChunkDone.newBuilder();
         private final IdleTimeout untilProgress = new IdleTimeout(PROGRESS_INTERVAL);
+        private final AtomicLong sparseValuesDone = new AtomicLong();
 
         /** What it waits for, if it does not advance. */
         private volatile Supplier<Optional<TrixelException>> obstacle = Optional::empty;
@@ -392,8 +393,7 @@ public final class MergeService {
         /** It may be begun again with more memory. Blocks hold final values, so those that come twice do no harm. */
         private ChunkMerge merge(Chunk chunk, TileListing tiles, MemoryAccount account, Run run) {
             ChunkMerge merge = account.call(() -> new ChunkMerge(plan.job(), chunk));
-            try (BlockSender blockSender = new BlockSender(
-                    Math.min(cpu.cores(), merge.maxBlocksAtOnce()), out.andThen(_ -> run.stalled.restart()))) {
+            try (BlockSender blockSender = new BlockSender(Math.min(cpu.cores(), merge.maxBlocksAtOnce()), run::send)) {
                 if (chunk.groupCount() > FEW_GROUPS) {
                     blockSender.add(() -> {
                         cpu.run(share, merge::makeRoom);
@@ -464,6 +464,7 @@ public final class MergeService {
             private final MemoryAccount account;
             private final Stopwatch held = new Stopwatch();
             private final Stopwatch stalled = new Stopwatch();
+            private final AtomicLong sparseValues = new AtomicLong();
             private volatile double fraction;
             private volatile Optional<Wave> wave = Optional.empty();
 
@@ -497,8 +498,20 @@ public final class MergeService {
                         }
                     }
                     count(InterruptibleWaits.join(merge));
+                    sparseValuesDone.addAndGet(sparseValues.get());
                     return Optional.empty();
                 }
+            }
+
+            /** What an earlier turn has sent must not count against the limit on the result once more. */
+            void send(JobFrame.Builder frame) {
+                long values = (long) frame.getBlock().getTrixelsCount()
+                        * frame.getBlock().getValuesCount();
+                if (values > 0 && sparseValues.getAndAdd(values) == 0) {
+                    frame.setValuesDone(sparseValuesDone.get());
+                }
+                out.accept(frame);
+                stalled.restart();
             }
 
             private Optional<Retry> retryIfOver(MergeTurn turn) {

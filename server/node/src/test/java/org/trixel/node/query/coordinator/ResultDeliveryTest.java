@@ -33,4 +33,18 @@ class ResultDeliveryTest {
 
         assertThatThrownBy(() -> otherChunk.accept(ONE_VALUE)).hasMessageContaining("comes to 32 bytes");
     }
+
+    @Test
+    void soDoesOneThatItsMergerSendsAgainInALaterTurn() {
+        JobLimits twoValues = new JobLimits(2 * Double.BYTES, Long.MAX_VALUE);
+        Consumer<JobFrame> merger = new ResultDelivery(
+                        _ -> {}, new JobTrafficCounter(new FakeNetwork()), twoValues, 1, Set.of())
+                .newAttempt(0);
+
+        merger.accept(ONE_VALUE.toBuilder().setValuesDone(0).build());
+        merger.accept(ONE_VALUE.toBuilder().setValuesDone(1).build());
+        merger.accept(ONE_VALUE.toBuilder().setValuesDone(1).build());
+
+        assertThatThrownBy(() -> merger.accept(ONE_VALUE)).hasMessageContaining("comes to 24 bytes");
+    }
 }

@@ -1,5 +1,6 @@
 package org.trixel.node.query.merge;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.node.data.SwathCatalog.SWATH;
@@ -12,7 +13,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
@@ -26,7 +29,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.compute.ChunkScan;
+import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
+import org.trixel.model.cells.Packing;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.data.SwathCatalog;
@@ -40,6 +48,10 @@ import org.trixel.node.scheduler.Threads;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.piece.Piece;
+import org.trixel.piece.PieceBytes;
+import org.trixel.piece.cut.Batch;
+import org.trixel.piece.cut.PieceCutter;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Answer;
@@ -51,6 +63,7 @@ import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.testing.KnownBug;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
+import org.trixel.testing.fixtures.ArraySource;
 
 /** A merge that cannot go on leaves its memory to others, and still ends once it can. */
 @Timeout(120)
@@ -72,6 +85,7 @@ class StalledMergeTest {
     private final List<JobFrame> frames = new CopyOnWriteArrayList<>();
     private final AtomicInteger scans = new AtomicInteger();
     private volatile BiConsumer<ScanRequest, Consumer<JobFrame>> holder = this::answer;
+    private volatile List<TileInput> scanned = List.of();
 
     @TempDir
     Path folder;
@@ -187,6 +201,30 @@ class StalledMergeTest {
     }
 
     @Test
+    void aBlockByTrixelThatIsSentInASecondTurnSaysSo() {
+        JobRecord byTrixel = MAP.toBuilder()
+                .setText(MAP.getText().replace("degrees: 1", "trixel: 10"))
+                .build();
+        scanned = List.of(oneCell());
+        CountDownLatch reads = new CountDownLatch(1);
+        Future<?> merge = begin(byTrixel, FOR_EVER, frame -> {
+            frames.add(frame);
+            if (frame.hasBlock()) {
+                Threads.await(reads);
+            }
+        });
+        Threads.until(() -> frames.stream().anyMatch(JobFrame::hasBlock) || merge.isDone());
+
+        takeAllMemory(reads::countDown);
+
+        assertEndsOnce(merge);
+        assertThat(frames)
+                .filteredOn(JobFrame::hasBlock)
+                .hasSizeGreaterThan(1)
+                .allMatch(frame -> frame.hasValuesDone() && frame.getValuesDone() == 0);
+    }
+
+    @Test
     void aHungScanGivesNoSignOfProgressAndItsTilesAreNamed() {
         holder = (_, _) -> InterruptibleWaits.sleep(FOR_EVER);
         var _ = begin(MAP, FOR_EVER, frames::add);
@@ -246,9 +284,24 @@ class StalledMergeTest {
         assertThat(frames).filteredOn(JobFrame::hasDone).hasSize(1);
     }
 
+    private static TileInput oneCell() {
+        List<Batch> batches = new ArrayList<>();
+        PieceCutter cutter = new PieceCutter(SWATH, Tiling.DEFAULT, MIB, batches::add);
+        cutter.add(ArraySource.ofPoints(
+                SWATH.schema(),
+                List.of(new IngestUnit.Granule("g")),
+                new CellPositions(new int[] {-5_000_000}, new int[] {5_000_000}, new long[] {43_200_000}),
+                List.of(List.of(new LayerValues.Doubles(new double[1], Packing.NONE)))));
+        cutter.finish();
+        byte[] piece = batches.getFirst().pieces().get(TILE);
+        return new TileInput(
+                TILE, Piece.open(PieceBytes.of(requireNonNull(piece))).patches(SWATH, _ -> true), Map.of(), Map.of());
+    }
+
     private void answer(ScanRequest request, Consumer<JobFrame> replies) {
         Job job = plans.ofReference(request.getJob()).job();
         ChunkScan scan = new ChunkScan(job, job.chunk(Longs.toArray(request.getChunkList())), new byte[0], true);
+        scanned.forEach(scan::add);
         replies.accept(JobFrame.newBuilder()
                 .setPartial(Answer.newBuilder()
                         .addAllItems(IntStream.range(0, request.getTilesCount())
