@@ -16,3 +16,6 @@
 
 **Cost.** Pieces have a second magic, which older nodes take for corruption. An uncut piece is slower to scan (not measured), and its batch is not compacted. A supplement that is not stored is fetched by every job, and needs that
 much of the job's memory. A neighbour still cannot take over 32 MiB of halo from one uncut piece: a widening or an exchange that would is refused.
+
+**What is left has no small fix.** `RepairProgressTest` has the expected failure of a job that lacks the memory for a supplement. The neighbour of an uncut piece cannot be given the larger tile's patches whole, since it may own some of their cells,
+and other leaves would give it the rest a second time. Sending the slices in several parts only moves the limit to the 64 MiB of a supplement. Both need supplements that are cut as they are read, which is a new stored format.

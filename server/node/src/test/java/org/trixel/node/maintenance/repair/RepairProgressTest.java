@@ -61,6 +61,7 @@ import org.trixel.protocol.v1.CopiedPiece;
 import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.testing.KnownBug;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** Repair on a node whose parent budget has nothing to lend, and beside sources that fail. */
@@ -204,6 +205,36 @@ class RepairProgressTest {
 
     @Test
     void aSupplementThatIsTooLargeToStoreIsFetchedByJobsAndIsNotMissing() {
+        ByteString tooLarge = letFirstSourceBeTooLarge();
+
+        assertThat(gather(1, 128)).isEmpty();
+
+        assertThat(pieceFetcher.lacks(new PieceKey(BATCH, tile(128), WIDER))).isFalse();
+        List<HaloExchange.Target> targets = List.of(new HaloExchange.Target(tile(128), List.of(batchOf(1))));
+        assertThat(exchange.gather(DATASET, targets, WIDER, (_, _) -> true, new JobTrafficCounter(network))
+                        .values())
+                .singleElement()
+                .matches(fetched -> fetched.isComplete() && fetched.heapBytes() > tooLarge.size());
+        assertThat(failureToFetch(new Halo(2000, 0))).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+    }
+
+    @Test
+    void knownBugAJobWithLittleMemoryCannotFetchASupplementThatIsTooLargeToStore() {
+        var _ = letFirstSourceBeTooLarge();
+        assertThat(gather(1, 128)).isEmpty();
+        List<HaloExchange.Target> targets = List.of(new HaloExchange.Target(tile(128), List.of(batchOf(1))));
+        Runnable fetch = () -> exchange.gather(DATASET, targets, WIDER, (_, _) -> true, new JobTrafficCounter(network));
+        fetch.run();
+
+        TrixelException failure = catchThrowableOfType(
+                TrixelException.class,
+                () -> MemoryAccount.currentOrLimitedTo(HaloExchange.MAX_SUPPLEMENT_BYTES)
+                        .run(fetch));
+
+        KnownBug.breaks("S9", "a job within the halo gets it, with little memory too", failure == null);
+    }
+
+    private ByteString letFirstSourceBeTooLarge() {
         ByteString tooLarge = UnsafeByteOperations.unsafeWrap(new byte[(int) HaloExchange.MAX_SUPPLEMENT_BYTES + 1]);
         network.routes.unary(PeersGrpc.getExtractMethod(), PEER, request -> {
             Answers.Builder answers = Answers.newBuilder();
@@ -215,16 +246,7 @@ class RepairProgressTest {
             }
             return JobFrame.newBuilder().setHalo(answers).build();
         });
-
-        assertThat(gather(1, 128)).isEmpty();
-
-        assertThat(pieceFetcher.lacks(new PieceKey(BATCH, tile(128), WIDER))).isFalse();
-        List<HaloExchange.Target> targets = List.of(new HaloExchange.Target(tile(128), List.of(batchOf(1))));
-        assertThat(exchange.gather(DATASET, targets, WIDER, (_, _) -> true, new JobTrafficCounter(network))
-                        .values())
-                .singleElement()
-                .matches(fetched -> fetched.isComplete() && fetched.heapBytes() > tooLarge.size());
-        assertThat(failureToFetch(new Halo(2000, 0))).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+        return tooLarge;
     }
 
     private static Tile firstSource() {
