@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from harness.bare import BareClient
+from harness.cluster import concurrently
 from harness.files import write_swath
 from harness.known import only_number, total_of
 from harness.streams import Stream, describe, slab, swath_source
@@ -28,12 +29,11 @@ def test_one_day_of_many_long_tracks_can_be_read(mirror, tmp_path):
 
         def ingest(number):
             cells = slab(ones, lat=(10_000_000 + 1000 * number) * ones, lon=20_000_000 * ones, times=days * DAY_MILLIS)
-            with Stream(bare, dataset) as stream:
+            with Stream.in_turn(bare, dataset) as stream:
                 stream.stage(swath_source(dataset, f"station{number}", len(days)), cells)
                 stream.commit()
 
-        for number in range(stations):
-            ingest(number)
+        concurrently(ingest, range(stations), 2)
 
     job = mirror.write(total_of("stations") | {"time": ["1970-01-01", "1970-01-02"]})
     cluster.call("run", job, "-o", tmp_path / "out.csv").succeeded()

@@ -176,6 +176,14 @@ class Cluster:
                     continue
         return total
 
+    def live_mebibytes(self, name):
+        """Of the node's heap, after a full collection."""
+        pid = self.node(name)["pid"]
+        jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
+        patience = f"-J-Dsun.tools.attach.attachTimeout={PATIENCE_SECONDS * 1000}"
+        histogram = subprocess.check_output([jcmd, patience, str(pid), "GC.class_histogram"], text=True)
+        return int(histogram.split()[-1]) / 2**20
+
     def times_logged(self, text):
         return sum(log.read_text().count(text) for log in (self.folder / "logs").glob("*.log"))
 

@@ -1,11 +1,12 @@
 """`Clients.Ingest` from Python, a step at a time, as docs/streaming-ingest.md describes it."""
 
+import contextlib
 import queue
 
 import numpy as np
 
 from .bare import client, error_code, grpc, ingest
-from .cluster import PATIENCE_SECONDS
+from .cluster import PATIENCE_SECONDS, eventually
 
 Request = ingest.IngestRequest
 
@@ -44,7 +45,7 @@ class Stream:
 
     def __init__(self, bare, dataset, **start):
         self._requests = queue.SimpleQueue()
-        self._seen_version = 0
+        self._seen_version, self._is_accepted = 0, False
         self._call = bare.clients.Ingest(iter(self._requests.get, None), timeout=PATIENCE_SECONDS)
         start = {"dataset": dataset.name, "generation": dataset.generation, "timeout_millis": 60_000} | start
         self.send(Request(start=Request.Start(**start)))
@@ -55,6 +56,27 @@ class Stream:
     def __exit__(self, *_):
         self._call.cancel()
         self._requests.put(None)
+
+    @classmethod
+    def in_turn(cls, bare, dataset, **start):
+        """An attempt that is accepted. As a client must, it asks again whenever the node has had no memory for 4 s."""
+
+        def attempt():
+            with contextlib.ExitStack() as stack:
+                stream = stack.enter_context(cls(bare, dataset, **start))
+                try:
+                    stream.await_acceptance()
+                except grpc.RpcError as error:
+                    assert error_code(error) == "OVERLOADED", error
+                    return None
+                stack.pop_all()
+                return stream
+
+        return eventually(attempt, f"the node takes an ingest into {dataset.name}")
+
+    def await_acceptance(self):
+        assert self._is_accepted or self.receive().HasField("accepted")
+        self._is_accepted = True
 
     def send(self, *requests):
         for request in requests:
@@ -68,7 +90,7 @@ class Stream:
 
     def stage(self, *requests):
         """Sends the sources and slabs once they are accepted, and returns the node's `staged`."""
-        assert self.receive().HasField("accepted")
+        self.await_acceptance()
         self.send(*requests, Request(end=Request.End()))
         return self.receive().staged
 

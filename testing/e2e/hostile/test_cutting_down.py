@@ -6,11 +6,11 @@ import pytest
 import xarray as xr
 
 from harness.bare import BareClient, error_code, grpc, refusal, tile_map
-from harness.cluster import Cluster, eventually
+from harness.cluster import Cluster, concurrently
 from harness.costly import STEPS, create, create_dense, split_request, stage_dense
 from harness.mirror import Mirror
 from harness.pieces import BUCKET, PERIOD, TIMEOUT_MILLIS
-from harness.streams import Request, Stream, grid_source, slab
+from harness.streams import Stream, grid_source, slab
 
 SIDE = 700
 SLAB_CELLS = 200_000
@@ -22,22 +22,11 @@ def cluster_options():
 
 
 def ingest(bare, dataset, bucket, values):
-    """One step, in the middle of the bucket. As a client must, it asks until it is accepted. Then nothing may fail."""
-    source = grid_source(dataset, [PERIOD.start + bucket * BUCKET + BUCKET // 2])
-    slabs = [slab(values[start : start + SLAB_CELLS]) for start in range(0, len(values), SLAB_CELLS)]
-
-    def attempt():
-        with Stream(bare, dataset) as stream:
-            try:
-                stream.receive()
-            except grpc.RpcError as error:
-                assert error_code(error) == "OVERLOADED", error
-                return None
-            stream.send(source, *slabs, Request(end=Request.End()))
-            assert stream.receive().HasField("staged")
-            return stream.commit()
-
-    eventually(attempt, f"the node takes an ingest into {dataset.name}")
+    """One step, in the middle of the bucket."""
+    with Stream.in_turn(bare, dataset) as stream:
+        slabs = [slab(values[start : start + SLAB_CELLS]) for start in range(0, len(values), SLAB_CELLS)]
+        stream.stage(grid_source(dataset, [PERIOD.start + bucket * BUCKET + BUCKET // 2]), *slabs)
+        stream.commit()
 
 
 def count_and_max(mirror, name):
@@ -49,9 +38,9 @@ def count_and_max(mirror, name):
 
 @pytest.fixture(scope="module")
 def dense(tmp_path_factory, seed):
-    """A node of 1 GiB that holds pieces too large to cut, and what it said to an ingest of one into a split tile.
+    """A node of 1 GiB that holds pieces too large to cut.
 
-    Only a node with a large heap makes batches of as many values as `stage_dense` sends, so it had one until then.
+    Only a node with a large heap makes one batch of all that `stage_dense` sends, so it had one until then.
     The same piece went to buckets 0 and 5, which are whole, and to 7, which was split before the commit.
     """
     folder = tmp_path_factory.mktemp("dense")
@@ -64,39 +53,45 @@ def dense(tmp_path_factory, seed):
                 if bucket == 7:
                     list(bare.clients.SplitTiles(split_request(bucket, levels=4)))
                 stream.commit()
-
-        list(bare.clients.SplitTiles(split_request(3, levels=4)))
-        with Stream(bare, dataset) as stream, pytest.raises(grpc.RpcError) as refused:
-            stage_dense(stream, dataset, 3, seed)
         assert cluster.times_logged("OutOfMemoryError") == 0
 
     with Cluster(folder / "cluster", **shape, heap="1g") as cluster:
-        yield Mirror(cluster, folder), refused.value
+        yield Mirror(cluster, folder)
         assert all(map(cluster.is_running, cluster.names())) and cluster.times_logged("OutOfMemoryError") == 0
 
 
-def test_a_piece_too_large_once_cut_cancels_its_split_and_is_refused_after_one(dense):
-    mirror, refused = dense
-    with BareClient(mirror.cluster) as bare:
+def test_a_piece_too_large_once_cut_cancels_its_split(dense):
+    with BareClient(dense.cluster) as bare:
         code, message = refusal(bare.clients.SplitTiles, split_request(0, levels=4))
     assert code == "DATA_UNAVAILABLE" and "cancelled" in message
-    assert error_code(refused) == "LIMIT_EXCEEDED" and "fewer --variables" in refused.details()
 
 
 def test_a_piece_too_large_once_cut_is_read_though_its_split_overtook_its_commit(dense):
-    mirror, _ = dense
-
     def totals(*days):
         compute = {"n": "count(dense.v)", "sum": "sum(dense.v)"}
         job = {"from": "dense", "time": list(days), "select": {"dense": {"level": 200}}, "compute": compute}
-        result = xr.load_dataset(mirror.run(job)["output"])
+        result = xr.load_dataset(dense.run(job)["output"])
         return result["n"].item(), result["sum"].item()
 
     whole = totals("2020-01-21", "2020-01-22")
     assert whole[0] == STEPS * 32 * 64
     assert totals("2020-01-29", "2020-01-30") == whole
-    mirror.cluster.await_full_replication()
+    dense.cluster.await_full_replication()
     assert totals("2020-01-29", "2020-01-30") == whole
+
+
+def test_a_piece_too_large_once_cut_is_refused_after_a_split(bare, seed, assert_healthy):
+    dataset = create_dense(bare, "dense")
+    list(bare.clients.SplitTiles(split_request(3, levels=4)))
+
+    def refused(_):
+        with Stream.in_turn(bare, dataset) as stream, pytest.raises(grpc.RpcError) as error:
+            stage_dense(stream, dataset, 3, seed)
+        return error.value
+
+    for error in concurrently(refused, range(6), 6):
+        assert error_code(error) == "LIMIT_EXCEEDED" and "fewer --variables" in error.details()
+    assert_healthy()
 
 
 def test_ingests_that_every_leaf_has_in_its_halo_are_cut_in_parts(bare, mirror, random, assert_healthy):

@@ -124,12 +124,15 @@ def test_an_interrupted_widening_is_shown_and_can_be_cancelled_or_replaced(mirro
     assert "not narrowed" in cluster.call("dataset", "alter", "mended", halo_km=5).failed()
 
 
-def test_a_widening_whose_supplements_no_node_could_hold_is_refused(tmp_path, random):
-    """A node with this heap makes one batch of these 75 MB, and a tile's halo supplement would be nearly all of it."""
+def test_a_widening_whose_supplements_no_node_could_hold_is_refused(cluster_options, tmp_path, random):
+    """Only a large heap makes one batch of these 75 MB. A tile's halo supplement would be nearly all of it."""
     lat, lon = np.arange(-89.875, 90, 0.25), np.arange(-179.875, 180, 0.25)
     file = write_grid(tmp_path / "dense.nc", lat, lon, np.arange(10), {"x": random.random((10, 720, 1440))})
-    with Cluster(tmp_path / "cluster", sites=1, nodes_per_site=1, heap="8g") as cluster:
+    with Cluster(tmp_path / "cluster", **cluster_options | {"heap": "8g"}) as cluster:
         cluster.call("dataset", "create", "dense", like=file).succeeded()
         cluster.call("ingest", "dense", file).succeeded()
+    with Cluster(tmp_path / "cluster", **cluster_options) as cluster:
         assert "even with --force" in cluster.call("dataset", "alter", "dense", halo_km=20_100, force=True).failed()
         assert halos(cluster, "dense") == (0, None)
+        assert all(map(cluster.is_running, cluster.names()))
+        assert cluster.times_logged("OutOfMemoryError") + cluster.times_logged("OutOfDirectMemoryError") == 0

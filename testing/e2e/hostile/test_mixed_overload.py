@@ -3,18 +3,15 @@
 import contextlib
 import functools
 import itertools
-import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
 
 from harness import costly
 from harness.bare import BareClient, error_code, grpc
-from harness.cluster import PATIENCE_SECONDS
 from harness.costly import BY_REGIONS, RAIN, fetch, submission
 from harness.files import write_swath
 from harness.pieces import BUCKET, T0
@@ -91,10 +88,11 @@ def flood_with_jobs(flood):
     flood.add(2, lambda sender: sender.clients.Explain(submission(BY_REGIONS, padded)))
 
 
-def flood_with_ingests(flood, bare, random):
+def flood_with_ingests(flood, bare, random, seed):
     grid, cells = costly.create(bare, "streamed", 2000, 2000, 100, halo_hours=48), slab(random.random(500_000))
     list(bare.clients.SplitTiles(costly.split_request(2, parts=32)))
     small = costly.create(bare, "small", 100, 100, 100)
+    dense = costly.create_dense(bare, "dense")
 
     def stream(sender, start):
         with Stream(sender, grid) as ingest:
@@ -104,10 +102,16 @@ def flood_with_ingests(flood, bare, random):
         with Stream(sender, small, max_cells=10_000) as ingest:
             ingest.stage(grid_source(small, [T0]), slab(np.arange(10_000) / 7))
 
+    def cut_too_large(sender):
+        with Stream(sender, dense) as ingest:
+            ingest.await_acceptance()
+            costly.stage_dense(ingest, dense, 1, seed)
+
     def create_again(sender):
         """It is refused, but only once it has been parsed and checked."""
         costly.create(sender, "large0", 200_000, 400_000, 1)
 
+    flood.add(2, cut_too_large)
     flood.add(3, stream_little)
     flood.add(2, create_again)
     flood.add(2, lambda sender: stream(sender, T0 + 2 * BUCKET))
@@ -122,15 +126,6 @@ def stage_granules(stream, track, prefix):
     stream.stage(*(request for source in sources for request in (source, cell)))
 
 
-def live_mebibytes(cluster):
-    """After a full collection."""
-    pid = cluster.node(cluster.names()[0])["pid"]
-    jcmd = Path(f"/proc/{pid}/exe").resolve().with_name("jcmd")
-    patience = f"-J-Dsun.tools.attach.attachTimeout={PATIENCE_SECONDS * 1000}"
-    histogram = subprocess.check_output([jcmd, patience, str(pid), "GC.class_histogram"], text=True)
-    return int(histogram.split()[-1]) / MIB
-
-
 def test_all_budgets_at_once_do_not_fill_the_heap(mirror, cluster, bare, random, seed, assert_healthy):
     costly.load_rain(mirror, seed)
     points = np.zeros(3)
@@ -142,14 +137,14 @@ def test_all_budgets_at_once_do_not_fill_the_heap(mirror, cluster, bare, random,
     with Flood(cluster) as flood, ThreadPoolExecutor(1) as pool, Stream(bare, track) as large:
         # It has the memory of the node's one large ingest until it commits, and then the floods' ingests take turns.
         stage_granules(large, track, "a")
-        flood_with_ingests(flood, bare, random)
+        flood_with_ingests(flood, bare, random, seed)
         flood_with_jobs(flood)
         for entry in [large.commit, *(functools.partial(costly.create, bare, n, 200_000, 400_000, 1) for n in "bc")]:
             call = pool.submit(entry)
             for sample in itertools.count():
                 if call.done() and sample >= MIN_SAMPLES:
                     break
-                assert live_mebibytes(cluster) < MAX_LIVE_MIB
+                assert cluster.live_mebibytes(cluster.names()[0]) < MAX_LIVE_MIB
                 time.sleep(1)
             assert not call.exception() or error_code(call.exception()) == "OVERLOADED"
 

@@ -4,12 +4,15 @@ import collections
 import contextlib
 import ssl
 
+import numpy as np
 import pytest
 
 from harness import costly, pieces
 from harness.bare import BareClient, client, error_code, grpc, model, new_id, refusal, tile_map
-from harness.cluster import PATIENCE_SECONDS
+from harness.cluster import PATIENCE_SECONDS, concurrently
 from harness.frames import RawConnection, prefix
+from harness.known import only_number, total_of
+from harness.streams import Stream, grid_source, slab
 
 MIB = 1 << 20
 EMPTY_VARIABLE = model.DatasetProto(variables=[{}]).SerializeToString()
@@ -50,6 +53,22 @@ def test_240_large_requests_at_once_are_all_answered(cluster, large_request, ass
         ]
         assert senders[0].clients.Ping(client.Empty()).ready
         assert outcomes(calls) == {"OK": 240}
+    assert_healthy()
+
+
+def test_240_ingests_at_once_are_all_stored(mirror, cluster, bare, assert_healthy):
+    dataset = costly.create(bare, "crowded", 100, 100, 100)
+    values = np.random.default_rng(0).integers(0, 2**20, 10_000).astype(float)
+    with connections(cluster, 30) as senders:
+
+        def ingest(number):
+            with Stream.in_turn(senders[number % 30], dataset, max_cells=len(values)) as stream:
+                stream.stage(grid_source(dataset, [pieces.T0 + number]), slab(values))
+                stream.commit()
+
+        concurrently(ingest, range(240), 240)
+    job = total_of("crowded") | {"time": ["2020-01-01", "2020-01-02"]}
+    assert only_number(mirror.run(job, ".csv")["output"]) == 240 * values.sum()
     assert_healthy()
 
 
