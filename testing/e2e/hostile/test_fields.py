@@ -1,15 +1,10 @@
 """Every field of every client's request, set to absurd values one at a time. The fields are read from the protocol."""
 
-import numpy as np
 import pytest
-import yaml
 
-from harness import pieces
-from harness.bare import BareClient, client, compaction, error_code, grpc, ingest, model, new_id, refusal, tile_map
-from harness.streams import Stream, describe, grid_source, slab
+from harness.bare import BareClient, client, error_code, grpc, new_id, refusal
+from harness.sound_requests import JOB, SOUND_REQUESTS, TIMEOUT, create_datasets, submessage, submission
 
-TIMEOUT = {"timeout_millis": 20_000}
-JOB = yaml.safe_dump({"from": "target", "time": ["2020-01-01", "2020-01-02"], "compute": {"n": "count(target.v)"}})
 LONG_LIST = 20_000
 # These mean that the node stumbled, where it should have refused or answered.
 FAULTS = {"INTERNAL", "UNKNOWN", "DEADLINE_EXCEEDED", "UNAVAILABLE", "NODE_UNREACHABLE", "CANCELLED"}
@@ -18,42 +13,6 @@ FAULTS = {"INTERNAL", "UNKNOWN", "DEADLINE_EXCEEDED", "UNAVAILABLE", "NODE_UNREA
 @pytest.fixture(scope="module")
 def cluster_options():
     return {"sites": 1, "nodes_per_site": 1, "heap": "1g"}
-
-
-def submission():
-    return client.SubmitRequest(id=new_id(), text=JOB, **TIMEOUT)
-
-
-def dataset():
-    return model.DatasetProto(
-        name=f"d{new_id()[:8]}",
-        timing="INSTANTS",
-        calendar="STANDARD",
-        rectilinear={"latitudes": [0, 1000], "longitudes": [0, 1000]},
-        variables=[{"name": "v", "dimensions": [{"name": "level", "values": [1, 2]}]}],
-    )
-
-
-HOME_TILE = model.TileProto(trixel=pieces.HOME, period=pieces.PERIOD)
-SOUND_REQUESTS = {
-    "Compaction": lambda: compaction.CompactionRequest(**TIMEOUT),
-    "ChangeMembers": lambda: client.MembersRequest(**TIMEOUT),
-    "Recover": lambda: client.RecoverRequest(id=new_id(), **TIMEOUT),
-    "CreateDataset": lambda: client.CreateRequest(id=new_id(), dataset=dataset(), **TIMEOUT),
-    "AlterDataset": lambda: client.AlterRequest(dataset="spare", **TIMEOUT),
-    "DescribeDatasets": lambda: client.DescribeRequest(dataset="target", **TIMEOUT),
-    "DropDataset": lambda: client.DropRequest(id=new_id(), dataset="absent", **TIMEOUT),
-    "Retain": lambda: client.RetainRequest(wanted={"versions_millis": 10**9, "jobs_millis": 10**9}, **TIMEOUT),
-    "Replicate": lambda: pieces.replicate_request(new_id(), "target", {pieces.HOME: pieces.piece(pieces.block(5))}),
-    "Ingest": lambda: ingest.IngestRequest(start={"dataset": "target", "max_cells": 4, **TIMEOUT}),
-    "Delete": lambda: model.DeleteRequest(id=new_id(), dataset="spare", steps=pieces.FIRST_STEP, **TIMEOUT),
-    "ShowMap": lambda: tile_map.MapRequest(selection={"times": pieces.PERIOD}, limit=10),
-    "SplitTiles": lambda: tile_map.SplitRequest(tiles=[HOME_TILE], shape={"levels": 1, "parts": 1}, **TIMEOUT),
-    "SetSplitting": lambda: tile_map.SplittingRequest(**TIMEOUT),
-    "Explain": submission,
-    "Submit": submission,
-    "Fetch": lambda: client.FetchRequest(submission=submission(), **TIMEOUT),
-}
 
 
 def absurd_values(field):
@@ -88,20 +47,10 @@ def spoilers(descriptor):
                 yield f"{name}: {value!r:.30}", lambda m, n=name, v=value: setattr(m, n, v)
 
 
-def submessage(message, field):
-    value = getattr(message, field.name)
-    return (value[0] if value else value.add()) if field.is_repeated else value
-
-
 @pytest.fixture(scope="module", autouse=True)
 def datasets(cluster, assert_healthy):
     with BareClient(cluster) as bare:
-        pieces.create(bare, "target")
-        target = describe(bare, "target")
-        with Stream(bare, target) as stream:
-            stream.stage(grid_source(target, [pieces.T0]), slab(np.full(4, 5.0)))
-            stream.commit()
-        pieces.create(bare, "spare")
+        create_datasets(bare)
 
 
 def test_every_method_with_fields_is_tried():

@@ -1,0 +1,62 @@
+"""A sound request for each of the clients' calls, for tests that then spoil its fields."""
+
+import numpy as np
+import yaml
+
+from . import pieces
+from .bare import client, compaction, ingest, model, new_id, tile_map
+from .streams import Stream, describe, grid_source, slab
+
+TIMEOUT = {"timeout_millis": 20_000}
+JOB = yaml.safe_dump({"from": "target", "time": ["2020-01-01", "2020-01-02"], "compute": {"n": "count(target.v)"}})
+
+
+def submission():
+    return client.SubmitRequest(id=new_id(), text=JOB, **TIMEOUT)
+
+
+def dataset():
+    return model.DatasetProto(
+        name=f"d{new_id()[:8]}",
+        timing="INSTANTS",
+        calendar="STANDARD",
+        rectilinear={"latitudes": [0, 1000], "longitudes": [0, 1000]},
+        variables=[{"name": "v", "dimensions": [{"name": "level", "values": [1, 2]}]}],
+    )
+
+
+HOME_TILE = model.TileProto(trixel=pieces.HOME, period=pieces.PERIOD)
+SOUND_REQUESTS = {
+    "Compaction": lambda: compaction.CompactionRequest(**TIMEOUT),
+    "ChangeMembers": lambda: client.MembersRequest(**TIMEOUT),
+    "Recover": lambda: client.RecoverRequest(id=new_id(), **TIMEOUT),
+    "CreateDataset": lambda: client.CreateRequest(id=new_id(), dataset=dataset(), **TIMEOUT),
+    "AlterDataset": lambda: client.AlterRequest(dataset="spare", **TIMEOUT),
+    "DescribeDatasets": lambda: client.DescribeRequest(dataset="target", **TIMEOUT),
+    "DropDataset": lambda: client.DropRequest(id=new_id(), dataset="absent", **TIMEOUT),
+    "Retain": lambda: client.RetainRequest(wanted={"versions_millis": 10**9, "jobs_millis": 10**9}, **TIMEOUT),
+    "Replicate": lambda: pieces.replicate_request(new_id(), "target", {pieces.HOME: pieces.piece(pieces.block(5))}),
+    "Ingest": lambda: ingest.IngestRequest(start={"dataset": "target", "max_cells": 4, **TIMEOUT}),
+    "Delete": lambda: model.DeleteRequest(id=new_id(), dataset="spare", steps=pieces.FIRST_STEP, **TIMEOUT),
+    "ShowMap": lambda: tile_map.MapRequest(selection={"times": pieces.PERIOD}, limit=10),
+    "SplitTiles": lambda: tile_map.SplitRequest(tiles=[HOME_TILE], shape={"levels": 1, "parts": 1}, **TIMEOUT),
+    "SetSplitting": lambda: tile_map.SplittingRequest(**TIMEOUT),
+    "Explain": submission,
+    "Submit": submission,
+    "Fetch": lambda: client.FetchRequest(submission=submission(), **TIMEOUT),
+}
+
+
+def create_datasets(bare):
+    """Those that the requests name."""
+    pieces.create(bare, "target")
+    target = describe(bare, "target")
+    with Stream(bare, target) as stream:
+        stream.stage(grid_source(target, [pieces.T0]), slab(np.full(4, 5.0)))
+        stream.commit()
+    pieces.create(bare, "spare")
+
+
+def submessage(message, field):
+    value = getattr(message, field.name)
+    return (value[0] if value else value.add()) if field.is_repeated else value
