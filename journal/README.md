@@ -103,6 +103,7 @@ paths of their time, so read them with [the table of old and new names](renames.
 | [simulation](simulation.md), [simulation-determinism](simulation-determinism.md) | How does the real code run in virtual time, and why did it twice not repeat? |
 | [local-cluster](local-cluster.md) | How does a federation run on one machine? |
 | [real-machines](real-machines.md) | What did faults on real machines show? |
+| [strictness-of-fault-tests](strictness-of-fault-tests.md) | Are the fault tests that were changed as strict as they were? |
 | [suite-time](suite-time.md) | How does the suite fit in 25 minutes? |
 | [small-machines](small-machines.md), [critical-path](critical-path.md) | Does it pass on four cores, and what does the chaos test wait for there? |
 | [renames](renames.md) | How was the code reshaped, and what were things called before? |
