@@ -38,7 +38,12 @@ public final class HungDisks {
         cluster = new Cluster(director, folder);
         requests = new Requests(cluster);
         History history = new History(world);
-        users = new Users(world, requests, history, new Promises(cluster.log().view(), RetentionPolicy.DEFAULT));
+        users = new Users(
+                world,
+                requests,
+                history,
+                new Promises(cluster.log().view(), RetentionPolicy.DEFAULT),
+                new FullDisks(cluster));
         cluster.sockets().tap((_, to, _, message) -> history.overhear(to, message));
         cluster.log().onEntry(entry -> {
             if (cluster.log().view().version() > history.newest()) {

@@ -48,6 +48,7 @@ final class Nemesis {
 
     private final Cluster cluster;
     private final Requests requests;
+    private final FullDisks fullDisks;
     private final Dice dice;
     private final Ambush ambush;
     private final List<Machine> doomed;
@@ -55,9 +56,10 @@ final class Nemesis {
     /** A few kinds in each schedule, so that they pile up. */
     private final List<Fault> kinds;
 
-    Nemesis(Cluster cluster, Requests requests) {
+    Nemesis(Cluster cluster, Requests requests, FullDisks fullDisks) {
         this.cluster = cluster;
         this.requests = requests;
+        this.fullDisks = fullDisks;
         dice = cluster.world().dice();
         ambush = new Ambush(cluster);
         doomed = cluster.drawWorstLoss();
@@ -145,7 +147,7 @@ final class Nemesis {
             case BREAK_CALLS -> cluster.links().breakSome(dice.pick(List.of(0.01, 0.05, 0.2)));
             case STALL_CALLS -> cluster.links().stallSome(dice.pick(List.of(0.01, 0.05, 0.3)));
             case ELECTION -> cluster.log().stall();
-            case FILL_DISKS -> all(some, each -> each.disk().fill());
+            case FILL_DISKS -> all(some, fullDisks::fill);
             case HANG_DISKS -> all(some, each -> each.disk().hang());
             case FAIL_DISKS -> all(some, each -> each.disk().fail());
             case ROT -> all(dice.chance(0.5) ? List.of(mortal) : doomed, this::rot);

@@ -41,6 +41,7 @@ final class Scenario {
     private final Dice dice;
     private final Growth growth;
     private final Requests requests;
+    private final FullDisks fullDisks;
     private final Users users;
     private final Reshaper reshaper;
     private final DiskAudit disks;
@@ -56,7 +57,8 @@ final class Scenario {
         History history = new History(world);
         Promises promises = new Promises(log.view(), growth.retention());
         requests = new Requests(cluster);
-        users = new Users(world, requests, history, promises);
+        fullDisks = new FullDisks(cluster);
+        users = new Users(world, requests, history, promises, fullDisks);
         reshaper = new Reshaper(cluster);
         disks = new DiskAudit(cluster);
         versions = new VersionAudit(cluster, history, promises);
@@ -85,7 +87,7 @@ final class Scenario {
             splitInPeace();
         }
         configure();
-        Nemesis nemesis = new Nemesis(cluster, requests);
+        Nemesis nemesis = new Nemesis(cluster, requests, fullDisks);
         try (TaskGroup operator = new TaskGroup(1)) {
             if (growth.changesMembers()) {
                 operator.start(new Roster(cluster, requests, nemesis)::change);

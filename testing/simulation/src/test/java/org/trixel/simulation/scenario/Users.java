@@ -47,17 +47,19 @@ final class Users {
     private final Requests requests;
     private final History history;
     private final Promises promises;
+    private final FullDisks fullDisks;
     private final List<Submitted> submitted = new ArrayList<>();
     private final Map<Archive, Halo> acknowledgedHalos = new EnumMap<>(Archive.class);
     private final Multiset<Archive> cancelsBegun = EnumMultiset.create(Archive.class);
     private final Multiset<Archive> cancelsAcknowledged = EnumMultiset.create(Archive.class);
 
-    Users(World world, Requests requests, History history, Promises promises) {
+    Users(World world, Requests requests, History history, Promises promises, FullDisks fullDisks) {
         this.world = world;
         this.dice = world.dice();
         this.requests = requests;
         this.history = history;
         this.promises = promises;
+        this.fullDisks = fullDisks;
     }
 
     void doAnything() {
@@ -203,19 +205,15 @@ final class Users {
         OptionalLong space = dice.chance(0.7) ? OptionalLong.of(Archive.WIDE_HALO_MILLIMETRES) : none;
         OptionalLong time = space.isEmpty() || dice.chance(0.5) ? OptionalLong.of(Archive.STEP_MILLIS) : none;
         Halo halo = new Halo(space.orElse(0), time.orElse(0));
-        // Only a cancel that had not been acknowledged when the widening began may end it.
+        // Only a full disk, or a cancel that had not been acknowledged when the widening began, may end it.
         int cancelsOver = cancelsAcknowledged.count(archive);
         Predicate<ErrorCode> isRightRefusal = code -> code == ErrorCode.WIDENING_CANCELLED
-                && (cancelsBegun.count(archive) > cancelsOver || mayHaveMetFullDisk());
+                && (cancelsBegun.count(archive) > cancelsOver
+                        || (requests.mayFail() && fullDisks.metWideningOf(archive)));
         requests.make("widening", archive + " to " + halo, isRightRefusal, client -> {
             client.widenHalo(archive.label(), space, time, /* force= */ true, ProgressListener.NONE);
             acknowledgedHalos.merge(archive, halo, Halo::union);
         });
-    }
-
-    /** A widening that does not fit cancels all that is pending, and so ends another that runs beside it. */
-    private boolean mayHaveMetFullDisk() {
-        return requests.mayFail() && world.tally().containsKey("fault " + Nemesis.Fault.FILL_DISKS);
     }
 
     void cancelWidening(Archive archive) {
