@@ -7,7 +7,8 @@
 **Cause.** Repair stores 4 MiB at a time, so the disk stopped just above its reserve. It refused every put, but said that it had room, so no move was cancelled. When moves were cancelled, sweeping them made room, and the same moves began again.
 
 **Fix.** A disk that has refused a put is full until that put would fit, and `status` says so. After a cancellation, the rebalancer gives the nodes that caused it no slots while it has other moves to make.
+A full node is waited for 45 s, and only one that is down for two minutes: that wait is for a restart, and it outlasted a drain's default timeout.
 
-**Tests.** `ReclaimTest`, `RebalancerTest`, and `faults/test_stalled_drain.py`, which needs root, and allows the drain 160 s in which nothing is copied. The case that showed it now drains in 144 s, of which 120 are the wait before the cancellation.
+**Tests.** `ReclaimTest`, `RebalancerTest`, and `faults/test_stalled_drain.py`, which needs root, and allows the drain 160 s in all. With a wait of two minutes it took 146 s, and [failed that limit on a loaded machine](strictness-of-fault-tests.md).
 
-**Cost.** A disk counts as full up to one put earlier, and its repair waits meanwhile. A new leader of the catalog does not know which nodes stalled, so a drain may wait two minutes more.
+**Cost.** A disk counts as full up to one put earlier, and its repair waits meanwhile. A new leader of the catalog does not know which nodes stalled, so a drain may wait 45 s more. A move or a split is cancelled sooner if a disk that it needs is full for a while, and a node that stays nearly full is tried again more often.

@@ -1,15 +1,11 @@
-"""A move to a disk that has been full for two minutes is cancelled, so that a drain can go round it."""
-
-import time
+"""A move to a disk that has been full for 45 s is cancelled, so that a drain can go round it."""
 
 import numpy as np
 import pytest
 
-from harness.cluster import PATIENCE_SECONDS, Cluster
+from harness.cluster import Cluster
 from harness.disks import SmallDisks
-from harness.known import load, running, write_globe
-
-MAX_IDLE_SECONDS = 160
+from harness.known import call_for, load, write_globe
 
 
 @pytest.fixture
@@ -19,27 +15,13 @@ def cluster(tmp_path):
         yield cluster
 
 
-def await_end(cluster, drain):
-    """Only the seconds in which no disk changes count, since the others depend on the machine."""
-    idle, before = 0, None
-    for _ in range(PATIENCE_SECONDS):
-        time.sleep(1)
-        if drain.poll() is not None:
-            break
-        stored = cluster.segment_bytes()
-        idle += stored == before
-        before = stored
-        assert idle < MAX_IDLE_SECONDS, "the drain waits too long"
-    assert drain.poll() == 0
-
-
 def test_a_drain_goes_round_a_disk_that_rebalancing_fills(cluster, tmp_path):
     drained, *_, small = cluster.names()
     cluster.call("member", "drain", small).succeeded()
-    with SmallDisks(cluster, small):
+    with SmallDisks(cluster, small) as disks:
         # The other four have room for all of it.
         load(cluster, "rain", write_globe(tmp_path / "rain.nc", 0.25, range(24), np.float64))
         cluster.call("member", "resume", small).succeeded()
-        with running(cluster, "member", "drain", drained, "--timeout", "10m") as drain:
-            await_end(cluster, drain)
+        outcome = call_for(160, cluster, "member", "drain", drained, "--timeout", "10m")
+        assert outcome.status == 0, f"{outcome} {small} has {disks.free(small)} bytes free."
         assert cluster.times_logged("Cancelling") <= 1, "the drain waited for that disk only once"

@@ -1,5 +1,6 @@
 package org.trixel.node.maintenance.rebalance;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +34,9 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
      * @param set the proofs as the catalog takes them
      * @param proofs the same proofs, to query
      * @param available the nodes that answered and have disk space, and so can be expected to fetch what they lack
+     * @param full the others that answered
      */
-    public record Findings(ProofSet set, CompletenessProofs proofs, Set<Member> available) {
+    public record Findings(ProofSet set, CompletenessProofs proofs, Set<Member> available, Set<Member> full) {
         /** Whether waiting would bring a slot no further copies. */
         public boolean isSettled(int slot, List<Member> nodes) {
             return nodes.stream().allMatch(node -> !available.contains(node) || proofs.isComplete(node, slot));
@@ -53,14 +55,14 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
                 .filter(CompletenessReply::hasProof)
                 .map(CompletenessReply::getProof)
                 .toList();
-        replies.values().removeIf(reply -> !reply.getHasRoom());
         return new Findings(
                 ProofSet.newBuilder()
                         .setLogIndex(request.getLogIndex())
                         .addAllProofs(proofs)
                         .build(),
                 new CompletenessProofs(proofs, catalog.view().copyRule()),
-                replies.keySet());
+                Maps.filterValues(replies, CompletenessReply::getHasRoom).keySet(),
+                Maps.filterValues(replies, reply -> !reply.getHasRoom()).keySet());
     }
 
     /** Leaves out the proofs of nodes that have died while others were being waited for. No copy is released on those. */

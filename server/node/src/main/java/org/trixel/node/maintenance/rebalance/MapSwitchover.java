@@ -29,13 +29,16 @@ import org.trixel.protocol.v1.Receipt;
  * holders, while the new ones fill themselves by repair. This planner collects the new holders' completeness proofs,
  * and once they satisfy the copy rule, proposes the catalog entry that puts the change into use.
  *
- * <p>It cancels a change that cannot meet the copy rule because nodes have been down or full for two minutes.
+ * <p>It cancels a change that cannot meet the copy rule because nodes have been down or full for too long.
  */
 public final class MapSwitchover implements MaintenancePlanner {
     private static final Logger LOG = LoggerFactory.getLogger(MapSwitchover.class);
 
     /** Longer than a restart takes. A cancelled change loses only the copying done for it. */
     private static final Duration MAX_ABSENCE = Duration.ofMinutes(2);
+
+    /** A full node is not restarting. Shorter than the default timeout, which a drain that can go round it must not meet. */
+    private static final Duration MAX_FULLNESS = Duration.ofSeconds(45);
 
     private final Catalog catalog;
     private final CompletenessCollector collector;
@@ -68,7 +71,7 @@ public final class MapSwitchover implements MaintenancePlanner {
                         ? null
                         : Objects.requireNonNullElseGet(since, Stopwatch::new)));
         if (!switchFilled(map, findings)) {
-            cancelInfeasible(map, concerned);
+            cancelInfeasible(map, concerned, findings.full());
         }
     }
 
@@ -92,10 +95,10 @@ public final class MapSwitchover implements MaintenancePlanner {
     }
 
     /** Cancels the changes that would fall short even if every node that is not long gone had all its pieces. */
-    private void cancelInfeasible(TileMap map, Set<Member> concerned) {
+    private void cancelInfeasible(TileMap map, Set<Member> concerned, Set<Member> full) {
         List<CompletenessProof> hoped = concerned.stream()
                 .filter(node -> !absences.containsKey(node)
-                        || absences.get(node).elapsed().compareTo(MAX_ABSENCE) < 0)
+                        || absences.get(node).elapsed().compareTo(full.contains(node) ? MAX_FULLNESS : MAX_ABSENCE) < 0)
                 .map(node -> CompletenessProof.newBuilder()
                         .setSignature(Receipt.newBuilder().setNode(node.name()))
                         .build())
