@@ -37,4 +37,4 @@ An independent reader went through the fault tests that changed from `f1cad19a` 
 ## Memory that outlives a request
 
 `hostile/test_lasting_memory.py` fills every text field of every client's call with a megabyte, anew each time, and sends large jobs, regions, sources and grids. After six rounds the live heap
-had grown by 9 MiB: the last entries of the log and one grid, both in bounded caches. It found no leak. With [B31's fix](b31-keys-of-jobs-kept.md) taken out, it fails.
+had grown by 9 MiB: the last entries of the log and one grid, both in bounded caches. It found no leak. With [B31's fix](b31-keys-of-jobs-kept.md) taken out, it grows by 21 MiB, of 15 allowed.
