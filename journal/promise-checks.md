@@ -53,6 +53,13 @@ Counts are of faults inflicted, writes acknowledged, and answers compared bit fo
 | 687e9a68 | 2304 | `expiry`, `recover-then-loss`, `restored-machines`, `strike-when-whole`, `crash-while-seating`, `seats-change-unseen` | 23, 152, 239 | None broken. |
 | ae0f85fb | 2305 | `covered-loss`, `spare-takes-the-seat`, `wiped-founders` | 5, 191, 389 | None broken. |
 | ae0f85fb | 2306 | `replaced-batch`, `timeouts` | 8, 10, 23 | None broken. |
+| 30b9ef5a | 3101 | `calm`, `ordinary-token`, `job-texts`, `results-onto-a-full-disk`, `during-compaction`, `restored-in-place`, `restored-volumes`, `restored-without-witnesses`, `swapped-disks`, `read-errors-on-last-copies`, `vanished-and-rotten-pieces`, `drains-with-a-spare-down`, `new-voter-crashes`, `restored-first-node`, `join-during-drain` | 32, 309, 596 | None broken. |
+| 30b9ef5a | 3102 | `long-ingest-loses-holders` | 3, 113, 195 | None broken. |
+| f1cad19a | 3102 | The same, on the code before B43's fix | 3, 206, 365 | **P5** and **P8** (B43), as it should be. |
+| 30b9ef5a | 3103 | `stutter`, `full-disks`, `covered-loss`, `hung-disk`, `dead-disk`, `tangle`, `during-drain`, `havoc`, `frozen-leader` | 54, 321, 611 | None broken. There was no time left for `hung-leader-disk`. |
+| 30b9ef5a | 3104 | `long-ingest-outlives-map` | 2, 149, 252 | None broken. |
+| 30b9ef5a | 3105 | `result-at-lost-site`, `long-ingest-cut-off` with its cut after 70 s | 3, 143, 268 | **P23, a new bug** (B84). The cut came too early to show B83. |
+| 30b9ef5a | 3106 | `long-ingest-cut-off` with its cut after 85 s | 1, 15, 19 | **P7, a new bug** (B83). |
 
 Seeds 1101 to 1403 had four clients, and ran two at a time on 32 shared cores, at loads of up to 173. With seed 1501 they cover all 48 scenarios, with 276 faults, 2,003 acknowledged writes and
 3,601 answers. No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 1301.
@@ -87,3 +94,14 @@ No answer was wrong, and no acknowledged write was lost. All 23 planted lies wer
   Eight of its nodes also had 23 kB more than their peers, the size of the timeless grid. That fits an interrupted ingest, whose lease outlasts the scenario.
 - **A leader's log appenders ended in `stutter`** (seed 2301), as its term passed, with an `IllegalStateException` as in S7. No client noticed.
 - **`start-node` took 117 s in `wiped-founders`,** at a wiped site that was cut off and had a spare (seed 2305). It then succeeded.
+
+### Seeds 3101 to 3106
+
+They had four clients, at loads of up to 404. On 30b9ef5a they cover 28 scenarios, four of them new, with 95 faults, 1,050 acknowledged writes and 1,941 answers.
+No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the first history of seed 3101.
+
+- **An ingest that was older than its timeout failed when its coordinator's site was cut off** ([B83](b83-long-ingest-cut-off.md)), though its client knew ten well nodes.
+  A script showed that in two runs of two; cut off after 15 s, the same ingest failed over. In seed 3105 it failed over too, probably since the parcels that waited had begun before the minute was over.
+  So the scenario now cuts later.
+- **`result` stayed at a cut-off site that lacked a tile** ([B84](b84-result-at-a-cut-off-site.md)), and failed. A script showed that in two runs of two. With that site's nodes all dead, or all only cut off, it succeeded.
+- **Both were found by reading the client's failover,** and their scenarios were written afterwards. None of these runs had their fixes. On 057f851d, which has them, each script passed once, the first with its cut after 80 s.

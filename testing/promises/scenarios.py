@@ -177,6 +177,18 @@ def quantile_at_wiped_site(faults, recorder, clients):
 
 
 @scenario
+def result_at_lost_site(faults, recorder, clients):
+    """A site loses both holders of a tile, and the rest of it is cut off. A client that prefers it fetches a result."""
+    home, *others = faults.sites()
+    submitted = recorder.submit(jobs.job("census-a"), via=faults.of(*others))
+    holders = recorder.command("map", "--at=25,-80", "--time", data.iso(0))["reply"]["tiles"][0]["holders"]
+    faults.whole_within(60)
+    faults.kill(*(name for name in holders if name in faults.of(home)))
+    faults.cut_off(home)
+    recorder.result(submitted, via=faults.of(home) + faults.of(*others))
+
+
+@scenario
 def link_bytes(faults, recorder, clients):
     """The links carry what the jobs' counters say: when idle, with two nodes of their site out, and after a rebuild."""
 
