@@ -22,5 +22,13 @@ No reader can see a number that was never written within a chunk that was, nor i
 
 **Cost.** Some variables that were read now need `--packing usual`, such as floats with an `Offset` that only informs.
 
-**An independent attempt** got through a rule in a `comment`, and names such as `quantum` and `kelvin_per_count`; these are now refused. Those in `known/test_unmarked_packings.py` still pass.
+**An independent attempt** got through a rule in a `comment`, and names such as `quantum` and `kelvin_per_count`; these are now refused.
 It found that the fix refused NOAA's reanalyses (`unpacked_valid_range`) and GMT's grids (`node_offset`), and that `dataset create` did not say what it left out. These are mended.
+
+**Counts that span a stated range** are now refused on the file's own evidence: `StatedExtremes` reads 16 rows of unpacked integers that state their extremes in floats, and finds that they do not fit.
+That also catches a `scale_factor` that was lost in a conversion. A scale of an unknown name that differs from the first file's is [an unexplained scalar](b23-levels-mixed.md).
+The cases are `spanned`, `beyond_its_type` and `lost_its_scale` in `test_packings.py`. It costs those reads, and `--packing usual` for integers with stale extremes or over eight undeclared flags.
+
+**What is left cannot be fixed by a reader.** Floats with `pas = 0.5`, a scale, equal sound floats with `sensitivity = 0.5` in every byte but the name. So do integers with `pas = 4` and `bits = 4`.
+Counts of 0 to 255 that span a stated 0.0 to 1000.0 in int16 equal a sound cut-out of a field with that range. A rule that refuses the first of a pair refuses the second, and more names only move the example.
+To refuse both would take an option for most files that have any numeric attribute of their own. The expected failure is in `known/test_unmarked_packings.py`.

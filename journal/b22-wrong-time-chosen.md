@@ -17,3 +17,9 @@ If they differ, the file is refused with the `--time` for each reading. Offsets 
 **An independent attempt** got through a date of observation far from the time, a listed time named `processed`, a lead without units or in an attribute, and a `time_zone` of the time or the file. These are now refused
 (`test_a_date_a_lead_or_a_zone_beside_the_time_is_refused`), and a listed `days_in_month` no longer is. A lead beside a time with the `standard_name` `time` stays accepted, since that is how CF writes a forecast.
 A second attempt found that sound files were refused for a `zone` that is a UTM zone or a region. A bare `zone` now counts only on the time itself. A `time_zone` beside units that state their own offset still needs `--time`.
+
+**A lead that nothing marks.** One without units that is not listed is now refused if its name is plainly a lead's (`unlisted` in that test). Under any other name it is [an unexplained scalar](b23-levels-mixed.md):
+the 72-hour forecast no longer replaces the 48-hour one of the same start, and is refused.
+
+**What is left cannot be fixed by a reader.** Files that all have `echeance = 48`, a lead, beside a time that does not say what it is, equal sound files that all have `stations = 48`, in every byte but the name.
+A rule that refuses the first refuses every file with a bare whole number. The expected failure is in `known/test_unmarked_packings.py`.

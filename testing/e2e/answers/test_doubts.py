@@ -89,6 +89,9 @@ def test_a_date_of_any_name_or_shape_does_not_pass_as_timeless(tmp_path):
         "short": {"of_file": {"Stichtag": "15.01.20"}},
         "unitless": {"variables": {"when": ((), 20200115, {"units": "none"})}},
         "seit": {"variables": {"zeit": (("zeit",), [0], {"units": "Tage seit 2020-01-15"})}, "along": ("zeit", *PLANE)},
+        "selected": {"of_file": {"history": "selected the step of 2020-01-15, and dropped its coordinate"}},
+        "by_cdo": {"of_file": {"history": "Tue Mar  2 10:51:06 2021: cdo --reduce_dim -seldate,2020-01-15 a.nc b.nc"}},
+        "on_an_axis": {"variables": {"lat": (*AXES["lat"][:2], AXES["lat"][2] | {"obs_date": "2020-01-15"})}},
         "rain_20200115": {},
         "941110_P": {},
     }
@@ -196,6 +199,7 @@ def test_a_date_a_lead_or_a_zone_beside_the_time_is_refused(tmp_path):
         "made": (bare | {"processed": (("time",), [9, 15], {"units": HOURS})}, {"coordinates": "processed"}),
         "coarser": (bare | {"valid": ((), 120, {"units": HOURS})}, {"coordinates": "valid"}),
         "unitless": (bare | {"lead": ((), 120, {})}, {"coordinates": "lead"}),
+        "unlisted": (bare | {"fcst_hour": ((), 120, {})}, {}),
         "lead_attribute": (bare, {"forecast_hour": 120}),
         "valid_attribute": (bare, {"valid_time": "2020-01-06T00:00Z"}),
         "zone": (steps("time", [0, 6], time_zone="UTC+10"), {}),
@@ -291,6 +295,83 @@ def test_other_levels_are_refused_wherever_the_file_keeps_them(mirror, tmp_path)
     mirror.load("by_index", tmp_path / "listed0.nc", tmp_path / "listed2.nc", ignore_levels=True)
     moving = steps("time", [0, 1]) | {"q": (("time", "k"), [[1000, 100], [850, 700]], {"units": "hPa"})}
     check_refused(write(tmp_path / "moving.nc", moving, ("time", "k", *PLANE)), "--ignore-levels")
+
+
+def check_second_is_refused(mirror, name, first, second, shown, **remedy):
+    mirror.load(name, first)
+    message = mirror.cluster.call("ingest", name, second).failed()
+    assert all(part in message for part in [*shown, "--" + next(iter(remedy)).replace("_", "-")]), message
+    with pytest.raises(Refused):
+        mirror.reference.ingest(name, second)
+    mirror.ingest(name, second, **remedy)
+
+
+def test_a_bare_number_that_differs_from_the_first_file_s_is_refused(mirror, tmp_path):
+    # The variables and the attributes of `v` that hold a number, and the second file's hour.
+    cases = {
+        "level": (lambda number: ({"niveau": ((), number, {})}, {}), 1),
+        "lead": (lambda number: ({"echeance": (("one",), [number], {"units": "1"})}, {}), 0),
+        "slice": (lambda number: ({}, {"lv_ISBL1": number}), 1),
+    }
+
+    def file(name, hour, number):
+        variables, own = cases[name][0](number)
+        return write(tmp_path / f"{name}{number}.nc", variables | steps("time", [hour]), ("time", *PLANE), own)
+
+    def check(name):
+        files = file(name, 0, 48), file(name, cases[name][1], 72)
+        check_second_is_refused(mirror, "bare_" + name, *files, ["48", "72"], ignore_levels=True)
+
+    each_of(cases, check)
+
+
+def test_tallies_and_what_only_one_file_has_are_not_compared(mirror, tmp_path):
+    def file(hour, only_here):
+        numbers = dict.fromkeys(["nobs", "n_used", "orbit", "qcFlag", "processing_id", only_here], hour + 2)
+        numbers |= {"moyenne": 287.4321 + hour, "niveau": np.float32(0.995) if hour else 0.995}
+        variables = {name: ((), number, {}) for name, number in numbers.items()} | steps("time", [hour])
+        variables |= {"tsi": ((), 1361 + hour, {"units": "W m-2"}), "kp": ((), hour, {"long_name": "planetary K"})}
+        variables |= {"nino": (("time",), [hour], {}), "lead_fraction": ((), hour, {}), "fhr": ((), 0, {})}
+        return write(tmp_path / f"{hour}.nc", variables, ("time", *PLANE), numbers, {"lauf": hour})
+
+    mirror.load("tallies", file(0, "eins"), file(1, "zwei"))
+
+
+def test_a_file_with_another_date_does_not_replace_a_timeless_one(mirror, tmp_path):
+    axis = AXES["lat"]
+    cases = {
+        "comment": lambda year: {"of_file": {"comment": f"The {year} harvest"}},
+        "digits": lambda year: {"own": {"Stichtag": np.int32(f"{year % 100}1215")}},
+        "source": lambda year: {"of_file": {"history": f"2021-03-02: ncwa -a time /in/rain_{year}0115.nc out.nc"}},
+        "axis": lambda year: {"variables": {"lat": (*axis[:2], axis[2] | {"note": f"15 January {year}"})}},
+        "named": lambda year: {},
+    }
+
+    def file(name, year):
+        return write(
+            tmp_path / str(year) / (f"cover{year}.nc" if name == "named" else f"{name}.nc"), **cases[name](year)
+        )
+
+    def check(name):
+        check_second_is_refused(
+            mirror, "dated_" + name, file(name, 2018), file(name, 2019), ["18", "19"], timeless=True
+        )
+
+    each_of(cases, check)
+
+
+def test_a_mask_that_was_made_again_replaces_the_old(mirror, tmp_path):
+    def mask(year):
+        made = {
+            "history": f"Tue Mar  2 10:51:06 {year}: cdo remapnn,r36x18 coast_1996.nc mask.nc\nregridded {year}-03-02",
+            "date_created": f"{year}-03-02T10:51:06Z",
+            "comment": f"After Wessel 1996. Updated in {year}",
+            "references": f"Smith {year}",
+        }
+        return write(tmp_path / f"mask_v{year}.nc", of_file=made)
+
+    mirror.load("remade", mask(2020))
+    mirror.ingest("remade", mask(2021))
 
 
 def test_a_statistic_of_the_scene_is_not_a_level(mirror, tmp_path):

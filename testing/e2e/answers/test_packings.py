@@ -58,6 +58,9 @@ DOUBTFUL = {
     "quantum": stored("i2", quantum=np.int32(250)),
     "zero": stored("i2", scale_factor=0.01, zero_level=273.15),
     "logarithm": stored("i2", **CF, scaling="logarithmic"),
+    "beyond_its_type": stored("i1", data_min=200.0, data_max=330.0),
+    "spanned": stored("i2", [-32000, -100, 250, 9000, 32000], physical_min=200.0, physical_max=330.0),
+    "lost_its_scale": stored("i2", [0, 2731, 2900], actual_range=np.float32([0, 290])),
     "maybe_unsigned": stored("i2", valid_range=np.int32([0, 65535])),
     "maybe_unpacked": stored("i1", scale_factor=2.0, add_offset=200.0, valid_range=np.int16([100, 400])),
     "lone_bound": stored("i1", _Unsigned="true", valid_min=np.int16(-1)),
@@ -65,6 +68,9 @@ DOUBTFUL = {
 # Each with the sum of its values, worked by hand.
 CLEAR = {
     "repeated": (stored("i2", **CF, Slope=np.float32(0.5), Intercept=10.0), 360),
+    "rounded": (stored("i2", [1, 50, 100], actual_range=[1.4, 99.6]), 451),
+    "flagged": (stored("i2", [-999, -998, 1, 2, 3, 4], data_min=0.0, data_max=100.0), -1987),
+    "shown": (stored("i2", [1, 50, 100], display_min=10.0, display_max=20.0), 451),
     "neutral": (stored("i2", Slope=1.0, OFFSET=0.0), 600),
     "described": (stored("i2", actual_range=[0.5, 2.5], height=2.0, time_offset=1.5, code=np.int32(100)), 600),
     "noted": (

@@ -1,4 +1,7 @@
-"""A packing, a date or a level that looks like something else is not noticed."""
+"""A packing, a date or a level that looks like something else is not noticed.
+
+Each file here equals a sound one but for a name that means nothing to a reader: see the bugs' pages in journal/.
+"""
 
 import netCDF4
 import numpy as np
@@ -9,22 +12,18 @@ from harness.known import known_bug, load, promise
 
 
 @known_bug("B20")
-def test_counts_that_span_a_stated_range_are_not_taken_for_values(tmp_path):
-    counts = Stored(np.uint8([[[0, 50, 100], [150, 200, 255]]]), {"units": "K", "data_min": 200.0, "data_max": 330.0})
-    answer = trixel("inspect", write_grid(tmp_path / "a.nc", [1, 2], [3, 4, 5], [0], {"t": counts}))
+def test_floats_with_a_scale_of_an_unknown_name_are_not_taken_for_values(tmp_path):
+    scaled = Stored(np.float32([[[0, 50, 100], [150, 200, 255]]]), {"units": "K", "pas": 0.5})
+    answer = trixel("inspect", write_grid(tmp_path / "a.nc", [1, 2], [3, 4, 5], [0], {"t": scaled}))
     promise("packing" in answer.stderr, answer.stdout)
 
 
 @known_bug("B21")
-def test_a_day_that_only_the_history_names_is_not_timeless(tmp_path):
-    with netCDF4.Dataset(tmp_path / "a.nc", "w") as file:
-        file.history = "selected the step of 2020-01-15, and dropped its coordinate"
-        for name, units in {"lat": "degrees_north", "lon": "degrees_east"}.items():
-            file.createDimension(name, 2)
-            file.createVariable(name, "f8", (name,))[:] = [1, 2]
-            file[name].units = units
-        file.createVariable("rain", "f4", ("lat", "lon"))[:] = 1
-    answer = trixel("inspect", tmp_path / "a.nc")
+def test_a_lone_file_whose_year_is_only_in_a_comment_is_not_timeless(tmp_path):
+    file = write_grid(tmp_path / "a.nc", [1, 2], [3, 4], None, {"yield": np.ones((2, 2))})
+    with netCDF4.Dataset(file, "a") as opened:
+        opened.comment = "The 2019 harvest"
+    answer = trixel("inspect", file)
     promise("--timeless" in answer.stderr, answer.stdout)
 
 
@@ -38,12 +37,12 @@ def test_a_lead_under_an_unknown_name_is_noticed(tmp_path):
 
 
 @known_bug("B23")
-def test_a_level_under_an_unknown_name_is_compared(federation, tmp_path):
+def test_a_level_in_a_global_attribute_of_an_unknown_name_is_compared(federation, tmp_path):
     cluster = federation(1, 1).cluster
     for hour, level in enumerate([1000, 100]):
         file = write_grid(tmp_path / f"{level}.nc", [1, 2], [3, 4], [hour], {"t": np.ones((1, 2, 2))})
         with netCDF4.Dataset(file, "a") as opened:
-            opened.createVariable("niveau", "i4", ())[...] = level
+            opened.niveau = level
     load(cluster, "air", tmp_path / "1000.nc")
     answer = cluster.call("ingest", "air", tmp_path / "100.nc")
     promise(answer.status == 2, answer)

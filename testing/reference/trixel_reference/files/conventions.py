@@ -8,6 +8,7 @@ import numpy as np
 from ..errors import Refused, require
 from . import packings
 from .packings import numbers
+from .values import decode
 
 _MISSING = ("fillvalue", "missingvalue", "codemissingvalue", "nodata", "nodatavalue", "badvalue", "badvaluescaled")
 _SPELLINGS = {"units": "units", "unit": "units", "validrange": "valid_range"}
@@ -22,6 +23,8 @@ def in_cf_terms(variable, groups, others, packing=None):
     """A variable whose attributes are ambiguous comes back with a `refusal`."""
     try:
         restated = _restated(variable, groups, others, packing)
+        if packing != "usual":
+            packings.require_stated_extremes(restated, lambda: decode(restated))
         return _with_calendar(restated, groups[""])
     except Refused as refusal:
         return replace(variable, refusal=str(refusal))

@@ -9,6 +9,7 @@ from ..cells import Contents, Description, Schema, Unit
 from ..errors import require
 from ..geometry.grid import Grid
 from ..geometry.sphere import Positions, microdegrees, wrap
+from .attribute_dates import group_attributes
 from .coordinates import find_position, named, without_bounds
 from .formats import open_file
 from .grid_mappings import projected_positions, require_cell_positions
@@ -23,7 +24,9 @@ from .series import (
     scalar_coordinates,
     usual_length,
 )
+from .signs import is_named_date
 from .times import TimeFinder
+from .unexplained import unexplained_dates, unexplained_numbers
 from .values import decode
 
 
@@ -84,6 +87,7 @@ class _Layout:
         else:
             finder.require_single_step(self.data)
             self.times = None if hints.timeless else finder.from_attributes(path, self.data)
+        self.dates = {} if self.times or hints.timeless else self._dates(path)
         self.cell_dimensions = [name for name in self.data[0].dimensions if name in self.sizes]
         can_be_granule = self.times and self.times.milliseconds.size == 1 and not finder.has_axes
         require(not hints.swath or self.is_swath or can_be_granule, "it is a grid, or has no time")
@@ -177,9 +181,24 @@ class _Layout:
                 self._scalars(v),
                 dimension_meanings(v, self._further(v.dimensions), self.variables, self.texts),
                 time_sampling(v, self.times, self.global_attributes) if self.times and not self.is_swath else {},
+                self._unexplained(v),
             )
             for v in self.data
         }
+
+    def _unexplained(self, variable):
+        return self.dates | (
+            {} if self.is_swath or self.ignores_levels else unexplained_numbers(variable, self.variables)
+        )
+
+    def _dates(self, path):
+        """Of a file that has passed as timeless."""
+        owners = {("group", name): attributes for name, attributes in group_attributes(path).items()}
+        for v in self.variables + self.texts:
+            if v in (*self.data, self.latitude, self.longitude) or v.dimensions in ((), (v.name,)):
+                require(not any(is_named_date(*each) for each in v.attributes.items()), f"{v.name} has a date")
+                owners["array", v.path] = v.attributes
+        return unexplained_dates(path.name, owners)
 
     def _scalars(self, variable):
         others = [v for v in self.variables + self.texts if self._further(v.dimensions) == list(v.dimensions)]

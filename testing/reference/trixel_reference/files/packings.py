@@ -26,6 +26,9 @@ _PROSE = (
 )
 _PLAIN = {"scale", "scaling", "factor", "scalefactor", "add", "offset", "addoffset", "slope", "intercept", "gain"}
 _PLAIN |= {"multiplier", "divisor", "divide", "multiply", "packing", "data", "value"}
+_LOW, _HIGH = "min(imum)?|low(er|est)?|bottom", ("max", "maximum", "high", "highest", "upper", "top")
+_OF_OTHER_THINGS = "^valid|^grib|display|plot|colou?r|palette|legend|suggest|lat|lon|geospatial|time|height|depth|level"
+_OF_OTHER_THINGS += "|wave|freq|angle|threshold|pressure|elev|alti|dist|radius|zenith|year|date|day|size|bin"
 
 
 def numbers(value):
@@ -93,6 +96,32 @@ def _is_rival(variable, name, value, used, is_whole):
         return False
     odd = np.isfinite(given) if given.dtype.kind == "f" else np.isin(given, 10 ** np.arange(1, 19))
     return (odd & (given != 0) & (given != 1) & ~repeats("scale_factor") & ~repeats("add_offset")).any()
+
+
+def is_known_name(name):
+    """Whether it says that a number is a packing, or what else it is."""
+    return re.search(f"{_PACKING}|{_OTHER_SUBJECT}|{_HARMLESS}", " ".join(_words(name)))
+
+
+def require_stated_extremes(variable, values):
+    """For a variable in CF's terms, and a function that gives its values. All are looked at, not a few rows."""
+    attributes = variable.attributes
+    if {"scale_factor", "add_offset"} & set(attributes) or not (_may_be_counts(variable) and _is_field(variable)):
+        return
+    given = {re.sub("[^a-z0-9]", "", name.lower()): numbers(value) for name, value in attributes.items()}
+    given = {key: each for key, each in given.items() if not re.search(_OF_OTHER_THINGS, key)}
+    ranges = [each for key, each in given.items() if re.search("range|limits|extrem|span|minmax", key)]
+    for key in (key for key in given if re.search(_LOW, key)):
+        highs = [given.get(re.sub(_LOW, high, key, count=1), []) for high in _HIGH]
+        ranges += [[*given[key], *high] for high in highs if len(high) == len(given[key])]
+    limits = np.iinfo(integer_type(attributes, variable.dtype))
+    for low, high in (each for each in ranges if len(each) == 2 and each[0].dtype.kind == "f"):
+        if -1e30 < low < high < 1e30:
+            seen = np.unique(values())
+            seen = seen[np.isfinite(seen)]
+            outside = ((seen < low - 1) | (seen > high + 1)).sum()
+            are_flags = outside <= 1 or outside <= min(8, len(seen) / 2)
+            require(are_flags and limits.min - 1 <= low and high <= limits.max + 1, "its integers may be counts")
 
 
 def _speaks_of(variable, name):

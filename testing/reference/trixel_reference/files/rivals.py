@@ -130,7 +130,9 @@ class Rivals:
             return (other.dimensions == (other.name,) and says(other.name, _LEAD)) or (is_meant and may_be_time())
         if self.is_start:
             return not says(other, _START) and not is_per_cell and (says(other, _LEAD) or may_be_time())
-        is_lead = self._is_listed(other) and other.dtype.kind in "iuf" and says(other.name, _LEAD)
+        is_lead = other.dtype.kind in "iuf" and (
+            (self._is_listed(other) and says(other.name, _LEAD)) or (not is_per_cell and _is_surely_lead(other))
+        )
         return not self.is_valid and (is_lead or (says(other, OBSERVING) and may_be_time()))
 
     def _is_listed(self, other):
@@ -141,6 +143,16 @@ class Rivals:
 
     def _varying(self, dimensions):
         return {name for name in dimensions if self.sizes.get(name, 1) > 1}
+
+
+def _is_surely_lead(variable):
+    names = re.sub(
+        "[^A-Za-z]+|(?<=[a-z])(?=[A-Z])",
+        " ",
+        f"{variable.name} {variable.text('standard_name')} {variable.text('long_name')}",
+    )
+    pattern = r"(?i)\b(lead ?times?|fhr|fhour|frtime|(forecast|fcst) ?(hour|time|period|step|horizon|lead)s?)\b"
+    return (plain(variable.name) == "lead" or re.search(pattern, names)) and (np.abs(decode(variable)) > 0).any()
 
 
 def _own_dimensions(variable):

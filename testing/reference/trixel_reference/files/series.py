@@ -173,6 +173,10 @@ def _words(variable):
     return set(f"{variable.name}_{variable.text('standard_name')}".lower().split("_"))
 
 
+def speaks_of_one_file(name):
+    return name == "spatial_ref" or set(name.lower().split("_")) & _OF_ONE_FILE
+
+
 def _is_of_one_file(variable):
     is_mapping = "grid_mapping_name" in variable.attributes or variable.name == "spatial_ref"
     return not _words(variable) & _MEMBER and (

@@ -12,7 +12,7 @@ WITHIN = (
     r"|\w*(yymm|yyddd|ymd)\w*|yyyy|utc|m?jd"
 )
 OBSERVING = r"obs|obs(erv|date|time)\w*|valid(ity|date|time)?|verif\w*|acq\w*|sensing|measure\w*|coverage"
-_ABOUT_TIME = WITHIN + "|(year|yr|month|week|day|hour)s?|doy|jday|julian|dayofyear|season|pentad|dekad|epoch"
+ABOUT_TIME = WITHIN + "|(year|yr|month|week|day|hour)s?|doy|jday|julian|dayofyear|season|pentad|dekad|epoch"
 _PERIOD = "start|begin|stop|period|temporal|day|month|acquisition|sensing"
 _MAKING = (
     "creat|modif|process|produced|production|generat|issued|histor(?!ic)|version|update|revis|build|compil|publi"
@@ -57,6 +57,17 @@ _AFTER_MAKING = (
     "(?i)(creat|modifi|generat|updat|releas|revis|access|download|publish|produc|process|writt)(ed|en|ion)"
     r"( (by|with|using) .*\b(on|at))?\W*((on|at|in|date)\W*)?((mon|tue|wed|thu|fri|sat|sun)[a-z]*\W*)?$"
 )
+_WEAK_SHAPES = [
+    rf"{_TWO_DIGIT_DAY}[-.]{_MONTH}[-.]\d\d|\d\d[-./]{_MONTH}[-./]{_TWO_DIGIT_DAY}|{_YEAR}{_MONTH}?",
+    rf"\d\d{_MONTH}{_TWO_DIGIT_DAY}|{_TWO_DIGIT_DAY}{_MONTH}\d\d|{_MONTH}{_TWO_DIGIT_DAY}\d\d",
+]
+_POSSIBLE = rf"(?i)(?<!\d)(?<!\d\.)(?:{'|'.join(_SHAPES + _WEAK_SHAPES)})(?!\d)"
+_AFTER_SELECTING = (
+    r"(?i)(\bsel(date|year|ect,date)|(\bsel\(|-d ?)\w*time\w*|\b(observed|valid)( on| at| for| in)?"
+    r"""|\b(step|slice|day|field|data|analysis|snapshot|observations?) (of|for))[ ,=:'"]*$"""
+)
+_SUFFIX = r"(?i).\.(nc4?|cdf|gri?b2?|h5|he5|hdf5?|tiff?|zarr)\b"
+_FILE_STAMP = r"(?i)(?<![a-z])[cv]\d+"
 
 
 def plain(name):
@@ -95,18 +106,42 @@ def strings_of(variable):
 
 def attribute_may_be_date(name, value):
     key, text = plain(name), text_of(value)
-    is_literature = re.search("references?$", key) and not says(name, WITHIN) and re.search("[A-Za-z]{4}", text)
-    if is_of_making(name) or ((is_literature or re.search(_CITES, key)) and not says(name, OBSERVING)):
-        return False
+    if _is_of_making_or_cites(name, text):
+        dates = _dates(_POSSIBLE, text) if re.search("histor(?!ic)", key) else ()
+        return any(re.search(_AFTER_SELECTING, text[max(0, date.start() - 80) : date.start()]) for date in dates)
     if re.search("title$|^longname$", key) and _has(_YEAR_IN_TITLE, text):
         return True
-    if says(name, _ABOUT_TIME) and re.search(rf"(?i)\d|^{_NAMED}$", text):
+    if says(name, ABOUT_TIME) and re.search(rf"(?i)\d|^{_NAMED}$", text):
         return True
     if re.search(_PERIOD, key) and re.search(rf"(?<![\d.])({_YEAR}|1\d{{9}})", text):
         return True
     if numbers := numbers_of(value):
         return not re.search(_MEASURES, key) and (_is_date(numbers[0]) or has_date(text))
     return not re.search("wkt|spatialref", key) and has_date(text)
+
+
+def _is_of_making_or_cites(name, text):
+    key = plain(name)
+    is_literature = re.search("references?$", key) and not says(name, WITHIN) and re.search("[A-Za-z]{4}", text)
+    return is_of_making(name) or ((is_literature or re.search(_CITES, key)) and not says(name, OBSERVING))
+
+
+def is_named_date(name, value):
+    return says(name, f"{WITHIN}|{OBSERVING}") and attribute_may_be_date(name, value) and has_date(text_of(value))
+
+
+def possible_dates(name, value):
+    """In an attribute that does not refuse its file."""
+    key, text = plain(name), text_of(value)
+    if re.search("histor(?!ic)", key):
+        names = [word for word in re.split(r"""[\s/=,'"(]""", text) if re.search(_SUFFIX, word)]
+        return [date for each in names for date in possible_dates_in_file_name(each)]
+    is_harmless = re.search(_MEASURES + "|^units$", key) or _is_of_making_or_cites(name, text)
+    return [] if is_harmless else [date[0] for date in _dates(_POSSIBLE, text)]
+
+
+def possible_dates_in_file_name(name):
+    return [date[0] for date in _dates(_POSSIBLE, re.sub(_FILE_STAMP, "", name))]
 
 
 def variable_may_be_time(variable, cell_dimensions, has_axes):
@@ -122,7 +157,7 @@ def variable_may_be_time(variable, cell_dimensions, has_axes):
     if is_part and variable.load().size != 1:
         return _holds_dates(variable)
     units = variable.text("units")
-    is_marked = says(variable, _ABOUT_TIME) or says(units, _ABOUT_TIME) or "calendar" in variable.attributes
+    is_marked = says(variable, ABOUT_TIME) or says(units, ABOUT_TIME) or "calendar" in variable.attributes
     is_marked = is_marked or has_date(units) or variable.dimensions == (variable.name,) == ("t",)
     return is_marked or unit_milliseconds(units) or is_elapsed(variable) or _holds_dates(variable)
 
@@ -163,9 +198,13 @@ def has_date(text):
 
 def file_name_has_date(name):
     starts_with_one = re.match(rf"\d\d{_MONTH}{_TWO_DIGIT_DAY}(\d\d)?[-_.]", name)
-    return starts_with_one or has_date(re.sub(r"(?i)(?<![a-z])[cv]\d+", "", name))
+    return starts_with_one or has_date(re.sub(_FILE_STAMP, "", name))
 
 
 def _has(pattern, text):
+    return bool(_dates(pattern, text))
+
+
+def _dates(pattern, text):
     dates = re.finditer(pattern, text)
-    return any(not re.search(_AFTER_MAKING, text[max(0, date.start() - 80) : date.start()]) for date in dates)
+    return [date for date in dates if not re.search(_AFTER_MAKING, text[max(0, date.start() - 80) : date.start()])]

@@ -2,6 +2,8 @@ package org.trixel.model.dataset;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A quantity that every cell of a dataset has. Its units are empty if the file names none. */
 public record Variable(
@@ -13,6 +15,31 @@ public record Variable(
      * @param value with its units, if it has any: {@code 2 m}
      */
     public record ScalarCoordinate(String name, String value) {
+        /**
+         * Marks one that is <i>unexplained</i>: the file holds it without saying what it is. Files must agree on it only
+         * if both have it. The mark is the start of its name.
+         */
+        public enum Doubt {
+            NUMBER("unexplained number "),
+            DATE("unexplained date in ");
+
+            private final String mark;
+
+            Doubt(String mark) {
+                this.mark = mark;
+            }
+
+            public ScalarCoordinate about(String place, String value) {
+                return new ScalarCoordinate(mark + place, value);
+            }
+        }
+
+        public Optional<Doubt> doubt() {
+            return Stream.of(Doubt.values())
+                    .filter(doubt -> name.startsWith(doubt.mark))
+                    .findFirst();
+        }
+
         @Override
         public String toString() {
             return name + " = " + value;
@@ -38,6 +65,11 @@ public record Variable(
         public Dimension(String name, List<Double> values) {
             this(name, values, "");
         }
+    }
+
+    /** Its scalar coordinates, without the unexplained ones. */
+    public List<ScalarCoordinate> certainScalars() {
+        return scalars.stream().filter(scalar -> scalar.doubt().isEmpty()).toList();
     }
 
     /** How many values a cell has: one for each combination of the further dimensions, in row-major order. */

@@ -1,6 +1,8 @@
 package org.trixel.piece.cut;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -13,6 +15,7 @@ import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
+import org.trixel.model.dataset.Variable.ScalarCoordinate;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -83,15 +86,45 @@ record SchemaCheck(Dataset dataset, CellSource source) {
         if (!allMatch(wanted.dimensions(), found.dimensions(), SchemaCheck::isSameDimension)) {
             throw mismatch(verb, describe(found.dimensions()), describe(wanted.dimensions()));
         }
-        if (!wanted.scalars().equals(found.scalars())) {
+        if (!wanted.certainScalars().equals(found.certainScalars())) {
             throw mismatch(verb, describeScalars(found), describeScalars(wanted) + LEVELS_HINT);
         }
+        compareUnexplained(wanted, found);
         if (wanted.sampling().contradicts(found.sampling())) {
             throw mismatch(
                     verb,
                     "steps of another kind (" + found.sampling().describe() + ")",
                     "its own (" + wanted.sampling().describe() + ")");
         }
+    }
+
+    private void compareUnexplained(Variable wanted, Variable found) {
+        ListMultimap<String, ScalarCoordinate> given = Multimaps.index(found.scalars(), ScalarCoordinate::name);
+        for (ScalarCoordinate own : wanted.scalars()) {
+            List<ScalarCoordinate> others = given.get(own.name());
+            if (own.doubt().isPresent() && !others.isEmpty() && !others.contains(own)) {
+                throw new TrixelException(
+                        ErrorCode.SCHEMA_MISMATCH,
+                        "%s has the %s, but the file that dataset '%s' was created from has %s there. %s.",
+                        source.name(),
+                        others.getFirst(),
+                        dataset.name(),
+                        own.value(),
+                        remedyFor(own.doubt().get()));
+            }
+        }
+    }
+
+    private static String remedyFor(ScalarCoordinate.Doubt doubt) {
+        return switch (doubt) {
+            case NUMBER ->
+                "If that is a level or a member, create a dataset for each with --like. If it is a lead time"
+                        + " or a packing, state it as CF does. If it is none of those, give --ignore-levels";
+            case DATE ->
+                "If that is when the cells were observed, set time_coverage_start and time_coverage_end in each"
+                        + " file, and create the dataset again. If this file holds at every time, and is to replace what the"
+                        + " dataset has, give --timeless";
+        };
     }
 
     /** Units or labels that only one side states contradict nothing. */
@@ -134,9 +167,9 @@ record SchemaCheck(Dataset dataset, CellSource source) {
     }
 
     private static String describeScalars(Variable variable) {
-        return variable.scalars().isEmpty()
+        return variable.certainScalars().isEmpty()
                 ? "no scalar coordinate"
-                : variable.scalars().stream().map(Object::toString).collect(Collectors.joining(" and "));
+                : variable.certainScalars().stream().map(Object::toString).collect(Collectors.joining(" and "));
     }
 
     private static String describeOther(Geometry wanted, Geometry found) {

@@ -128,7 +128,9 @@ record DatasetView(
                         .map(dimension -> ", by " + dimension.name() + " ("
                                 + dimension.values().size() + ")")
                         .collect(Collectors.joining())
-                + variable.scalars().stream().map(scalar -> ", at " + scalar).collect(Collectors.joining())
+                + variable.scalars().stream()
+                        .map(scalar -> (scalar.doubt().isEmpty() ? ", at " : ", with the ") + scalar)
+                        .collect(Collectors.joining())
                 + (sampling.isEmpty() ? "" : ", " + sampling);
     }
 

@@ -59,8 +59,8 @@ public final class CfFile {
             ChunkCache cache)
             throws IOException {
         this.cache = cache;
-        directory =
-                new ArrayDirectory(ProjectedPositions.addTo(ProductAttributes.restate(file, packing), hints, cache));
+        directory = new ArrayDirectory(
+                ProjectedPositions.addTo(ProductAttributes.restate(file, packing, cache), hints, cache));
         var finder = new CoordinateFinder(directory, hints);
         selection = variables.isEmpty()
                 ? VariableSelection.ofAllUsable(directory, finder)
@@ -90,11 +90,24 @@ public final class CfFile {
         Function<FileArray, TimeSampling> samplingOf = fileUnits.areTimeSteps()
                 ? new SamplingFinder(global, frame, fileUnits, calendar)::of
                 : _ -> TimeSampling.UNKNOWN;
+        var unexplained = new UnexplainedScalars(directory, frame, cache);
         var described = new ArrayList<Variable>();
         for (FileArray variable : selection.variables()) {
             var identifying = new ArrayList<>(scalars.of(variable));
             if (!hints.ignoresLevels()) {
                 identifying.addAll(otherLevels.of(variable, identifying));
+            }
+            boolean comparesNumbers = !hints.ignoresLevels() && !fileUnits.isGranule();
+            if (comparesNumbers) {
+                identifying.addAll(UnexplainedScalars.on(variable));
+            }
+            // The first variable keeps those of the whole file.
+            if (described.isEmpty() && comparesNumbers) {
+                identifying.addAll(unexplained.beside(selection.variables()));
+            }
+            if (described.isEmpty() && fileUnits.timing() == Schema.Timing.TIMELESS && !hints.timeless()) {
+                identifying.addAll(
+                        unexplained.dates(granule, file.groupAttributes().get(), selection.variables()));
             }
             described.add(describe(variable, identifying, samplingOf.apply(variable)));
         }

@@ -1,8 +1,10 @@
 package org.trixel.formats.read.cf;
 
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Tells whether text or a number has the shape of a date, in any of the usual ways of writing one. It does not say
@@ -57,6 +59,19 @@ final class DateShapes {
                     + "(?:ed|en|ion)(?: (?:by|with|using) .*\\b(?:on|at))?\\W*(?:(?:on|at|in|date)\\W*)?(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\\W*)?$");
     private static final int LOOK_BACK = 80;
 
+    /** Also a year, with or without its month, and a day in six digits. Many other numbers look like those. */
+    private static final Pattern POSSIBLE = Pattern.compile(
+            IN_TEXT.pattern() + "|" + WITHOUT_CENTURY.pattern() + "|(?<!\\d)(?<!\\d\\.)(?:" + YEAR + MONTH + "?|\\d\\d"
+                    + MONTH + DAY + "|" + DAY + MONTH + "\\d\\d|" + MONTH + DAY + "\\d\\d)(?!\\d)");
+
+    /** As in "cdo seldate,", ".sel(time=" and "the step of". */
+    private static final Pattern AFTER_SELECTING = Pattern.compile(
+            "(?i)(?:\\bsel(?:date|year|ect,date)|(?:\\bsel\\(|-d ?)\\w*time\\w*"
+                    + "|\\b(?:step|slice|day|field|data|analysis|snapshot|observations?) (?:of|for)|\\b(?:observed|valid)(?: on| at| for| in)?)[ ,=:'\"]*$");
+
+    private static final Pattern NAME_OF_A_FILE =
+            Pattern.compile("(?i)(?<![^\\s/=,'\"(])[^\\s/=,'\"(]+\\.(?:nc4?|cdf|gri?b2?|h5|he5|hdf5?|tiff?|zarr)\\b");
+
     private DateShapes() {}
 
     /** Anywhere in the text, but not as in "created on 1 May 2020". */
@@ -74,8 +89,35 @@ final class DateShapes {
                 || STARTS_FILE_NAME.matcher(name).matches();
     }
 
+    /** What may be dates, but is too weak a sign to refuse a file for. */
+    static List<String> possibleIn(String text) {
+        return datesIn(text, POSSIBLE).map(MatchResult::group).toList();
+    }
+
+    static List<String> possibleInFileName(String name) {
+        return possibleIn(FILE_STAMP.matcher(name).replaceAll(""));
+    }
+
+    /** Those in the names of the files that it was made from. A history's other dates say when that was done. */
+    static List<String> possibleInHistory(String history) {
+        return NAME_OF_A_FILE
+                .matcher(history)
+                .results()
+                .flatMap(name -> possibleInFileName(name.group()).stream())
+                .toList();
+    }
+
+    /** Whether a history says that the cells of some date were picked. */
+    static boolean areSelectedIn(String history) {
+        return datesIn(history, POSSIBLE).anyMatch(date -> follows(AFTER_SELECTING, date, history));
+    }
+
     private static boolean areIn(String text, Pattern dates) {
-        return dates.matcher(text).results().anyMatch(date -> !followsMaking(date, text));
+        return datesIn(text, dates).findAny().isPresent();
+    }
+
+    private static Stream<MatchResult> datesIn(String text, Pattern dates) {
+        return dates.matcher(text).results().filter(date -> !follows(AFTER_MAKING, date, text));
     }
 
     static boolean isMonth(String text) {
@@ -91,9 +133,8 @@ final class DateShapes {
         return BigDecimal.valueOf(finite).stripTrailingZeros().toPlainString();
     }
 
-    private static boolean followsMaking(MatchResult date, String text) {
-        return AFTER_MAKING
-                .matcher(text.substring(Math.max(0, date.start() - LOOK_BACK), date.start()))
+    private static boolean follows(Pattern words, MatchResult date, String text) {
+        return words.matcher(text.substring(Math.max(0, date.start() - LOOK_BACK), date.start()))
                 .find();
     }
 }

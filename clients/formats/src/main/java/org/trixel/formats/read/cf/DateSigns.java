@@ -42,14 +42,42 @@ record DateSigns(ArrayDirectory directory, CoordinateFrame frame, ChunkCache cac
                 .findFirst();
     }
 
-    private static boolean mayBeDate(String name, ArrayAttributes attributes) {
+    /** For a coordinate's attributes, whose other dates are those of the grid. */
+    static Optional<String> firstNamedDateIn(ArrayAttributes attributes) {
+        return attributes.readableNames().stream()
+                .filter(name -> TimeWords.areWithin(name) || TimeWords.areOfObserving(name))
+                .filter(name -> mayBeDate(name, attributes) && DateShapes.areIn(attributes.text(name)))
+                .findFirst();
+    }
+
+    /** What may be dates in an attribute that does not refuse the file. */
+    static List<String> possibleDatesIn(String name, ArrayAttributes attributes) {
         String key = TimeWords.joined(name);
         String text = attributes.text(name);
+        if (isHistory(key)) {
+            return DateShapes.possibleInHistory(text);
+        }
+        boolean isMeasure = MEASURES.matcher(key).find() || key.equals("units");
+        return isMeasure || isOfMakingOrCites(name, text) ? List.of() : DateShapes.possibleIn(text);
+    }
+
+    private static boolean isHistory(String key) {
+        return key.matches(".*histor(?!ic).*");
+    }
+
+    private static boolean isOfMakingOrCites(String name, String text) {
+        String key = TimeWords.joined(name);
         boolean isLiterature =
                 key.matches(".*references?") && !TimeWords.areWithin(name) && text.matches("(?s).*[A-Za-z]{4}.*");
         boolean cites = isLiterature || CITES.matcher(key).find();
-        if (TimeWords.areOfMaking(name) || (cites && !TimeWords.areOfObserving(name))) {
-            return false;
+        return TimeWords.areOfMaking(name) || (cites && !TimeWords.areOfObserving(name));
+    }
+
+    private static boolean mayBeDate(String name, ArrayAttributes attributes) {
+        String key = TimeWords.joined(name);
+        String text = attributes.text(name);
+        if (isOfMakingOrCites(name, text)) {
+            return isHistory(key) && DateShapes.areSelectedIn(text);
         }
         if (key.matches(".*title|longname") && DateShapes.areInTitle(text)) {
             return true;

@@ -91,6 +91,8 @@ record FileDate(String fileName, ArrayDirectory directory, Map<String, ArrayAttr
             // Another variable's date is not these variables', but a scalar may be there only to hold attributes.
             if (array.dimensions().isEmpty() || selection.variables().stream().anyMatch(array::isSameAs)) {
                 checkUndated(array.attributes());
+            } else if (array.isAxis() || selection.frame().isPosition(array)) {
+                DateSigns.firstNamedDateIn(array.attributes()).ifPresent(name -> refuse(name, array.attributes()));
             }
         }
         for (FileArray variable : selection.variables()) {
@@ -158,11 +160,13 @@ record FileDate(String fileName, ArrayDirectory directory, Map<String, ArrayAttr
     }
 
     private static void checkUndated(ArrayAttributes attributes) {
-        DateSigns.firstDateIn(attributes).ifPresent(name -> {
-            throw new UnreadableFile(
-                    "it has no time variable, but its attribute %s, '%.60s', may say when it was observed. %s",
-                    name, attributes.text(name), REMEDY);
-        });
+        DateSigns.firstDateIn(attributes).ifPresent(name -> refuse(name, attributes));
+    }
+
+    private static void refuse(String name, ArrayAttributes attributes) {
+        throw new UnreadableFile(
+                "it has no time variable, but its attribute %s, '%.60s', may say when it was observed. %s",
+                name, attributes.text(name), REMEDY);
     }
 
     /** HDF-EOS5 keeps its dates in a variable of text, which is not read. */

@@ -3,6 +3,7 @@ package org.trixel.formats.read.cf;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
+import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.array.UnreadableFile;
@@ -70,15 +72,18 @@ final class ProductAttributes {
         restated = new HashMap<>(given.values());
     }
 
-    static List<FileArray> restate(ArrayFile file, PackingChoice choice) {
-        return file.arrays().stream()
-                .map(array -> array.content() instanceof FileArray.Numbers
-                        ? new ProductAttributes(file, array, choice).restate()
-                        : array)
-                .toList();
+    static List<FileArray> restate(ArrayFile file, PackingChoice choice, ChunkCache cache) throws IOException {
+        var arrays = new ArrayList<FileArray>();
+        for (FileArray array : file.arrays()) {
+            arrays.add(
+                    array.content() instanceof FileArray.Numbers
+                            ? new ProductAttributes(file, array, choice).restate(cache)
+                            : array);
+        }
+        return arrays;
     }
 
-    private FileArray restate() {
+    private FileArray restate(ChunkCache cache) throws IOException {
         try {
             for (String name : namesAmong(CF_NAMES.keySet()).toList()) {
                 restated.putIfAbsent(CF_NAMES.get(letters(name)), given.values().get(name));
@@ -91,7 +96,11 @@ final class ProductAttributes {
             if (given.text("GRIB_stepType").equals("accum")) {
                 restated.put("units", List.of(AccumulatedUnits.of(given.text("units"))));
             }
-            return array.with(new ArrayAttributes(restated));
+            FileArray inCfTerms = array.with(new ArrayAttributes(restated));
+            if (!choice.isUsual() && new RivalPackings(file, array).isFieldOfCounts()) {
+                StatedExtremes.check(inCfTerms, cache);
+            }
+            return inCfTerms;
         } catch (UnreadableFile e) {
             return array.refused(e.getMessage());
         }

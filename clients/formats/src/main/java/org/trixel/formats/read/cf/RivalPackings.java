@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.FileArray;
@@ -92,6 +93,17 @@ final class RivalPackings {
                 && !given.has("flag_masks")
                 && !(given.readableNames().contains("units") && TimeUnits.resembles(given.text("units")));
         isField = !array.isAxis() && !array.dimensions().isEmpty();
+    }
+
+    /** Whether the name says that a number is a packing, or what else it is. */
+    static boolean knows(String name) {
+        String words = String.join(" ", wordsOf(name));
+        return Stream.of(PACKING_NAME, OTHER_SUBJECT, HARMLESS_NAME)
+                .anyMatch(known -> known.matcher(words).find());
+    }
+
+    boolean isFieldOfCounts() {
+        return isField && mayBeCounts;
     }
 
     /** The array's own attributes, and those of the groups around it that may be its packing. The nearest wins. */

@@ -37,6 +37,10 @@ final class RivalTimes {
     private static final Pattern VALID = TimeWords.anyOf("valid[a-z]*|verif[a-z]*|target");
     private static final Pattern LEAD =
             TimeWords.anyOf("lead(time)?|forecast[a-z]*|fcst|fc|fhr|fhour|frtime|horizon|tau|prediction");
+    /** Unlike {@code tau} or {@code fc}, these mean nothing else. */
+    private static final Pattern SURELY_LEAD = TimeWords.anyOf(
+            "^lead$|lead ?times?|fhr|fhour|frtime|(forecast|fcst) ?(hour|time|period|step|horizon|lead)s?");
+
     private static final Pattern TIME_AHEAD = TimeWords.anyOf("lead(time)?|f?hours?|fhr");
     private static final Pattern OFFSET = TimeWords.anyOf("offsets?|delay|delta|elapsed|since|after|dtime|dt");
     private static final Pattern LENGTH = TimeWords.anyOf("length|duration|width|weights?|month");
@@ -204,9 +208,20 @@ final class RivalTimes {
         if (isStart()) {
             return !says(array, START) && !signs.isPerCell(array) && (says(array, LEAD) || signs.mayBeTime(array));
         }
-        boolean isLead = isListed && array.holdsNumbers() && TimeWords.say(array.name(), LEAD);
+        boolean isLead = array.holdsNumbers()
+                && ((isListed && TimeWords.say(array.name(), LEAD))
+                        || (!signs.isPerCell(array) && isSurelyLead(array)));
         return !isValidTime()
                 && (isLead || (TimeWords.areOfObserving(TimeWords.namesOf(array)) && signs.mayBeTime(array)));
+    }
+
+    /** One of 0 changes nothing, whatever its units. */
+    private boolean isSurelyLead(FileArray array) throws IOException {
+        if (!TimeWords.say(array.name(), SURELY_LEAD) && !says(array, SURELY_LEAD)) {
+            return false;
+        }
+        LayerValues leads = PlaneReader.readAll(array, ArrayPlane.oneColumn(array.dimensions()), cache);
+        return IntStream.range(0, leads.length()).anyMatch(index -> Math.abs(leads.value(index)) > 0);
     }
 
     /** Even a time that is declared is in doubt beside a date of observation that it is far from. */

@@ -118,6 +118,10 @@ final class ScalarCoordinates {
                         || scalar.attributes().has("grid_mapping_name"));
     }
 
+    static boolean speaksOfOneFile(String name) {
+        return OF_ONE_FILE.matcher(name).find();
+    }
+
     private static boolean isMember(FileArray scalar) {
         return isNamed(scalar, MEMBER) || scalar.name().equals("number");
     }
