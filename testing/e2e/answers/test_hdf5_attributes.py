@@ -51,3 +51,24 @@ def test_a_changed_byte_among_the_attributes_is_noticed(tmp_path):
         file["x"].setncatts({f"note_{index}": "n" for index in range(9)} | {"scale_factor": 1.23})
     path.write_bytes(path.read_bytes().replace(np.float64(1.23).tobytes(), np.float64(1.24).tobytes()))
     assert "fails its checksum" in trixel("inspect", path).failed()
+
+
+@pytest.mark.parametrize("version", ["earliest", "v110"])
+def test_variables_and_attributes_of_named_types_are_read(mirror, tmp_path, version):
+    """Levels of such a type were once taken for 0, 1..., so that `select` picked the wrong one."""
+    with h5py.File(path := tmp_path / "a.h5", "w", libver=(version, "v110")) as file:
+        file["short"], file["real"] = np.dtype(">i2"), np.dtype("f8")
+        axes = {"k": ([1, 0], "short", "1"), "lat": ([1, 2], "f8", "degrees_north")}
+        axes["lon"] = ([3, 4, 5], "f8", "degrees_east")
+        values = np.arange(12).reshape(2, 2, 3)
+        file.create_dataset("plain", data=values, dtype="i2")
+        file.create_dataset("named", data=values, dtype=file["short"], chunks=(1, 2, 2), compression="gzip")
+        file["named"].attrs.create("scale_factor", 0.5, dtype=file["real"])
+        for name, (along, kind, units) in axes.items():
+            file.create_dataset(name, data=along, dtype=file.get(kind, kind)).attrs["units"] = units
+            file[name].attrs["DimensionNames"] = np.bytes_(name)
+        file["plain"].attrs["DimensionNames"] = file["named"].attrs["DimensionNames"] = np.bytes_("k,lat,lon")
+    mirror.load(version, path)
+    for variable, total in {"plain": 15, "named": 7.5}.items():
+        job = {"from": version, "select": {version: {"k": 1}}, "compute": {"x": f"sum({version}.{variable})"}}
+        assert mirror.check(job)["expected"].values["x"] == total

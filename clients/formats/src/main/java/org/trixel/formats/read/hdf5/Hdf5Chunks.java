@@ -41,11 +41,11 @@ final class Hdf5Chunks implements ArrayChunks {
         if (shape.length != extent.length) {
             throw UnreadableFile.damaged("its chunks have the wrong number of dimensions");
         }
-        chunkBytes = ArrayChunks.bytesOf(shape, dataset.getDataType().getSize());
+        chunkBytes = ArrayChunks.bytesOf(shape, storage.typeOf(dataset).getSize());
         filters = new Hdf5Filters(dataset.getHeader());
         hasPlainEdges =
                 dataset.getHeader().getMessageOfType(DataLayoutMessage.class) instanceof ChunkedDataLayoutMessageV4
-                        && LayoutFlags.hasPlainEdgeChunks(
+                        && HeaderMessages.hasPlainEdgeChunks(
                                 storage.structure(), dataset.getHeader().getAddress());
         chunksByOrigin = Suppliers.memoize(() -> new ChunkIndex(storage.structure(), dataset, chunkBytes).read());
     }

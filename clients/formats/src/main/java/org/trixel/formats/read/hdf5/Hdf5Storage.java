@@ -2,6 +2,7 @@ package org.trixel.formats.read.hdf5;
 
 import com.google.common.collect.Lists;
 import io.jhdf.Constants;
+import io.jhdf.ObjectHeader;
 import io.jhdf.Utils;
 import io.jhdf.api.Dataset;
 import io.jhdf.api.dataset.ContiguousDataset;
@@ -15,6 +16,7 @@ import io.jhdf.object.datatype.FloatingPoint;
 import io.jhdf.object.datatype.OrderedDataType;
 import io.jhdf.object.datatype.StringData;
 import io.jhdf.object.datatype.VariableLength;
+import io.jhdf.object.message.DataTypeMessage;
 import io.jhdf.storage.HdfBackingStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,8 +49,8 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         if (isListOfStrings(dataset)) {
             return new FileArray.Labels(() -> labelsOf(dataset));
         }
-        DataType stored =
-                dataset.getDataType() instanceof EnumDataType labels ? labels.getBaseType() : dataset.getDataType();
+        DataType own = typeOf((DatasetBase) dataset);
+        DataType stored = own instanceof EnumDataType labels ? labels.getBaseType() : own;
         Optional<NumberType> type = NumberType.named(nameOf(stored));
         if (type.isEmpty() || dataset.getSize() == 0 && dataset.isScalar()) {
             return FileArray.Opaque.NOT_NUMBERS;
@@ -60,6 +62,17 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         } catch (UnreadableFile e) {
             return new FileArray.Opaque(e.getMessage());
         }
+    }
+
+    /** jHDF takes a dataset's reference to a named (committed) type for a type, and so finds no numbers in it. */
+    DataType typeOf(DatasetBase dataset) {
+        if (!dataset.getHeader().getMessageOfType(DataTypeMessage.class).isMessageShared()) {
+            return dataset.getDataType();
+        }
+        return ObjectHeader.readObjectHeader(
+                        structure, HeaderMessages.addressOfNamedType(structure, dataset.getAddress()))
+                .getMessageOfType(DataTypeMessage.class)
+                .getDataType();
     }
 
     /** NetCDF-4 keeps a string as one, or as a row of single characters. */

@@ -1,25 +1,40 @@
 package org.trixel.formats.read.hdf5;
 
 import io.jhdf.Utils;
+import io.jhdf.object.message.SharedMessage;
 import io.jhdf.storage.HdfBackingStorage;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /**
- * Finds the flags of a chunked dataset's layout message, of version 4, which jHDF reads and does not keep. It walks the
+ * Finds what jHDF does not keep of the messages in a dataset's header. It walks the
  * blocks of the object header (section IV.A.1 of the HDF5 format), which jHDF has verified by then.
  */
-final class LayoutFlags {
+final class HeaderMessages {
+    private static final int TYPE_MESSAGE = 3;
     private static final int LAYOUT_MESSAGE = 8;
     private static final int CONTINUATION_MESSAGE = 16;
     private static final int PLAIN_EDGE_CHUNKS = 1;
 
-    private LayoutFlags() {}
+    private HeaderMessages() {}
 
     /** Whether the chunks that overhang the dataset's edge skip every filter, without their masks saying so. */
     static boolean hasPlainEdgeChunks(HdfBackingStorage structure, long headerAddress) {
+        // The flags of a layout message of version 4.
+        return (find(LAYOUT_MESSAGE, structure, headerAddress).get(2) & PLAIN_EDGE_CHUNKS) != 0;
+    }
+
+    /** Of the header of the named type that a dataset refers to, in place of describing its own. */
+    static long addressOfNamedType(HdfBackingStorage structure, long headerAddress) {
+        return new SharedMessage(find(TYPE_MESSAGE, structure, headerAddress), structure.getSuperblock())
+                .getObjectHeaderAddress();
+    }
+
+    /** From the start of its body. */
+    private static ByteBuffer find(int wanted, HdfBackingStorage structure, long headerAddress) {
         ByteBuffer start = structure.readBufferFromAddress(headerAddress, 40);
         boolean isOld = start.get(0) == 1;
         int flags = start.get(5);
@@ -36,8 +51,8 @@ final class LayoutFlags {
             ByteBuffer block = blocks.remove();
             for (int at = 0; at + prefix < block.limit(); ) {
                 int type = isOld ? block.getShort(at) : block.get(at);
-                if (type == LAYOUT_MESSAGE) {
-                    return (block.get(at + prefix + 2) & PLAIN_EDGE_CHUNKS) != 0;
+                if (type == wanted) {
+                    return block.position(at + prefix).slice().order(ByteOrder.LITTLE_ENDIAN);
                 }
                 if (type == CONTINUATION_MESSAGE) {
                     block.position(at + prefix);
@@ -48,6 +63,6 @@ final class LayoutFlags {
                 at += prefix + Short.toUnsignedInt(block.getShort(at + (isOld ? 2 : 1)));
             }
         }
-        throw UnreadableFile.damaged("a dataset has no layout");
+        throw UnreadableFile.damaged("a dataset has no type or no layout");
     }
 }
