@@ -12,9 +12,14 @@ or if the chunk is there under the other separator. A chunk that was gone before
 Nor can one that is removed within the lag of a file server's clock.
 
 An independent tester of that fix found that chunks which were present went unchecked. A rolling store that was swapped for its next edition meanwhile was stored half from each, under the old times:
-54 of 60 days held another day's values. So the folder is now checked for every chunk, and so is the chunk's own time. A copy into the same folder that keeps the files' old times is still not noticed.
+54 of 60 days held another day's values. So the folder is now checked for every chunk, and so is the chunk's own time.
+That time is the file system's own (`ctime`), so a copy that brings old times with it is noticed, and one that brings times in the future is not refused.
 
-**Test.** `ChunkFilesTest`.
+Another tester showed the same for the other formats: a `latest.nc` that was written again in place had 70 of 100 days stored under the wrong times. `FileEdition` now compares a file's size and time after every read.
+A file that is replaced by a rename is still read whole, as it was.
 
-**Cost.** A few `stat` calls for each chunk, which were not timed. A store that is being written to may be refused.
-So may a sound one that has just been written by a clock that is ahead, if a chunk's time passes during the ingest. An independent tester showed that. It is taken once those times have passed.
+**Tests.** `ChunkFilesTest`; `FileReadersTest.aFileThatIsWrittenAgainWhileItIsReadIsRefused`.
+
+**Cost.** A few `stat` calls for each chunk, which were not timed. A store or file that is being written to is refused, and so is a store whose files get other owners, modes or links meanwhile.
+So may a sound one that has just been written to a file server whose clock is ahead, if a chunk's time passes during the ingest. It is taken once those times have passed.
+To tell that from a change would take the times of all chunks of all arrays when the store is opened, which can be millions, to save a retry.

@@ -25,7 +25,8 @@ public final class FileReaders {
             "swath",
             "leap-seconds",
             "packing",
-            "ignore-levels");
+            "ignore-levels",
+            "variables");
 
     /** For each open file. It fills only where chunks are read in parts. */
     private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 5;

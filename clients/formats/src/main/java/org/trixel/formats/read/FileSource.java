@@ -20,18 +20,20 @@ import org.trixel.model.dataset.Schema;
  * The {@link CellSource} that {@link FileReaders} returns. It joins a file's raw arrays with their interpretation as
  * cells ({@link CfFile}), and runs every read through the {@link ReadErrorTranslator}. Not thread-safe.
  */
-record FileSource(ReadErrorTranslator errors, ArrayFile arrays, CfFile cells) implements CellSource {
+record FileSource(ReadErrorTranslator errors, FileEdition edition, ArrayFile arrays, CfFile cells)
+        implements CellSource {
 
     static FileSource open(Path path, ReadOptions options, List<String> variables, long cacheBytes) {
         var errors = new ReadErrorTranslator(path);
         return errors.run(() -> {
+            FileEdition edition = FileEdition.of(path);
             ArrayFile arrays = FormatDetector.open(path, options);
             try {
                 var cache = new ChunkCache(cacheBytes);
-                return new FileSource(
-                        errors,
-                        arrays,
-                        new CfFile(arrays, baseName(path), options.hints(), options.packing(), variables, cache));
+                var cells = new CfFile(
+                        arrays, baseName(path), options.hints(), options.packing(), options.pathsOf(variables), cache);
+                edition.checkStillThere();
+                return new FileSource(errors, edition, arrays, cells);
             } catch (Throwable e) {
                 arrays.close();
                 throw e;
@@ -73,7 +75,7 @@ record FileSource(ReadErrorTranslator errors, ArrayFile arrays, CfFile cells) im
     public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
         Objects.checkIndex(unit, units().size());
         Objects.checkFromIndexSize(firstRow, rowCount, rows());
-        return errors.run(() -> cells.read(unit, layer, firstRow, rowCount));
+        return readUnchanged(() -> cells.read(unit, layer, firstRow, rowCount));
     }
 
     @Override
@@ -90,7 +92,7 @@ record FileSource(ReadErrorTranslator errors, ArrayFile arrays, CfFile cells) im
     public CellPositions positions(int firstRow, int rowCount) {
         checkState(!(schema().geometry() instanceof RectilinearGrid), "A rectilinear grid's positions are its axes");
         Objects.checkFromIndexSize(firstRow, rowCount, rows());
-        return errors.run(() -> cells.positions(firstRow, rowCount));
+        return readUnchanged(() -> cells.positions(firstRow, rowCount));
     }
 
     @Override
@@ -98,6 +100,14 @@ record FileSource(ReadErrorTranslator errors, ArrayFile arrays, CfFile cells) im
         errors.run(() -> {
             arrays.close();
             return this;
+        });
+    }
+
+    private <T> T readUnchanged(ReadErrorTranslator.Reading<T> reading) {
+        return errors.run(() -> {
+            T read = reading.run();
+            edition.checkNotRewritten();
+            return read;
         });
     }
 

@@ -14,8 +14,10 @@ import org.trixel.model.time.Durations;
 /**
  * The user's options for reading a file, parsed and validated from the strings that {@link FileReaders} is given. They
  * are hints about coordinates, the choice of a packing and, for GRIB, the length of accumulation to read.
+ *
+ * @param paths of those variables that the user named with their groups, which a schema does not keep
  */
-record ReadOptions(CoordinateHints hints, PackingChoice packing, Optional<Duration> accumulation) {
+record ReadOptions(CoordinateHints hints, PackingChoice packing, Optional<Duration> accumulation, List<String> paths) {
 
     static ReadOptions of(Map<String, String> options) {
         for (String key : options.keySet()) {
@@ -52,7 +54,19 @@ record ReadOptions(CoordinateHints hints, PackingChoice packing, Optional<Durati
                         choice(options, "leap-seconds", "counted", "ignored"),
                         choice(options, "ignore-levels", "true", "false").orElse(false)),
                 option.apply("packing").map(PackingChoice::parse).orElse(PackingChoice.NONE),
-                option.apply("accumulation").map(Durations::parse));
+                option.apply("accumulation").map(Durations::parse),
+                option.apply("variables")
+                        .map(paths -> List.of(paths.split(",")))
+                        .orElse(List.of()));
+    }
+
+    List<String> pathsOf(List<String> variables) {
+        return variables.stream()
+                .map(name -> paths.stream()
+                        .filter(path -> path.endsWith("/" + name))
+                        .findFirst()
+                        .orElse(name))
+                .toList();
     }
 
     private static Optional<Boolean> choice(Map<String, String> options, String key, String yes, String no) {

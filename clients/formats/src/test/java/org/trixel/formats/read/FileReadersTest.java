@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
@@ -33,6 +39,27 @@ class FileReadersTest {
                 FileReaders.open(Fixtures.FILES.resolve("missing.nc"), Map.of("timeless", "true"), List.of("land"))) {
             assertThat(source.schema().isTimeless()).isTrue();
             assertThat(source.units()).containsExactly(IngestUnit.Step.TIMELESS);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"scipy.nc", "missing.nc", "gaussian.grib2"})
+    void aFileThatIsWrittenAgainWhileItIsReadIsRefused(String name, @TempDir Path folder) throws IOException {
+        Path file = Files.copy(Fixtures.FILES.resolve(name), folder.resolve(name));
+        Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH));
+        try (CellSource source = FileReaders.open(file, Map.of(), List.of())) {
+            source.read(0, 0, 0, 1);
+            Files.write(file, Files.readAllBytes(file));
+            assertThatThrownBy(() -> source.read(0, 0, 0, 1)).hasMessageContaining("changed while it was read");
+        }
+    }
+
+    @Test
+    void aFileThatIsReplacedByARenameIsReadAsItWas(@TempDir Path folder) throws IOException {
+        Path file = Files.copy(Fixtures.FILES.resolve("missing.nc"), folder.resolve("latest.nc"));
+        try (CellSource source = FileReaders.open(file, Map.of(), List.of())) {
+            Files.move(Files.writeString(folder.resolve("next.nc"), "other"), file, StandardCopyOption.ATOMIC_MOVE);
+            assertThat(source.read(0, 0, 0, 1).length()).isEqualTo(source.columns());
         }
     }
 

@@ -67,9 +67,14 @@ public final class DatasetCommand {
                 throw new TrixelException(
                         ErrorCode.BAD_ARGUMENT, "--variables must name each variable once, not %s.", variables);
             }
+            Map<String, String> options = reader.toMap();
+            // The schema keeps only the last part of each path.
+            if (variables.stream().anyMatch(variable -> variable.contains("/"))) {
+                options.put("variables", String.join(",", variables));
+            }
             Dataset dataset;
             try (CellSource source = FileReaders.open(like, reader.toMap(), variables)) {
-                dataset = new Dataset(name, source.schema(), halo.orDefault(), reader.toMap());
+                dataset = new Dataset(name, source.schema(), halo.orDefault(), options);
             }
             DatasetView view = request("Creating " + name, (client, _) -> {
                 client.createDataset(dataset, halo.force);

@@ -93,10 +93,17 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
                 reasons.put(array.path(), e.getMessage());
             }
         }
-        if (usable.size() > 1) {
+        // One that cannot be used may still be the one that is meant.
+        List<FileArray> rivals = usable.size() != 1
+                ? usable
+                : directory.named(name).stream()
+                        .filter(array -> liesAlong(finder.frameOf(usable.getFirst()), array, finder))
+                        .toList();
+        if (rivals.size() > 1) {
             throw new UnreadableFile(
-                    "'%s' could be any of %s. Choose their group with the options 'latitude' and 'longitude'",
-                    name, ArrayDirectory.list(usable));
+                    "'%s' could be any of %s. Choose their group with the options 'latitude' and 'longitude', or create the"
+                            + " dataset with one of those paths in --variables",
+                    name, ArrayDirectory.list(rivals));
         }
         if (usable.isEmpty() && reasons.isEmpty()) {
             throw new AbsentVariable(
@@ -106,6 +113,14 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
                             .toList()));
         }
         return usable.stream().findFirst().orElseThrow(() -> new UnreadableFile("%s", summary(reasons)));
+    }
+
+    private static boolean liesAlong(CoordinateFrame frame, FileArray array, CoordinateFinder finder) {
+        try {
+            return finder.frameOf(array).describe().equals(frame.describe());
+        } catch (UnreadableFile _) {
+            return false;
+        }
     }
 
     private static CoordinateFrame usableFrame(FileArray array, ArrayDirectory directory, CoordinateFinder finder) {

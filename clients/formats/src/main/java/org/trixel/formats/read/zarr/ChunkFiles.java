@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -30,16 +31,23 @@ final class ChunkFiles {
     private final Path folder;
     private final String prefix;
     private final String separator;
-    private final FileTime openedAt = FileTime.from(Instant.now());
+    private final InstantSource clock;
+    private final Instant openedAt;
     private final Optional<Object> identity;
 
     ChunkFiles(Path folder, String prefix, String separator) {
+        this(folder, prefix, separator, InstantSource.system());
+    }
+
+    ChunkFiles(Path folder, String prefix, String separator, InstantSource clock) {
         if (!separator.equals(".") && !separator.equals("/")) {
             throw UnreadableFile.damaged("chunk names are separated by '%s'".formatted(separator));
         }
         this.folder = folder;
         this.prefix = prefix;
         this.separator = separator;
+        this.clock = clock;
+        openedAt = clock.instant();
         identity = identityOf(folder);
     }
 
@@ -96,9 +104,12 @@ final class ChunkFiles {
     }
 
     private void checkUnchanged(Path path) throws IOException {
-        FileTime changedAt = Files.getLastModifiedTime(path);
-        // A time in the future came with a copy, or from another machine's clock.
-        if (changedAt.compareTo(openedAt) > 0 && !changedAt.toInstant().isAfter(Instant.now())) {
+        // A copy may bring any time of modification with it, but only the file system sets that of the last change.
+        boolean isUnix = path.getFileSystem().supportedFileAttributeViews().contains("unix");
+        Instant changedAt =
+                ((FileTime) Files.getAttribute(path, isUnix ? "unix:ctime" : "lastModifiedTime")).toInstant();
+        // A time in the future is from a file server's clock.
+        if (changedAt.isAfter(openedAt) && !changedAt.isAfter(clock.instant())) {
             throw changed();
         }
     }

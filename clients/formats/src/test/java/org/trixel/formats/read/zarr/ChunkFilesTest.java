@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +82,21 @@ class ChunkFilesTest {
             files = new ChunkFiles(array, "", "/");
         } while (!Instant.now().isBefore(soon));
         Thread.sleep(Duration.between(Instant.now(), soon).plusMillis(100));
+        requireNonNull(files.open(WRITTEN)).close();
+    }
+
+    @Test
+    void aChunkThatWasCopiedOverWithItsOldTimeIsRefused() throws Exception {
+        Thread.sleep(Duration.ofMillis(1100));
+        Files.setLastModifiedTime(Files.write(array.resolve("0/0"), new byte[2]), FileTime.from(Instant.EPOCH));
+        assertRefused("moved or changed");
+    }
+
+    @Test
+    void aChunkOnAFileServerWhoseClockIsAheadIsRead() {
+        var now = new AtomicReference<>(Instant.now().minus(Duration.ofDays(1)));
+        files = new ChunkFiles(array, "", "/", now::get);
+        now.set(Instant.now().plus(Duration.ofDays(1)));
         Throwable refusal =
                 catchThrowable(() -> requireNonNull(files.open(WRITTEN)).close());
         KnownBug.breaks("The cost of B46's fix", "a store that nobody changes is read", refusal == null);

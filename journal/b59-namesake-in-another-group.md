@@ -1,0 +1,13 @@
+# B59: a variable of the same name in another group was stored in its place
+
+**How it showed.** A dataset of `--variables retrieved/temp` stored `apriori/temp` from a file that lacked the first, or in which it could not be used. A sound file with both was refused.
+
+**Found by** an independent tester of the clients.
+
+**Cause.** The schema keeps only the last part of a path, and an ingest took whichever variable of that name was usable.
+
+**Fix.** `dataset create` keeps the paths among the reader's options. A bare name is refused if two variables of that name lie along the same coordinates, even if one cannot be used.
+
+**Test.** `test_a_namesake_in_another_group_is_not_taken_for_the_variable`, in `answers/test_odd_files.py`.
+
+**Cost.** A dataset that was created with a path refuses files that keep the variable in another group. One that was created with a bare name still takes it from any group, since products rename theirs.
