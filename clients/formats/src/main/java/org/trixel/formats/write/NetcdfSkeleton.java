@@ -58,7 +58,7 @@ final class NetcdfSkeleton {
                     define(dimension.name(), typeOf(dimension), List.of(dimensions.getLast()), dimension.attributes()));
         }
         Optional<Array> names = table.regionNames().map(NetcdfSkeleton::characters);
-        Optional<Variable> namesVariable = names.map(array -> defineNames(dimensions.getLast(), array));
+        Optional<Variable> namesVariable = names.map(array -> defineNames(table, dimensions.getLast(), array));
         for (ResultLayout.Entry entry : table.entries()) {
             Map<String, Object> attributes = ResultTable.attributes(entry);
             attributes.put("_FillValue", Double.NaN);
@@ -81,9 +81,13 @@ final class NetcdfSkeleton {
         }
     }
 
-    private Variable defineNames(ucar.nc2.Dimension regions, Array characters) {
-        ucar.nc2.Dimension length =
-                file.addDimension(null, "region_name_length", characters.getShape()[1]);
+    private Variable defineNames(ResultTable table, ucar.nc2.Dimension regions, Array characters) {
+        // Readers would take an entry of the same name for this dimension's coordinate.
+        String name = "region_name_length";
+        while (table.hasEntry(name)) {
+            name += "_";
+        }
+        ucar.nc2.Dimension length = file.addDimension(null, name, characters.getShape()[1]);
         return define(
                 ResultDimension.REGION_NAME, DataType.CHAR, List.of(regions, length), Map.of("_Encoding", "utf-8"));
     }

@@ -22,6 +22,10 @@ record ResultTable(ResultLayout layout, List<ResultDimension> dimensions) {
         return layout.entries();
     }
 
+    boolean hasEntry(String name) {
+        return entries().stream().anyMatch(entry -> entry.name().equals(name));
+    }
+
     int[] shape() {
         return dimensions.stream().mapToInt(ResultDimension::length).toArray();
     }
@@ -52,7 +56,7 @@ record ResultTable(ResultLayout layout, List<ResultDimension> dimensions) {
 
     /** The names of the regions, if they have any and no entry is called {@link ResultDimension#REGION_NAME}. */
     Optional<List<String>> regionNames() {
-        if (entries().stream().anyMatch(entry -> entry.name().equals(ResultDimension.REGION_NAME))) {
+        if (hasEntry(ResultDimension.REGION_NAME)) {
             return Optional.empty();
         }
         return layout.axes().stream()

@@ -224,6 +224,25 @@ class ResultFileTest {
     }
 
     @Test
+    void noEntryIsTakenForTheCoordinateOfTheCharactersOfNames() throws Exception {
+        List<ResultLayout.Entry> entries = Stream.of("region_name_length", "region_name_length_")
+                .map(name -> new ResultLayout.Entry(name, "count(x.y)", "", true, 0))
+                .toList();
+        Path path = folder.resolve("out.nc");
+        try (ResultFile file = ResultFile.create(path)) {
+            file.begin(new ResultLayout(List.of(new ResultAxis.Regions(List.of("ab", "c"))), entries, "", 1));
+            file.accept(new ResultBlock.Dense(0, new double[][] {{1, 2}, {3, 4}}));
+            file.finish();
+        }
+        assertThat(read(path, "region_name_length")).containsExactly(1, 2);
+        NetcdfFile file = NetcdfFile.open(path.toString());
+        List<String> dimensions =
+                file.getDimensions().stream().map(each -> each.getShortName()).toList();
+        file.close();
+        assertThat(dimensions).hasSize(2).doesNotContain("region_name_length", "region_name_length_");
+    }
+
+    @Test
     void csvSpellsOutTimesAndRegions() throws Exception {
         Path path = write(
                 "out.csv",
