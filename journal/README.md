@@ -198,6 +198,10 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b66-small-ingests-queued](b66-small-ingests-queued.md) | Small ingests of several files ran one at a time. |
 | [b67-writes-waited-for-lost-nodes](b67-writes-waited-for-lost-nodes.md) | After a recovery, every write waited for the lost nodes. |
 | [b68-resent-blocks-passed-the-limit](b68-resent-blocks-passed-the-limit.md) | Blocks that a merger sent again counted twice against the limit on a result. |
+| [b59-namesake-in-another-group](b59-namesake-in-another-group.md) | A variable of the same name in another group was stored in its place. |
+| [b60-grib-fields-of-one-name](b60-grib-fields-of-one-name.md) | GRIB2 fields of another statistic or level had the same name. |
+| [b61-odd-calendars-and-positions](b61-odd-calendars-and-positions.md) | Odd calendars, epochs and positions were misread. |
+| [b62-entry-named-as-a-dimension](b62-entry-named-as-a-dimension.md) | An entry called `region_name_length` broke the names of regions. |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
 | [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |
 | [s7-appender-ended](s7-appender-ended.md) | S7: a log appender ended, and its leader then ignored that voter's term. |

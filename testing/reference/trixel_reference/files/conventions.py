@@ -42,7 +42,12 @@ def integrated(units):
 def _with_calendar(variable, global_attributes):
     if "calendar" in variable.attributes or " since " not in variable.text("units").lower():
         return variable
-    name = variable.attributes.get("calendar_type", global_attributes.get("calendar", ""))
+    own, of_file = (
+        [value for wanted in ("calendar", "calendartype") for key, value in each.items() if _letters(key) == wanted]
+        for each in (variable.attributes, global_attributes)
+    )
+    require(own or "month_lengths" not in variable.attributes, "its calendar has no name")
+    name = [*own, *of_file, ""][0]
     name = (name.decode() if isinstance(name, bytes) else str(name)).lower().replace("thirty_day_months", "360_day")
     is_default = name in ("", "standard", "gregorian")
     return variable if is_default else replace(variable, attributes=variable.attributes | {"calendar": name})

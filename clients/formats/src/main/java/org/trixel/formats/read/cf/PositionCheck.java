@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
@@ -18,6 +19,11 @@ final class PositionCheck {
             "(?i)(^|[^a-z])((sub)?sat(ellite)?|spacecraft|sc|platform|sub_?point|ssp|nadir)([^a-z]|$|lat|lon)");
     private static final Pattern TIME_OR_LEVEL = Pattern.compile("(?i)time|lev|layer|depth|height|altitude|pressure");
     private static final Pattern LENGTH = Pattern.compile("(?i)k?m|(kilo)?met(er|re)s?");
+    private static final Pattern PART_OF_A_DEGREE = Pattern.compile(
+            "(?i)(arc|angular)[_ -]?(min|sec).*|(milli|micro|centi)deg.*|(?!1 )[\\d.][-+\\d.e]* *deg.*");
+    private static final Pattern BACKWARDS_IN_TITLE =
+            Pattern.compile("(?is)(?!.*(negative|minus|east|north|-)).*(deg(rees?)?[_ ]|positive )(west|south).*");
+    private static final Pattern NOMINAL = TimeWords.anyOf("nominal");
     private static final String GIVE_POSITIONS =
             "Add arrays of each cell's latitude and longitude, from pyproj or, for a radar, from Py-ART or xradar";
 
@@ -36,6 +42,7 @@ final class PositionCheck {
     void checkPossible(FileArray variable, CoordinateFrame spatial) {
         checkDegrees(CoordinateRole.LATITUDE, spatial.latitude());
         checkDegrees(CoordinateRole.LONGITUDE, spatial.longitude());
+        checkGreenwich(variable);
         Optional<ArrayDimension> across = horizontalDimension(variable, spatial);
         if (across.isPresent()) {
             throw new UnreadableFile(
@@ -47,6 +54,12 @@ final class PositionCheck {
     /** For positions that the user did not name. */
     void checkLikely(FileArray variable, CoordinateFrame spatial) {
         FileArray latitude = spatial.latitude();
+        if (TimeWords.say(TimeWords.namesOf(latitude), NOMINAL) && listsAbsentLatitude(variable)) {
+            throw new UnreadableFile(
+                    "%s is only nominal, and the file lacks the positions that it lists. Add those; or if the nominal ones"
+                            + " will do, name them with the options 'latitude' and 'longitude'",
+                    latitude.path());
+        }
         if (hasRotatedPole && spatial.hasAxes()) {
             throw new UnreadableFile(
                     "the file has a rotated pole, so %s and %s may be rotated. If they are, give them the standard names"
@@ -60,6 +73,26 @@ final class PositionCheck {
                             + " with the option 'latitude'",
                     latitude.path(), GIVE_POSITIONS);
         }
+    }
+
+    private boolean listsAbsentLatitude(FileArray variable) {
+        return Stream.of(variable.attributes().text("coordinates").split("[\\s,]+"))
+                .anyMatch(name -> name.matches("(?i).*lat.*")
+                        && directory.seenFrom(variable, name).isEmpty());
+    }
+
+    private void checkGreenwich(FileArray variable) {
+        directory
+                .seenFrom(variable, variable.attributes().text("grid_mapping").split(":", -1)[0])
+                .map(FileArray::attributes)
+                .filter(mapping -> mapping.text("grid_mapping_name").equals("latitude_longitude"))
+                .flatMap(mapping -> mapping.number("longitude_of_prime_meridian", 0))
+                .filter(meridian -> meridian.doubleValue() != 0)
+                .ifPresent(meridian -> {
+                    throw new UnreadableFile(
+                            "its longitudes count from %s degrees east. Add that to them, and remove longitude_of_prime_meridian",
+                            meridian);
+                });
     }
 
     private boolean isPlatformOfAny(CoordinateFrame spatial) {
@@ -123,10 +156,19 @@ final class PositionCheck {
         if (units.toLowerCase(Locale.ROOT).startsWith("rad")) {
             throw new UnreadableFile("its %s, %s, is in radians. Convert that to degrees", role, position.path());
         }
-        if (units.matches("(?i)degrees?[_ ]?(w|west|south|[_ ]s)")) {
+        if (PART_OF_A_DEGREE.matcher(units).matches()) {
+            throw new UnreadableFile("its %s, %s, is in %s. Convert that to degrees", role, position.path(), units);
+        }
+        // The usual units settle it, whatever a title says.
+        boolean isTitledSo = !units.matches("(?i).*(east|north|_[en])")
+                && (position.attributes().text("positive").matches("(?i)west|south")
+                        || BACKWARDS_IN_TITLE
+                                .matcher(position.attributes().text("long_name"))
+                                .matches());
+        if (units.matches("(?i)deg(rees?)?[_ ]?(w|west|south|[_ ]s|(?-i:(?<=[a-z])S))") || isTitledSo) {
             throw new UnreadableFile(
-                    "its %s, %s, is in %s. Change its sign, and make its units degrees_east or degrees_north",
-                    role, position.path(), units);
+                    "its %s, %s, counts westward or southward. Change its sign, and make its units degrees_east or degrees_north",
+                    role, position.path());
         }
     }
 }

@@ -210,11 +210,22 @@ final class ProductAttributes {
         if (given.has("calendar") || !TimeUnits.resembles(new ArrayAttributes(restated).text("units"))) {
             return;
         }
-        ArrayAttributes global = file.globalAttributes();
-        String name = given.has("calendar_type") ? given.text("calendar_type") : global.text("calendar");
+        String name =
+                calendarIn(given).or(() -> calendarIn(file.globalAttributes())).orElse("");
+        if (calendarIn(given).isEmpty() && given.has("month_lengths")) {
+            throw new UnreadableFile("its calendar is given only by month_lengths. Name it in the attribute calendar");
+        }
         if (!name.matches("(?i)|standard|gregorian")) {
             restated.put("calendar", List.of(name.equalsIgnoreCase("thirty_day_months") ? "360_day" : name));
         }
+    }
+
+    private static Optional<String> calendarIn(ArrayAttributes attributes) {
+        return Stream.of("calendar", "calendartype")
+                .flatMap(wanted -> attributes.readableNames().stream()
+                        .filter(name -> letters(name).equals(wanted)))
+                .map(attributes::text)
+                .findFirst();
     }
 
     private boolean isMarked(Set<String> marks) {

@@ -20,8 +20,11 @@ record TimeUnits(double unitMillis, long epoch, FileCalendar calendar, boolean c
     private static final double MAX_OFFSET_MILLIS = 1e16;
 
     private static final Pattern UNITS = Pattern.compile("(?i)(\\w+) +(?:since|after|from|ref|@) +([-+]?\\d.*)");
-    private static final Pattern DATE =
-            Pattern.compile("([-+]?\\d{1,5})(?:-(\\d{1,2})(?:-(\\d{1,2}))?)?((?:[Tt Zz]|[-+]\\d).*)?");
+
+    /** After a date without its day only zeros may follow, or "2019 07 02" would be a year, an hour and a zone. */
+    private static final Pattern DATE = Pattern.compile("(?=[-+]?\\d+-\\d+-\\d|[-+]?\\d+(?:-\\d\\d?)?[^1-9]*$)"
+            + "([-+]?\\d{1,5})(?:-(\\d{1,2})(?:-(\\d{1,2}))?)?((?:[Tt Zz]|[-+]\\d).*)?");
+
     private static final Pattern PACKED_DATE = Pattern.compile("(\\d{4})(\\d\\d)(\\d\\d)([Tt Zz].*)?");
     private static final Pattern CLOCK = Pattern.compile("(?i)"
             + "(?:(?:T| +)(?<hour>\\d{1,2})(?::?(?<minute>\\d{1,2})(?::?(?<second>\\d{1,2}(?:\\.\\d*)?))?)?)?"

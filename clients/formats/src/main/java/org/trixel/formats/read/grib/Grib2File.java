@@ -84,6 +84,9 @@ public final class Grib2File {
                 throw new UnreadableFile("its fields have different grids. Separate them with `grib_copy`");
             }
         }
+        if (fields.stream().map(GribField::otherSurface).distinct().count() > 1) {
+            throw new UnreadableFile("its layers end at different kinds of surface. Separate them with `grib_copy`");
+        }
         if (fields.stream().map(GribField::level).distinct().count()
                 < fields.stream()
                         .map(field -> List.of(field.level(), field.secondLevel()))
@@ -139,6 +142,7 @@ public final class Grib2File {
         }
         var scalars = new ArrayList<String>();
         first.definingCentre().ifPresent(centre -> scalars.add(coordinates.scalar("centre", centre)));
+        first.otherSurface().ifPresent(kind -> scalars.add(coordinates.scalar("second_surface", kind)));
         if (first.member().isPresent()
                 && fields.stream().map(GribField::member).distinct().count() == 1) {
             scalars.add(coordinates.scalar("realization", first.member().get()));

@@ -8,6 +8,8 @@ import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
@@ -52,6 +54,7 @@ record GribField(
         int statistic = product().getStatisticalProcessType();
         return parameter
                 + (statistic < 0 || statistic == ACCUMULATION ? "" : "_" + statisticName(statistic))
+                + innerStatistics().map(inner -> "_of_" + statisticName(inner)).collect(Collectors.joining())
                 + (ERROR_PROCESSES.contains(product().getGenProcessType()) ? "_error" : "")
                 + (product().getLevelType1() == SURFACE ? "" : "_" + levelName());
     }
@@ -59,7 +62,19 @@ record GribField(
     String units() {
         // The library puts dots where WMO has spaces.
         String units = entry().map(WmoCodeTable.TableEntry::getUnit).orElse("").replaceAll("\\.(?=[A-Za-z])", " ");
-        return product().getStatisticalProcessType() == ACCUMULATION ? AccumulatedUnits.of(units) : units;
+        return product().getStatisticalProcessType() == ACCUMULATION
+                        || innerStatistics().anyMatch(inner -> inner == ACCUMULATION)
+                ? AccumulatedUnits.of(units)
+                : units;
+    }
+
+    /** Such as the daily maximum within a monthly mean. A mean of means is a mean. */
+    private Stream<Integer> innerStatistics() {
+        return product() instanceof Grib2Pds.PdsInterval interval
+                ? Stream.of(interval.getTimeIntervals())
+                        .map(range -> range.statProcessType)
+                        .dropWhile(statistic -> statistic == product().getStatisticalProcessType())
+                : Stream.empty();
     }
 
     /** MRMS writes flags such as -99 and -3 among its values, and only its own table says which they are. */
@@ -98,6 +113,12 @@ record GribField(
 
     Optional<Double> secondLevel() {
         return product().getLevelType2() == NONE ? Optional.empty() : surfaceAt(29);
+    }
+
+    /** The kind of a layer's second surface, if it is not that of the first. The name does not tell it. */
+    Optional<Integer> otherSurface() {
+        return Optional.of(product().getLevelType2())
+                .filter(kind -> kind != NONE && kind != product().getLevelType1());
     }
 
     /** Empty outside an ensemble. Where members are numbered in pairs, the negatively perturbed one is negative. */
@@ -142,10 +163,14 @@ record GribField(
 
     private Optional<Double> surfaceAt(int offset) {
         int scale = raw().get(offset);
-        if (scale == -1 || raw().getInt(offset + 1) == -1) {
+        int digits = GribGrid.signed(raw().getInt(offset + 1));
+        if (raw().getInt(offset + 1) == -1 || (scale == -1 && digits == 0)) {
             return Optional.empty();
         }
-        int digits = GribGrid.signed(raw().getInt(offset + 1));
+        if (scale == -1) {
+            // As ecCodes reads a value whose scale is missing.
+            return Optional.of((double) digits);
+        }
         return Optional.of(
                 BigDecimal.valueOf(digits, scale < 0 ? -(scale & 0x7f) : scale).doubleValue());
     }

@@ -119,6 +119,10 @@ public final class GridMapping {
         if (!name.endsWith("stereographic") && attributes.has(SCALE) && required(SCALE) != 1) {
             throw unsupported("has a " + SCALE);
         }
+        // The library takes such a parallel for one that is not given.
+        if (name.equals("lambert_conformal_conic") && !isSphere() && (parallel(0) == 0 || parallel(1) == 0)) {
+            throw unsupported("has the equator as a standard parallel");
+        }
         return switch (name) {
             case "lambert_conformal_conic" ->
                 isSphere()

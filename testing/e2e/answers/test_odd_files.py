@@ -1,0 +1,120 @@
+"""Uncommon files that were once misread in silence: namesakes in groups, odd GRIB2 fields, calendars and positions."""
+
+import eccodes
+import netCDF4
+import numpy as np
+import pytest
+
+from harness import grib
+from harness.cluster import trixel
+from harness.files import write_grid
+from harness.mirror import each_of
+from trixel_reference.files.formats import LIBRARY_LOCK
+
+
+@pytest.fixture(scope="module")
+def cluster_options():
+    return {"sites": 1, "nodes_per_site": 1}
+
+
+def grid(path, step=0, **changes):
+    """Each of the changes sets attributes of a variable, which is added if need be. None removes one."""
+    write_grid(path, [1, 2], [3, 4, 5], [step], {"v": np.ones((1, 2, 3))})
+    with LIBRARY_LOCK, netCDF4.Dataset(path, "a") as file:
+        for name, attributes in changes.items():
+            variable = file[name] if name in file.variables else file.createVariable(name, "i4")
+            for key, value in attributes.items():
+                variable.delncattr(key) if value is None else variable.setncattr(key, value)
+    return path
+
+
+def test_a_namesake_in_another_group_is_not_taken_for_the_variable(mirror, tmp_path):
+    def file(hour, **groups):
+        with LIBRARY_LOCK, netCDF4.Dataset(path := grid(tmp_path / f"{hour}.nc", hour), "a") as opened:
+            for group, (value, attributes) in groups.items():
+                opened.createVariable(f"{group}/temp", "f4", ("time", "lat", "lon"))[:] = value
+                opened[f"{group}/temp"].setncatts(attributes)
+        return path
+
+    first, guess = file(0, retrieved=(280, {})), (250, {})
+    mirror.load("by_path", first, file(1, retrieved=(280, {}), apriori=guess), variables=["retrieved/temp"])
+    job = {"from": "by_path", "time": ["2016-01-01", "2016-01-02"], "compute": {"t": "min(by_path.temp)"}}
+    assert mirror.check(job)["expected"].values["t"] == 280
+    assert "retrieved/temp" in mirror.cluster.call("ingest", "by_path", file(2, apriori=guess)).failed()
+
+    mirror.create("by_name", first, variables=["temp"])
+    doubtful = file(3, retrieved=(560, {"Slope": 0.5}), apriori=guess)
+    assert "could be any of" in mirror.cluster.call("ingest", "by_name", doubtful).failed()
+
+
+def test_a_grib_field_of_another_statistic_or_level_is_refused(mirror, tmp_path):
+    def monthly_mean_of_daily(statistic):
+        ranges = {"typeOfStatisticalProcessing": [0, statistic], "indicatorOfUnitForTimeRange": [1, 1]}
+        ranges |= {"lengthOfTimeRange": [744, 24], "indicatorOfUnitForTimeIncrement": [1, 1], "timeIncrement": [24, 1]}
+        return {"productDefinitionTemplateNumber": 8, "stepRange": "0-744", "numberOfTimeRange": 2} | ranges
+
+    def unscaled(pascals):
+        level = {"scaleFactorOfFirstFixedSurface": None, "scaledValueOfFirstFixedSurface": pascals}
+        return {"typeOfFirstFixedSurface": 100} | level
+
+    def up_to(surface):
+        return {"typeOfFirstFixedSurface": 1, "typeOfSecondFixedSurface": surface}
+
+    cases = {
+        "statistic": (monthly_mean_of_daily, (2, 3), "temperature_average_of_maximum"),
+        "level": (unscaled, (85000, 50000), "temperature_isobaric_85000"),
+        "layer": (up_to, (4, 7), "second_surface = 7"),
+    }
+
+    def file(name, number):
+        with LIBRARY_LOCK:
+            handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
+            for key, value in cases[name][0](number).items():
+                if value is None:
+                    eccodes.codes_set_missing(handle, key)
+                else:
+                    (eccodes.codes_set_array if isinstance(value, list) else eccodes.codes_set)(handle, key, value)
+            return grib.write(tmp_path / f"{name}{number}.grib2", eccodes.codes_get_message(handle))
+
+    def check(name):
+        own, other = (file(name, number) for number in cases[name][1])
+        mirror.cluster.call("dataset", "create", name, like=own).succeeded()
+        assert cases[name][2] in mirror.cluster.call("ingest", name, other).failed()
+
+    each_of(cases, check)
+
+
+def test_a_calendar_is_known_however_it_is_spelt(mirror, tmp_path):
+    time = {"units": "days since 1850-01-01", "calendar": None, "Calendar": "noleap"}
+    mirror.load("spelt", grid(tmp_path / "a.nc", 170 * 365, time=time))
+    job = {"from": "spelt", "time": ["2020-01-01", "2020-01-02"], "compute": {"n": "count(spelt.v)"}}
+    assert mirror.check(job)["cells_scanned"] == 6
+
+
+def test_odd_times_and_positions_are_refused(tmp_path):
+    metres = {"lat": {"units": "m", "standard_name": "projection_y_coordinate"}}
+    metres |= {"lon": {"units": "m", "standard_name": "projection_x_coordinate"}, "v": {"grid_mapping": "crs"}}
+    conic = {"grid_mapping_name": "lambert_conformal_conic", "standard_parallel": [0.0, 30.0]}
+    conic |= {"longitude_of_central_meridian": 0.0, "latitude_of_projection_origin": 23.0}
+    conic |= {"semi_major_axis": 6378137.0, "inverse_flattening": 298.257223563}
+    paris = {"grid_mapping_name": "latitude_longitude", "longitude_of_prime_meridian": 2.337}
+    cases = {
+        "month_lengths": ({"time": {"calendar": None, "month_lengths": np.int32([30] * 12)}}, "month_lengths"),
+        "spaces": ({"time": {"units": "days since 2019 07 02"}}, "not a unit and a date"),
+        "ordinal": ({"time": {"units": "days since 2019-100"}}, "not a unit and a date"),
+        "leap_seconds": ({"time": {"units_metadata": "leap_seconds: utc"}}, "--leap-seconds"),
+        "equator": (metres | {"crs": conic}, "the equator"),
+        "paris": ({"crs": paris, "v": {"grid_mapping": "crs"}}, "longitude_of_prime_meridian"),
+        "west": ({"lon": {"units": "degW"}}, "Change its sign"),
+        "titled": ({"lon": {"units": "degrees", "long_name": "Longitude (degrees west)"}}, "Change its sign"),
+        "hundredths": ({"lat": {"units": "0.01 degrees_north"}}, "Convert that to degrees"),
+        "nominal": ({"lat": {"long_name": "nominal latitude"}, "v": {"coordinates": "geolon geolat"}}, "only nominal"),
+    }
+
+    def check(name):
+        assert cases[name][1] in trixel("inspect", grid(tmp_path / f"{name}.nc", **cases[name][0])).failed()
+
+    each_of(cases, check)
+    sound = {"lon": {"units": "degrees", "long_name": "Longitude (degrees west are negative)"}}
+    sound |= {"lat": {"units": "DEGREES"}, "time": {"units": "days since 2019-07 00:00"}}
+    trixel("inspect", grid(tmp_path / "sound.nc", **sound, v={"coordinates": "geolon geolat"})).succeeded()
