@@ -22,7 +22,7 @@ record TimeUnits(double unitMillis, long epoch, FileCalendar calendar, boolean c
     private static final Pattern UNITS = Pattern.compile("(?i)(\\w+) +(?:since|after|from|ref|@) +([-+]?\\d.*)");
 
     /** After a date without its day only zeros may follow, or "2019 07 02" would be a year, an hour and a zone. */
-    private static final Pattern DATE = Pattern.compile("(?=[-+]?\\d+-\\d+-\\d|[-+]?\\d+(?:-\\d\\d?)?[^1-9]*$)"
+    private static final Pattern DATE = Pattern.compile("(?=[-+]?\\d+-\\d+-\\d|[-+]?\\d++(?:-\\d\\d?(?!\\d))?[^1-9]*$)"
             + "([-+]?\\d{1,5})(?:-(\\d{1,2})(?:-(\\d{1,2}))?)?((?:[Tt Zz]|[-+]\\d).*)?");
 
     private static final Pattern PACKED_DATE = Pattern.compile("(\\d{4})(\\d\\d)(\\d\\d)([Tt Zz].*)?");
