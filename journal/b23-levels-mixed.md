@@ -21,7 +21,8 @@ file of model levels, and are stored as a variable.
 among the scalar coordinates, under names that begin with "unexplained". `SchemaCheck` refuses a file with another value in the same place. [The rules](../docs/datasets.md#unexplained-scalars) serve B20 to B22 too.
 The tests are `test_a_bare_number_that_differs_from_the_first_file_s_is_refused` and `test_tallies_and_what_only_one_file_has_are_not_compared`.
 
-It costs `--ignore-levels` for a series with a bare tally of an unknown name. No format changes, but a node of an earlier build demands that these be equal like any others. Datasets that were created earlier have none, and refuse nothing new.
+A first version refused a sound series for its `sun_distance`, so a name of several words now counts as a description.
+It costs `--ignore-levels` for a series with a bare tally of a short, unknown name. No format changes, but a node of an earlier build demands that these be equal like any others. Datasets that were created earlier have none, and refuse nothing new.
 Of 188 real and test files, 71 were read without options before, and the same 71 are now, with the same variables.
 
 **What is left cannot be fixed by a reader.** Files with the global `niveau` = 1000 and 100 equal a sound series with `lauf` = 1000 and 100, a run's number. Likewise `niveau(time)` equals any index in time, and a scalar

@@ -327,7 +327,7 @@ def test_a_bare_number_that_differs_from_the_first_file_s_is_refused(mirror, tmp
 
 def test_tallies_and_what_only_one_file_has_are_not_compared(mirror, tmp_path):
     def file(hour, only_here):
-        numbers = dict.fromkeys(["nobs", "n_used", "orbit", "qcFlag", "processing_id", only_here], hour + 2)
+        numbers = dict.fromkeys(["nobs", "n_used", "orbit", "qcFlag", "sensor_temperature", only_here], hour + 2)
         numbers |= {"moyenne": 287.4321 + hour, "niveau": np.float32(0.995) if hour else 0.995}
         variables = {name: ((), number, {}) for name, number in numbers.items()} | steps("time", [hour])
         variables |= {"tsi": ((), 1361 + hour, {"units": "W m-2"}), "kp": ((), hour, {"long_name": "planetary K"})}

@@ -31,8 +31,8 @@ _LEVEL_WORDS = (
     "[pmz]?lev(el)?s?|lvl|z|layers?|heights?|altitudes?|depths?|pres(sure)?s?|isobaric|sigma|hybrid|theta|vertical"
     "|isentrop[a-z]*|bands?|channels?|wavelengths?|members?"
 )
-_NO_LEVEL = "processing|product|data|quality|confidence|compression|deflate|min|max|minimum|maximum|mean|range|bits?"
-_NO_LEVEL += "|average|std|deviation|total|distance|radius|sun|solar|satellite|spacecraft|platform"
+NO_LEVEL = "processing|product|data|quality|confidence|compression|deflate|min|max|minimum|maximum|mean|range|bits?"
+NO_LEVEL += "|average|std|deviation|total|distance|radius|sun|solar|satellite|spacecraft|platform"
 _LEVEL_UNITS = "(?i)[hk]?pa|mb|[md]?bars?|millibars?|[kcn]?m|um|(kilo|centi)?met(er|re)s?|ft|feet|[gm]hz"
 _INDEX_UNITS = "(?i)|1|-|none|n/a|(level|layer|index|count|number)s?"
 _MONTH = 365.25 * DAY / 12
@@ -85,7 +85,7 @@ def other_levels(variable, others, further, steps, global_attributes, *, is_swat
         takes_text = name in variable.attributes or re.fullmatch(_LEVEL_WORDS, name.lower())
         if (
             says(name, _LEVEL_WORDS)
-            and not says(name, _NO_LEVEL)
+            and not says(name, NO_LEVEL)
             and re.match("." if takes_text else r"-?\d", text_of(value))
         ):
             found.add((name, _rounded(numbers_of(value)) or text_of(value)))
@@ -104,7 +104,7 @@ def _may_be_level(variable):
 
 
 def _is_measured(variable):
-    return "cell_methods" in variable.attributes or says(variable.name, _NO_LEVEL)
+    return "cell_methods" in variable.attributes or says(variable.name, NO_LEVEL)
 
 
 def _level_values(variable, steps):

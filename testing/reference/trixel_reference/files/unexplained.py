@@ -5,7 +5,7 @@ import re
 import numpy as np
 
 from .packings import is_known_name
-from .series import speaks_of_one_file
+from .series import NO_LEVEL, speaks_of_one_file
 from .signs import ABOUT_TIME, is_of_making, numbers_of, possible_dates, possible_dates_in_file_name, says
 from .values import decode
 
@@ -43,5 +43,6 @@ def unexplained_dates(file_name, owners):
 
 
 def _is_known(name):
-    is_of_one_file = says(name, f"{_TALLIES}|{ABOUT_TIME}") or is_of_making(name) or speaks_of_one_file(name)
-    return name.startswith("_") or is_of_one_file or is_known_name(name)
+    is_of_one_file = says(name, f"{_TALLIES}|{NO_LEVEL}|{ABOUT_TIME}") or is_of_making(name) or speaks_of_one_file(name)
+    is_described = sum(len(word) > 2 for word in re.findall("[A-Z]+(?![a-z])|[A-Z]?[a-z]+", name)) > 1
+    return name.startswith("_") or is_described or is_of_one_file or is_known_name(name)

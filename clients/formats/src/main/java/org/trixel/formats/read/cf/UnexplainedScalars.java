@@ -104,8 +104,14 @@ record UnexplainedScalars(ArrayDirectory directory, CoordinateFrame frame, Chunk
                 && !directory.lists(variable, array);
     }
 
+    /** Coordinates are named tersely. A name of several words, such as {@code sensor_temperature}, is a description. */
     private static boolean isKnown(String name) {
         return name.startsWith("_")
+                || TimeWords.split(name).stream()
+                                .filter(word -> word.length() > 2)
+                                .count()
+                        > 1
+                || TimeWords.say(name, OtherLevels.NO_LEVEL)
                 || TimeWords.say(name, OF_ONE_FILE)
                 || TimeWords.mayBeIn(name)
                 || TimeWords.areOfMaking(name)
