@@ -37,5 +37,14 @@ single cells refuses the job at once, and names `halo: exchange`. A submitted jo
 
 ## The estimate
 
-The estimate takes a partial for twice its result. It leaves out a quantile's passes, and the scans that are repeated when a chunk is halved (`known/test_estimates.py`).
-A worst case would refuse jobs that fit, so it was left to the limit at the senders.
+**How it showed.** At a site that lacked holders, up to 50 times as much crossed for a quantile as `explain` foresaw, and 3.5 times for spreads by fine trixels. Such a job was stopped at its limit, instead of being refused before it began.
+
+**Cause.** Every partial was taken for twice its result.
+
+**Fix.** `PartialEstimate` sizes each aggregate's state, a quantile's passes and their requests, and the scans that are repeated when a chunk is halved. The sizes were fitted to 16 jobs over a grid of noise,
+on 2 x 3 nodes with two dead. What crossed was 0.26 to 50 times the estimate before, and is 0.65 to 1.5 times now. These are the jobs that it was fitted to, so others may stray further.
+
+**Tests.** `faults/test_estimates.py`.
+
+**Cost.** Values that repeat need fewer passes than noise, so such a quantile may be refused though it would just have fitted. That needs tiles with no holder at the job's site.
+It is still an estimate, which leaves out hedged requests and lists of tiles. The limit at the senders stays the guarantee.

@@ -1,6 +1,7 @@
 package org.trixel.node.query.coordinator;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.trixel.catalog.Catalog;
+import org.trixel.job.group.Chunk;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.federation.Member;
@@ -38,8 +40,8 @@ final class CrossSiteEstimator {
     /** What {@link #bytesOf} would give at worst. It lists no tiles. */
     double mostBytesOf(JobPlan plan) {
         CostEstimate estimate = plan.estimate();
-        return estimate.crossSiteBytes(1)
-                + (double) estimate.summaryBytes()
+        return Math.max((double) estimate.crossSiteBytes(1), (double) estimate.resultBytes() + estimate.haloBytes())
+                + (estimate.summaryBytes() + estimate.partials().queryBytes())
                         * catalog.view().federation().members().size();
     }
 
@@ -48,8 +50,9 @@ final class CrossSiteEstimator {
         List<Tile> sample = sample(plan);
         String here = network.self().site();
         double remoteShare = shareOf(sample, tile -> !isAt(here, tile));
+        double ofScans = estimate.crossSiteBytes(remoteShare) + queryBytes(plan, sample, remoteShare);
         if (!OneSitePolicy.appliesTo(plan)) {
-            return estimate.crossSiteBytes(remoteShare);
+            return (long) ofScans;
         }
         List<List<Tile>> trixels =
                 sample.stream().map(tile -> scannedTogether(plan, tile)).toList();
@@ -65,7 +68,7 @@ final class CrossSiteEstimator {
                 .mapToDouble(tiles -> crossings(plan, tiles))
                 .average()
                 .orElse(0);
-        return (long) (estimate.crossSiteBytes(remoteShare) + crossings * estimate.summaryBytes());
+        return (long) (ofScans + crossings * estimate.summaryBytes());
     }
 
     /** The nodes that would be asked first for a tile. */
@@ -83,6 +86,22 @@ final class CrossSiteEstimator {
                 .stream()
                 .map(Map.Entry::getValue)
                 .toList();
+    }
+
+    /** Each node that scans for a chunk is told of all its open groups, however few of its tiles it has. */
+    private double queryBytes(JobPlan plan, List<Tile> sample, double remoteShare) {
+        double toOneNode = plan.estimate().partials().queryBytes();
+        if (toOneNode == 0 || remoteShare == 0) {
+            return 0;
+        }
+        long remoteNodes = sample.stream()
+                .flatMap(tile -> workers(tile).stream())
+                .filter(node -> !network.isAtThisSite(node))
+                .distinct()
+                .count();
+        List<Chunk> chunks = plan.chunks();
+        int tilesOfAChunk = Iterables.size(Iterables.limit(plan.tiles(chunks.get(chunks.size() / 2)), TILES_SAMPLED));
+        return toOneNode * Math.min((double) remoteNodes, remoteShare * Math.max(1, tilesOfAChunk));
     }
 
     /** The tile, and the rest of any larger trixel by which it is joined. */

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.job.Job;
+import org.trixel.job.group.Grouping;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.mesh.Box;
@@ -31,10 +32,8 @@ import org.trixel.model.work.YieldPoint;
  * @param haloBytes that must be fetched because a join reaches past its partner's halo
  * @param summaryBytes of all the summaries of joins by a trixel that is larger than a tile, each counted once
  */
-public record CostEstimate(long cells, long resultBytes, long haloBytes, long summaryBytes) {
+public record CostEstimate(long cells, long resultBytes, long haloBytes, long summaryBytes, PartialEstimate partials) {
     private static final double SPHERE_SQUARE_KM = 510e6;
-    /** An unrounded sum takes about this many times the bytes of the finished value. */
-    private static final int PARTIAL_TO_RESULT = 2;
 
     /** A summary's total of one layer, with its count and its time. */
     private static final int BYTES_PER_TOTAL = 16;
@@ -57,7 +56,22 @@ public record CostEstimate(long cells, long resultBytes, long haloBytes, long su
                         * haloShare(plan.tiling(), reach);
             }
         }
-        return new CostEstimate(cells, job.resultBytes(cells), (long) haloBytes, (long) summaryBytes);
+        return new CostEstimate(
+                cells,
+                job.resultBytes(cells),
+                (long) haloBytes,
+                (long) summaryBytes,
+                PartialEstimate.of(plan, cells, filledGroups(plan, cells)));
+    }
+
+    /** At most. By trixel, each place of a grid fills one group for each period. */
+    private static double filledGroups(JobPlan plan, long cells) {
+        Grouping grouping = plan.job().grouping();
+        boolean hasSteps = !(plan.job().driver().schema().geometry() instanceof Geometry.Swath);
+        double stepsOfAGroup = grouping.isSparse() && hasSteps
+                ? Math.max(1, steps(plan, plan.job().driver()) / grouping.time().count())
+                : 1;
+        return Math.min((double) grouping.count(), cells / stepsOfAGroup);
     }
 
     private static double summaryBytes(JobPlan plan, Join join) {
@@ -96,7 +110,7 @@ public record CostEstimate(long cells, long resultBytes, long haloBytes, long su
 
     /** @param remoteShare of the job's tiles, those that no live node at the job's own site holds */
     public long crossSiteBytes(double remoteShare) {
-        return (long) (remoteShare * ((double) PARTIAL_TO_RESULT * resultBytes + haloBytes));
+        return (long) (remoteShare * (partials.partialBytes() + haloBytes));
     }
 
     private static double total(

@@ -18,6 +18,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.query.plan.CostEstimate;
+import org.trixel.node.query.plan.PartialEstimate;
 import org.trixel.node.rpc.FakeNetwork;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.protocol.v1.ChunkDone;
@@ -28,7 +29,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
 
 class SiteOffloadTest {
-    private static final CostEstimate HEAVY = new CostEstimate(10_000_000_000L, 1_000_000, 0, 0);
+    private static final CostEstimate HEAVY = estimate(10_000_000_000L, 1_000_000, 0);
 
     private final FakeNetwork network = new FakeNetwork();
     private int pings;
@@ -67,7 +68,7 @@ class SiteOffloadTest {
 
     @Test
     void aResultThatIsLargeForItsWorkStays() {
-        assertThat(spill(50, 0, JobLimits.DEFAULT).mergerFor(new CostEstimate(1_000_000_000, 100_000_000, 0, 0)))
+        assertThat(spill(50, 0, JobLimits.DEFAULT).mergerFor(estimate(1_000_000_000, 100_000_000, 0)))
                 .isEmpty();
     }
 
@@ -97,5 +98,9 @@ class SiteOffloadTest {
         assertThat(timeouts).containsExactly(0L, 60_000L);
         assertThat(frames).hasSize(1);
         assertThat(jobTrafficCounter.drain().getRetriedTasks()).isEqualTo(1);
+    }
+
+    private static CostEstimate estimate(long cells, long resultBytes, long haloBytes) {
+        return new CostEstimate(cells, resultBytes, haloBytes, 0, new PartialEstimate(2.0 * resultBytes, 0));
     }
 }

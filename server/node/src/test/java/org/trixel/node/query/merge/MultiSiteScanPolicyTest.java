@@ -7,9 +7,10 @@ import org.junit.jupiter.api.Test;
 import org.trixel.job.join.Match;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.query.plan.CostEstimate;
+import org.trixel.node.query.plan.PartialEstimate;
 
 class MultiSiteScanPolicyTest {
-    private static final CostEstimate JOB = new CostEstimate(50_000_000, 1_000_000, 0, 0);
+    private static final CostEstimate JOB = estimate(50_000_000, 1_000_000, 0);
     private static final List<Match> NEAREST = List.of(new Match.Nearest(25_000_000));
 
     @Test
@@ -25,12 +26,15 @@ class MultiSiteScanPolicyTest {
     @Test
     void aJobThatWouldSendMuchStays() {
         assertThat(MultiSiteScanPolicy.pays(
-                        new CostEstimate(JOB.cells(), 100_000_000, 0, 0), false, NEAREST, 5, JobLimits.DEFAULT))
+                        estimate(JOB.cells(), 100_000_000, 0), false, NEAREST, 5, JobLimits.DEFAULT))
                 .isFalse();
-        assertThat(MultiSiteScanPolicy.pays(
-                        new CostEstimate(JOB.cells(), 1000, 1000, 0), false, NEAREST, 5, JobLimits.DEFAULT))
+        assertThat(MultiSiteScanPolicy.pays(estimate(JOB.cells(), 1000, 1000), false, NEAREST, 5, JobLimits.DEFAULT))
                 .isFalse();
         assertThat(MultiSiteScanPolicy.pays(JOB, false, NEAREST, 5, new JobLimits(1L << 30, 5_000_000)))
                 .isFalse();
+    }
+
+    private static CostEstimate estimate(long cells, long resultBytes, long haloBytes) {
+        return new CostEstimate(cells, resultBytes, haloBytes, 0, new PartialEstimate(2.0 * resultBytes, 0));
     }
 }

@@ -1,0 +1,21 @@
+"""`explain` foresees the bytes that a job will send between sites, so that too large a job is refused at once."""
+
+from harness.cluster import Cluster
+from harness.known import load, total_of, write_globe
+from harness.mirror import Mirror
+
+
+def test_the_estimate_includes_the_passes_of_a_quantile_and_chunks_that_are_halved(tmp_path):
+    with Cluster(tmp_path / "cluster", sites=2, nodes_per_site=3, processors=2, round_trip_ms=10) as cluster:
+        mirror = Mirror(cluster, tmp_path)
+        load(cluster, "rain", write_globe(tmp_path / "rain.nc", 0.5, range(0, 4 * 24, 24)))
+        last, *lost = cluster.names(cluster.sites()[0])
+        cluster.await_full_replication()
+        cluster.kill(*lost)
+
+        for group, entry in [({"degrees": 2}, "quantile(rain.v, 0.5)"), ({"trixel": 12, "time": "day"}, "std(rain.v)")]:
+            job = total_of("rain", "2016-01-05") | {"group": group, "compute": {"x": entry}}
+            counted = sum(mirror.run(job, node=last)["bytes"]["cross_site"].values())
+            foreseen = cluster.json("explain", mirror.write(job), node=last)["bytes"]["cross_site"]
+            assert counted <= 2 * foreseen, f"{entry}: {foreseen} bytes were foreseen, and {counted} crossed"
+            assert foreseen <= 4 * counted, f"{entry}: {foreseen} bytes were foreseen, and only {counted} crossed"
