@@ -140,6 +140,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [s9-oversized-pieces](s9-oversized-pieces.md) | S9: a leaf or a halo was unavailable if its piece grew too large. |
 | [s10-innocent-job-refused](s10-innocent-job-refused.md) | S10: a job that had run beside a poison job was refused for good. |
 | [s10-vote-on-a-full-disk](s10-vote-on-a-full-disk.md) | S10: a vote on a disk that had just filled cost the seat. |
+| [s11-unexplained](s11-unexplained.md) | S11: what is known of a stalled catalog, a slow repair and an uncounted megabyte. |
 | [b19-hdf5-chunks-garbled](b19-hdf5-chunks-garbled.md) | Chunks with bitshuffle or LZF, or unfiltered edge chunks, were stored as garbage. |
 | [b20-values-misread](b20-values-misread.md) | Unwritten records became zeros, packings were half applied, and a valid range hid every byte. |
 | [b21-dated-file-timeless](b21-dated-file-timeless.md) | B21: a dated file passed as timeless |

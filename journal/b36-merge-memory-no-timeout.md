@@ -23,4 +23,5 @@ Each call of a job has one more virtual thread, and sends a frame a second. `Pro
 
 **What is left.** A job that is itself demoted, or needs over half of the memory, may have to wait for the end of an endless one's turn. That is 30 s at first, and longer after each contest. It fails with a clear error if its timeout is shorter.
 An independent tester saw the same behind jobs that do end: of six joins whose tiles took over a minute, two failed with `--timeout 5s`. `StalledMergeTest` has the expected failure.
+To count the other job's work as the waiter's progress would be a small change, but turns double without bound, so `--timeout` would again bound nothing. It was not made.
 While a job is being planned, any work on that node's cores counts as its progress.

@@ -17,3 +17,4 @@
 **Cost.** A poison job that never ran alone can stop two more nodes, one for each time that its user asks again. Submitting it anew could always do that. `FetchRequest` has a new field. Speed was not measured.
 
 **What is left.** An innocent job is still refused if, during its trials, another poison job takes two more of its nodes; or if it was the only job in a crash that something else caused, and is named in a second. Submit it again, with `--snapshot`.
+No rule on the reports can mend the first case: they are the same as for a poison job that had one companion in its first two crashes and another in the next two. A trial would have to run alone on its nodes, which was not tried.
