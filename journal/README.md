@@ -190,6 +190,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b71-one-address-two-names](b71-one-address-two-names.md) | A recovery took a new node's answer for that of the lost node whose address it had. |
 | [b72-rebooted-voter-ahead-of-its-leader](b72-rebooted-voter-ahead-of-its-leader.md) | A rebooted voter waited for a leader of a term that only it had. |
 | [b73-another-release-joins](b73-another-release-joins.md) | A node of another release could join with an empty disk. |
+| [b79-witnesses-not-synced](b79-witnesses-not-synced.md) | A witness could forget an entry in a loss of power. |
 | [b83-long-ingest-cut-off](b83-long-ingest-cut-off.md) | A long ingest did not fail over when its site was cut off. |
 | [b84-result-at-a-cut-off-site](b84-result-at-a-cut-off-site.md) | `result` stayed at a cut-off site that lacked a tile. |
 | [b74-restored-lone-voter](b74-restored-lone-voter.md) | A restored lone voter led, though a member without a seat had later ingests. |

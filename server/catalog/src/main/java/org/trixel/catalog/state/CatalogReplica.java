@@ -142,6 +142,9 @@ public final class CatalogReplica implements AutoCloseable {
         if (!outcome.head().getSeatsList().equals(head().getSeatsList())) {
             // After a loss of power, this is how a node knows that its vote is needed.
             store.sync();
+        } else if (view.voters().size() < view.seatPlan().seats()) {
+            // An acknowledgement then rests on nodes without a seat too, which have the entry in no log.
+            store.sync();
         }
         switch (outcome.kind()) {
             case CREATE, BEGIN_WIDENING, FINISH_WIDENING, DROP, COLLECT, JOIN, UPDATE_MEMBERS, LEAVE, ADOPT_SEAT_PLAN ->

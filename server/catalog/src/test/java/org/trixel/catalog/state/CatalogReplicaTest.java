@@ -3,6 +3,7 @@ package org.trixel.catalog.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.state.tables.CatalogTable;
@@ -63,6 +66,43 @@ class CatalogReplicaTest {
             try (CatalogReplica reopened = open("second", log)) {
                 assertThat(rows(store)).isEqualTo(rows(log.store));
                 assertThat(reopened.view().datasets()).isEqualTo(log.view.datasets());
+            }
+        }
+    }
+
+    /** With all its seats, a majority's logs have the entry. */
+    @ParameterizedTest
+    @CsvSource({"13, true", "15, false"})
+    void whileSeatsAreFewAnEntryIsSyncedBeforeItCountsAsApplied(int seats, boolean isSynced) {
+        try (TestLog log = new TestLog(folder.resolve("first"))) {
+            List<String> calls = new ArrayList<>();
+            KeyValueStore rocks = new RocksStore(folder.resolve("second"));
+            KeyValueStore watched = Reflection.newProxy(KeyValueStore.class, (_, method, arguments) -> {
+                calls.add(method.getName());
+                return method.invoke(rocks, arguments);
+            });
+            try (CatalogReplica witness = new CatalogReplica(watched, log.federation, 100, () -> {})) {
+                log.entries.forEach(witness::apply);
+                Entry.Builder next = Entry.newBuilder().setTerm(log.term);
+                witness.apply(next.clone()
+                        .setIndex(witness.index() + 1)
+                        .addAllSeats(log.federation.members().stream()
+                                .limit(seats)
+                                .map(member -> member.name() + "_disk")
+                                .toList())
+                        .build());
+                Command commit = Command.newBuilder()
+                        .setCommit(Samples.steps(log.view, 0))
+                        .build();
+                calls.clear();
+
+                witness.apply(next.setIndex(witness.index() + 1)
+                        .setProposal(ProposalCodec.pack(commit))
+                        .build());
+
+                assertThat(witness.view().version()).isEqualTo(1);
+                assertThat(calls.lastIndexOf("sync") > calls.lastIndexOf("write"))
+                        .isEqualTo(isSynced);
             }
         }
     }
