@@ -271,3 +271,20 @@ It found four things, all still to do:
 - Once, with a site and two more nodes frozen, a wiped site repaired at a twentieth of its usual pace, though live nodes had most of its pieces.
 - At a wiped site that was cut off, or whose sources were frozen, jobs failed up to 17 s after their `--timeout`.
 - Once, 8 s after a rebuild, a megabyte crossed the links while all jobs' counters were 0. We do not know what it was.
+
+## 2027-01-06: the planted bugs again
+
+At `3fc89166`, one run each, with the default seed, on a busy machine. All nine that one machine can show were caught, each by the check that it names.
+
+| patch | violations |
+|---|---|
+| `narrow-in-space`, `narrow-in-time` | 1 and 4 tests of `test_halos.py` failed |
+| `double-count` | `exact` 6 |
+| `dropped-halo` | `exact` 8 |
+| `early-acknowledgement` | `saved` 1, since the run ended without its audit; `recovers` 1 |
+| `stale-snapshot` | `fresh-snapshot` 10 |
+| `unlisted-hinted-copies` | `saved` 7, `goes-on` 5, `recovers` 1 |
+| `unpinned-jobs` | `kept` 16 |
+| `unproven-switch` | `goes-on` 77, `saved` 69, and others |
+
+`skipped-sync` needs a real loss of power, and was not run.
