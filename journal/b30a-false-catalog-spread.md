@@ -21,8 +21,8 @@
 | Removed names in `node.yaml` | `member remove` does not reach the nodes' files, and a wiped machine may get an old one. |
 
 **What remains.** A wiped node that reaches only the removed node sees what it would see if all the others had been removed instead, and there it must join. So it can be misled until it reaches another.
-A liar who writes to a lagging voter's Raft port, or has a misled node lead, can put its own removal into that log. And one who
-names the honest nodes as removed keeps its victim from believing them. [The last section](#what-cannot-be-mended-so) says why those stay.
+A liar who writes to a lagging voter's Raft port, or has a misled node lead, can put its own removal into that log, or have that voter elected. And one who
+names the honest nodes as removed keeps its victim from believing them. [The attempts on those](b30b-attempts-on-the-rest.md) failed.
 
 **Tests.** `RemovedNodeTest`, `MisledPeersTest` and `faults/test_removed_node.py`.
 
@@ -49,13 +49,3 @@ If the source's removal comes first, it stops and asks for an empty folder. Whoe
 **Tests.** `RemovedNodeTest.aNodeThatCopiedTheStateFromTheRemovedOneStopsOnceItHasTheRemoval` and `BootstrapTest.aNewNodeForgetsFromWhichMemberItCopiedTheState`.
 
 **Cost.** One more entry after each copy, and a new field in the identity and in `Follow`. A sound node stops too, if its source is removed between its copy and its next write.
-
-## What cannot be mended so
-
-Each has an expected failure, which the README names. These were weighed, and not built.
-
-- **The misled node itself.** It gets the same messages as in a federation that has shrunk to it and the liar, so no rule of its own can serve the one and refuse the other. Entries would have to be signed by their quorum.
-- **The Raft port.** A voter could refuse an append that removes its sender. But a refused removal of the leader stays in the log, and must be replicated, and which of the two it is shows only when it is applied.
-  By then it is in the log, and a restart applies it without knowing who sent it. The sender of every entry would have to be kept.
-- **Two nodes that accuse each other.** To believe most answers would let two removed keys mislead a node that reaches one member. Waiting gives no wrong answer.
-- **Clients' tokens.** A client knows only the authority, and asks the listed address first. It would need certificates that can be revoked.

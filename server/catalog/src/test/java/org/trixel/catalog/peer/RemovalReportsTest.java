@@ -26,13 +26,14 @@ class RemovalReportsTest {
     private static final Member PEER = new Member("peer", "a", "host", 3, 4);
     private static final Member LATE = new Member("late", "a", "host", 5, 6);
     private static final Member GONE = new Member("gone", "a", "host", 7, 8);
+    private static final Member OTHER = new Member("other", "a", "host", 9, 10);
 
     private CatalogReplica replica;
     private RemovalReports reports;
 
     @BeforeEach
     void open(@TempDir Path folder) {
-        Federation known = new Federation(List.of(SELF, PEER, LATE), Tiling.DEFAULT).without(GONE);
+        Federation known = new Federation(List.of(SELF, PEER, LATE, OTHER), Tiling.DEFAULT).without(GONE);
         replica = new CatalogReplica(folder, known, 100, () -> {});
         NodeIdentity identity = new NodeIdentity(folder, SELF);
         identity.join(Hearsay.firstHand(Bootstrap.newBuilder().setId("ours").build()));
@@ -62,6 +63,16 @@ class RemovalReportsTest {
 
         assertThat(reports.doubt("late")).isTrue();
         KnownBug.breaks("B30", "it catches up from the member", !reports.doubt("peer"));
+    }
+
+    /** Here "late" is the member. The answers are the same if it alone has left, so counting them could mislead. */
+    @Test
+    void twoRemovedNodesDoNotOutvoteAMember() throws InterruptedException {
+        reports.hearAll(Map.of(
+                PEER, answer("ours", "late"), OTHER, answer("ours", "late"), LATE, answer("ours", "peer", "other")));
+
+        assertThat(reports.doubt("peer")).isTrue();
+        assertThat(reports.doubt("other")).isTrue();
     }
 
     @Test
