@@ -12,4 +12,4 @@ Calls that fetch or propose entries need no name, since any node of the catalog 
 
 **Test.** `RecoveryTest.aNewNodeAtTheAddressOfALostOneDoesNotAnswerForIt`.
 
-**Cost.** A new field in both requests.
+**Cost.** A new field in both requests. An independent tester found that rebooted voters then waited for the unused name: [B95](b95-unused-name-awaited.md).

@@ -196,6 +196,24 @@ class RestoredDisksTest {
         }
     }
 
+    /** `member join` was repeated for one machine, so the configurations list a name that can never answer (B95). */
+    @Test
+    void rebootedNodesDoNotWaitForAnUnusedNameOfOneOfThem() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1)) {
+            nodes.found();
+            nodes.join("a3");
+            nodes.ingest("a3", 0);
+            nodes.add("a2", nodes.catalog("a3").view().federation().member("a3").port());
+            List<String> started = List.of("a1", "a3");
+            each(started, nodes::stop);
+            each(started, nodes::reboot);
+
+            each(started, nodes::startKnowingAll);
+
+            assertThat(nodes.ingest("a1", 1)).isEqualTo(2);
+        }
+    }
+
     @Test
     void aLoneNodeCanBeRestoredFromItsBackup() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1)) {

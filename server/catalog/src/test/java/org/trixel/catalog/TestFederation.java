@@ -214,8 +214,13 @@ final class TestFederation implements AutoCloseable {
     }
 
     void startNew(String name, int port) throws IOException {
-        joined.put(name, new Member(name, name.substring(0, 1), TestNode.LOOPBACK, port, port + 1));
+        add(name, port);
         start(name);
+    }
+
+    /** For {@link #startKnowingAll}. */
+    void add(String name, int port) {
+        joined.put(name, new Member(name, name.substring(0, 1), TestNode.LOOPBACK, port, port + 1));
     }
 
     void join(String name) throws IOException, InterruptedException {

@@ -147,7 +147,7 @@ final class DiskTrust {
                 || floor.getSeatsCount() < node.replica().view().seatPlan().seats();
         List<String> unheard = node.known().stream()
                 .filter(member -> seatsAreFew || !node.federation().members().contains(member))
-                .filter(member -> !noFurther.contains(member))
+                .filter(member -> !noFurther.contains(member) && !isDisplaced(member))
                 .filter(member -> !member.equals(node.self()))
                 .map(Member::name)
                 .toList();
@@ -155,6 +155,13 @@ final class DiskTrust {
             await(UNPROVEN, unheard);
         }
         return mayYetBeCalled || !unheard.isEmpty();
+    }
+
+    /** A name that is no member's, and whose address is another's, as after a repeated {@code member join}, cannot answer. */
+    private boolean isDisplaced(Member member) {
+        return !node.federation().members().contains(member)
+                && Stream.concat(Stream.of(node.self()), noFurther.stream())
+                        .anyMatch(other -> other.host().equals(member.host()) && other.port() == member.port());
     }
 
     /** A survey needs all its answers at once, and the usual contacts lack seats that the replica has yet to hear of. */
