@@ -28,4 +28,8 @@ We also weighed a floor of one term more. A candidate can get several terms ahea
 
 **Tests.** `ConfirmedVotesTest`, one for each side. The whole sequence was not brought about on running nodes.
 
-**Cost.** An election takes one more round trip, and one more write on each voter of the majority. If one of those fails between the rounds, the election is repeated.
+**Cost.** An election takes one more round trip. If a voter of the majority fails between the rounds, the election is repeated.
+Both rounds must fit in the election timeout of 1 to 2 s, so the longest round trip that works is shorter than it was.
+
+**An independent tester** froze or killed the leader's site and two more nodes of 3 x 5, over links of 120 ms, 49 times. A write succeeded after 2.2 to 6.5 s, and after 2.2 to 4.0 s when twelve leaders were frozen while nodes were replaced.
+In one run each on a busy machine, 3 x 1 came up in 15 s at 300 ms. At 600 ms it took 42 s, and 29 s without the second round. At 900 ms it was not up after 70 s, and took 47 s without.

@@ -10,6 +10,7 @@
 
 **What it does not cover.** Only the clock tells the two apart. If the first gave n versions, the second meets them with a chance of about n in 8 million, when it comes at nearly the same time of a later day.
 The whole time in the leap would rule that out, on a sound clock. We chose against it, since versions would have 13 digits, and outgrow the 32 bits in which users' tools may keep them.
+The leaps add up, so some twenty recoveries of one catalog do outgrow a signed 32 bits. Trixel itself keeps 64.
 
 **Test.** `RecoveryTest.twoRecoveriesFromOneBackupShareNoVersion`.
 
