@@ -10,6 +10,9 @@ The client reached ten nodes that had every tile, and `run` worked.
 **Fix.** When a coordinator says that it waits for cells, the client asks it, in the background, for a read barrier. If that fails there and succeeds at another listed node, the client fails over
 to another site (`CutOffWatch`). If no node is better off, it waits as before, and the error still names the trixels.
 
+An independent tester found that the client asked only once, since a node tells of an obstacle once. If no node had the catalog at that moment, it stayed for good.
+It now asks again after every 3 s in which the coordinator is silent.
+
 **Tests.** `JobTimeoutTest`.
 
-**Cost.** A job that waits for cells costs a read barrier; at a node without the catalog, one at every listed node.
+**Cost.** A job that waits for cells costs a read barrier every 3 s; at a node without the catalog, one at every listed node.

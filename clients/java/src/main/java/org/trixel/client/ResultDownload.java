@@ -80,9 +80,7 @@ final class ResultDownload {
                     request(nodes.millisForTry(idleTimeout)),
                     frame -> {
                         accept(frame, jobTimeout);
-                        if (frame.getProgress().getObstacle().getIsData()) {
-                            cutOff.suspect();
-                        }
+                        cutOff.heard(frame.getProgress().getObstacle());
                         check.run();
                     },
                     check);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,20 +50,27 @@ class JobTimeoutTest {
 
     @Test
     void aCoordinatorThatLacksCellsAndIsCutOffIsLeftForAnother() {
-        assertThatNoException().isThrownBy(() -> fetchWithCatalogAt("b", Duration.ofSeconds(20)));
+        assertThatNoException().isThrownBy(() -> fetchWithCatalogAt("b"::equals, Duration.ofSeconds(20)));
+    }
+
+    @Test
+    void itIsLeftThoughAtFirstNoOtherHadTheCatalog() {
+        AtomicInteger asked = new AtomicInteger();
+        Predicate<String> hasCatalog = host -> host.equals("b") && asked.incrementAndGet() > 1;
+        assertThatNoException().isThrownBy(() -> fetchWithCatalogAt(hasCatalog, Duration.ofSeconds(30)));
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"ab", ""})
     void itIsKeptIfNoOtherIsBetterOff(String nodes) {
-        assertThatThrownBy(() -> fetchWithCatalogAt(nodes, Duration.ofSeconds(1)))
+        assertThatThrownBy(() -> fetchWithCatalogAt(nodes::contains, Duration.ofSeconds(1)))
                 .hasMessage("trixels 128");
     }
 
     /** Node a lacks cells, and node b has the result. */
-    private static void fetchWithCatalogAt(String nodes, Duration timeout) {
+    private static void fetchWithCatalogAt(Predicate<String> hasCatalog, Duration timeout) {
         Dialer dialer = (host, _) -> new ScriptedChannel(request -> switch (request) {
-            case DescribeRequest _ when nodes.contains(host) -> DatasetList.getDefaultInstance();
+            case DescribeRequest _ when hasCatalog.test(host) -> DatasetList.getDefaultInstance();
             case DescribeRequest _ -> throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
             case FetchRequest _ when host.equals("a") -> new ScriptedChannel.NoEnd(LACKS_CELLS);
             case FetchRequest _ ->
