@@ -35,6 +35,10 @@ single cells refuses the job at once, and names `halo: exchange`. A submitted jo
 
 **Cost.** Two new fields in `Summarise`, which lists up to 8,192 steps. A grid with more in one bucket is treated as a swath. Speed was not measured.
 
+**Still open.** An independent tester joined a grid of 1,440 steps with tracks of 1,000 to 16,000 cells, at four sites. Nearly every total was of one cell: 10 bytes crossed for each, 157 kB at most, against 7 kB with four steps
+(`known/test_four_sites.py`). As between two swaths, the only other course is to refuse the job. The lists of steps took 647 kB of `control`, which the estimate leaves out.
+The same check found no wrong answer in 60 random jobs of four joins each, through splits and the loss of a site.
+
 ## The estimate
 
 **How it showed.** At a site that lacked holders, up to 50 times as much crossed for a quantile as `explain` foresaw, and 3.5 times for spreads by fine trixels. Such a job was stopped at its limit, instead of being refused before it began.

@@ -3,19 +3,35 @@
 import numpy as np
 
 from harness.files import write_swath
-from harness.known import known_bug, load, promise, total_of
+from harness.known import known_bug, load, promise, total_of, write_globe
+
+
+def write_track(path, cells):
+    random = np.random.default_rng(0)
+    places = random.uniform(-80, 80, cells), random.uniform(-180, 180, cells)
+    return write_swath(path, *places, np.linspace(0, 23, cells), {"v": random.random(cells)})
 
 
 @known_bug("B39")
 def test_a_coarse_trixel_join_of_two_tracks_works_at_four_sites(federation, tmp_path):
     mirror = federation(4, 1)
-    random, cells = np.random.default_rng(0), 2000
-    places = random.uniform(-80, 80, cells), random.uniform(-180, 180, cells)
-    track = write_swath(tmp_path / "track.nc", *places, np.linspace(0, 23, cells), {"v": random.random(cells)})
-    load(mirror.cluster, "track", track)
+    load(mirror.cluster, "track", write_track(tmp_path / "track.nc", 2000))
     mirror.cluster.await_full_replication()
     near = {"dataset": "track", "match": "trixel", "level": 0, "within": "30m", "reduce": "max"}
     job = total_of("near") | {"from": "track", "join": {"near": near}}
 
     outcome = mirror.cluster.call("run", mirror.write(job), "-o", tmp_path / "out.nc")
     promise(outcome.status == 0, outcome)
+
+
+@known_bug("B39")
+def test_a_grid_of_frequent_steps_draws_no_single_cells_from_other_sites(federation, tmp_path):
+    mirror, cells = federation(4, 1), 16_000
+    load(mirror.cluster, "track", write_track(tmp_path / "track.nc", cells))
+    load(mirror.cluster, "rain", write_globe(tmp_path / "rain.nc", 30, np.arange(24 * 60) / 60))
+    mirror.cluster.await_full_replication()
+    join = {"track": {"match": "trixel", "level": 0, "within": "1h", "reduce": "max"}}
+
+    counted = mirror.run(total_of("track") | {"from": "rain", "join": join})["bytes"]["cross_site"]
+    # A cell takes eight bytes, and one is ample for totals.
+    promise(counted["partial"] < cells, counted)
