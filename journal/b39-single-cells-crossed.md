@@ -47,6 +47,8 @@ The same check found no wrong answer in 60 random jobs of four joins each, throu
 
 **Fix.** `PartialEstimate` sizes each aggregate's state, a quantile's passes and their requests, and the scans that are repeated when a chunk is halved. The sizes were fitted to 16 jobs over a grid of noise,
 on 2 x 3 nodes with two dead. What crossed was 0.26 to 50 times the estimate before, and is 0.65 to 1.5 times now. These are the jobs that it was fitted to, so others may stray further.
+Of an independent tester's 13 others, a quantile of a track by fine trixels sent 2.6 times its estimate of 4.9 MB, and three under 0.1 MB sent 3 to 9 times theirs.
+A quantile of a constant sent a fourteenth, and one of a timeless grid nothing, where 2.5 MB were foreseen.
 
 **Tests.** `faults/test_estimates.py`.
 
