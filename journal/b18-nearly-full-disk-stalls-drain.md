@@ -9,6 +9,6 @@
 **Fix.** A disk that has refused a put is full until that put would fit, and `status` says so. After a cancellation, the rebalancer gives the nodes that caused it no slots while it has other moves to make.
 A full node is waited for 45 s, and only one that is down for two minutes: that wait is for a restart, and it outlasted a drain's default timeout.
 
-**Tests.** `ReclaimTest`, `RebalancerTest`, and `faults/test_stalled_drain.py`, which needs root, and allows the drain 160 s in all. With a wait of two minutes it took 146 s, [too close to that limit](strictness-of-fault-tests.md). It now takes 75 s on a loaded machine, and ends with the default timeout too.
+**Tests.** `ReclaimTest`, `RebalancerTest`, `MapSwitchoverTest` (both waits; added by an independent tester), and `faults/test_stalled_drain.py`, which needs root, and allows the drain 160 s in all. With a wait of two minutes it took 146 s, [too close to that limit](strictness-of-fault-tests.md). It now takes 75 s on a loaded machine, and ends with the default timeout too.
 
 **Cost.** A disk counts as full up to one put earlier, and its repair waits meanwhile. A new leader of the catalog does not know which nodes stalled, so a drain may wait 45 s more. A move or a split is cancelled sooner if a disk that it needs is full for a while, and a node that stays nearly full is tried again more often.

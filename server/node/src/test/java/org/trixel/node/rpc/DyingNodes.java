@@ -31,6 +31,10 @@ import org.trixel.testing.catalog.UnreplicatedCatalog;
  */
 public final class DyingNodes implements PeerNetwork, AutoCloseable {
     public final Set<Member> dying = ConcurrentHashMap.newKeySet();
+
+    /** These have no room, and give no proof. */
+    public final Set<Member> full = ConcurrentHashMap.newKeySet();
+
     public final UnreplicatedCatalog catalog;
     public final List<Member> members = Stream.of("a", "b", "c")
             .flatMap(site -> IntStream.range(0, 6).mapToObj(n -> new Member(site + n, site, "localhost", 1, 2)))
@@ -81,6 +85,7 @@ public final class DyingNodes implements PeerNetwork, AutoCloseable {
         return switch (request) {
             case BuildCompactedRequest build ->
                 blankReceipt(node).setTiles(build.getTiles()).build();
+            case CompletenessRequest _ when full.contains(node) -> CompletenessReply.getDefaultInstance();
             case CompletenessRequest _ ->
                 CompletenessReply.newBuilder()
                         .setHasRoom(true)

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,12 +44,22 @@ public final class MapSwitchover implements MaintenancePlanner {
     private final Catalog catalog;
     private final CompletenessCollector collector;
     private final Consumer<Set<Member>> onStalled;
+    private final Supplier<Duration> clock;
 
     /** The nodes that are down or full, and since when. */
-    private final Map<Member, Stopwatch> absences = new HashMap<>();
+    private final Map<Member, Duration> absences = new HashMap<>();
 
     /** @param onStalled is told of the nodes for whose sake changes were cancelled */
     public MapSwitchover(Catalog catalog, CompletenessCollector collector, Consumer<Set<Member>> onStalled) {
+        this(catalog, collector, onStalled, new Stopwatch()::elapsed);
+    }
+
+    MapSwitchover(
+            Catalog catalog,
+            CompletenessCollector collector,
+            Consumer<Set<Member>> onStalled,
+            Supplier<Duration> clock) {
+        this.clock = clock;
         this.onStalled = onStalled;
         this.catalog = catalog;
         this.collector = collector;
@@ -67,9 +78,8 @@ public final class MapSwitchover implements MaintenancePlanner {
         CompletenessCollector.Findings findings = collector.collect(concerned);
         concerned.forEach(node -> absences.compute(
                 node,
-                (_, since) -> findings.available().contains(node)
-                        ? null
-                        : Objects.requireNonNullElseGet(since, Stopwatch::new)));
+                (_, since) ->
+                        findings.available().contains(node) ? null : Objects.requireNonNullElseGet(since, clock)));
         if (!switchFilled(map, findings)) {
             cancelInfeasible(map, concerned, findings.full());
         }
@@ -97,8 +107,7 @@ public final class MapSwitchover implements MaintenancePlanner {
     /** Cancels the changes that would fall short even if every node that is not long gone had all its pieces. */
     private void cancelInfeasible(TileMap map, Set<Member> concerned, Set<Member> full) {
         List<CompletenessProof> hoped = concerned.stream()
-                .filter(node -> !absences.containsKey(node)
-                        || absences.get(node).elapsed().compareTo(full.contains(node) ? MAX_FULLNESS : MAX_ABSENCE) < 0)
+                .filter(node -> !isAbsentFor(node, full.contains(node) ? MAX_FULLNESS : MAX_ABSENCE))
                 .map(node -> CompletenessProof.newBuilder()
                         .setSignature(Receipt.newBuilder().setNode(node.name()))
                         .build())
@@ -119,6 +128,11 @@ public final class MapSwitchover implements MaintenancePlanner {
             onStalled.accept(absences.keySet());
             catalog.tileMapWriter().cancel(slots, splits, MaintenanceController.CATALOG_TIMEOUT);
         }
+    }
+
+    private boolean isAbsentFor(Member node, Duration time) {
+        Duration since = absences.get(node);
+        return since != null && clock.get().minus(since).compareTo(time) >= 0;
     }
 
     private static Stream<Member> holdersOf(TileMap map, TileSplit split) {

@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.placement.TileMap;
@@ -14,27 +16,71 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.DyingNodes;
 
 class MapSwitchoverTest {
+    private final List<Member> stalled = new ArrayList<>();
+    private Duration now = Duration.ZERO;
+    private DyingNodes nodes;
+    private Member taker;
+    private MapSwitchover switchover;
+
+    @BeforeEach
+    void beginAMove(@TempDir Path folder) {
+        nodes = new DyingNodes(folder);
+        List<Member> next = new ArrayList<>(map().holdersOfSlot(0));
+        taker = map().federation().membersAt(next.getFirst().site()).stream()
+                .filter(node -> !next.contains(node))
+                .findFirst()
+                .orElseThrow();
+        next.set(0, taker);
+        nodes.catalog.tileMapWriter().begin(map(), Map.of(0, next), List.of(), Duration.ZERO);
+        switchover = new MapSwitchover(
+                nodes.catalog, new CompletenessCollector(nodes, nodes.catalog), stalled::addAll, () -> now);
+    }
+
+    @AfterEach
+    void stop() {
+        nodes.close();
+    }
+
     @Test
-    void aSlotDoesNotMoveToANodeThatHasDiedSinceItsProof(@TempDir Path folder) {
-        try (DyingNodes nodes = new DyingNodes(folder)) {
-            TileMap map = nodes.catalog.view().tileMap();
-            List<Member> next = new ArrayList<>(map.holdersOfSlot(0));
-            Member taker = map.federation().membersAt(next.getFirst().site()).stream()
-                    .filter(node -> !next.contains(node))
-                    .findFirst()
-                    .orElseThrow();
-            next.set(0, taker);
-            nodes.catalog.tileMapWriter().begin(map, Map.of(0, next), List.of(), Duration.ZERO);
-            MapSwitchover switchover =
-                    new MapSwitchover(nodes.catalog, new CompletenessCollector(nodes, nodes.catalog), _ -> {});
+    void aSlotDoesNotMoveToANodeThatHasDiedSinceItsProof() {
+        nodes.dying.add(taker);
+        switchover.plan();
+        assertThat(map().holdersOfSlot(0)).doesNotContain(taker);
 
-            nodes.dying.add(taker);
-            switchover.plan();
-            assertThat(nodes.catalog.view().tileMap().holdersOfSlot(0)).doesNotContain(taker);
+        nodes.reviveAll();
+        switchover.plan();
+        assertThat(map().holdersOfSlot(0)).contains(taker);
+    }
 
-            nodes.reviveAll();
-            switchover.plan();
-            assertThat(nodes.catalog.view().tileMap().holdersOfSlot(0)).contains(taker);
-        }
+    @Test
+    void aMoveWaits45SecondsForANodeThatIsFull() {
+        nodes.full.add(taker);
+
+        assertCancelledAfter(Duration.ofSeconds(45));
+    }
+
+    @Test
+    void aMoveWaitsTwoMinutesForANodeThatIsDown() {
+        nodes.dying.add(taker);
+        switchover.plan();
+
+        assertCancelledAfter(Duration.ofMinutes(2));
+    }
+
+    private void assertCancelledAfter(Duration wait) {
+        switchover.plan();
+        now = wait.minusSeconds(1);
+        switchover.plan();
+        assertThat(map().moves()).containsOnlyKeys(0);
+
+        now = wait;
+        switchover.plan();
+        assertThat(map().moves()).isEmpty();
+        assertThat(map().holdersOfSlot(0)).doesNotContain(taker);
+        assertThat(stalled).containsExactly(taker);
+    }
+
+    private TileMap map() {
+        return nodes.catalog.view().tileMap();
     }
 }
