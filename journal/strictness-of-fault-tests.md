@@ -15,6 +15,9 @@ An independent reader went through the fault tests that changed from `f1cad19a` 
 | `test_long_tracks.py` | It ingested in turn. | Two at once. |
 | The simulation | Any disk that was ever filled excused every later cancelled widening. | A disk must have been full while that dataset had a widening pending (`FullDisks`). Some excuse is needed, since [B17's fix](b17-widening-fills-disks.md) cancels such widenings. |
 
+An independent tester read these again, and found them as strict as the table says. On a machine with three times as many busy threads as cores, the stalled drain took 73 s of its 160.
+The narrowest margin is the live heap of `test_mixed_overload.py`: about 290 MiB as a rule, and 408 at most in some 300 samples, of 461 allowed.
+
 ## Rightly changed
 
 - **Ingests that ask again after `OVERLOADED`** (`Stream.in_turn`), as the three at once in `test_cutting_down.py` do. A node of 1 GiB takes one large ingest at a time, and
