@@ -26,6 +26,8 @@ import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.testing.KnownBug;
 
 /** Disks that are old, may be old, or are another node's. */
 class RestoredDisksTest {
@@ -211,6 +213,36 @@ class RestoredDisksTest {
             each(started, nodes::startKnowingAll);
 
             assertThat(nodes.ingest("a1", 1)).isEqualTo(2);
+        }
+    }
+
+    /** The restored machine leads alone, and its log has outgrown the true one. */
+    @Test
+    void aMemberWithoutALeaderShouldNotBeStoppedByARestoredMachine() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1)) {
+            nodes.found();
+            nodes.stop("a1");
+            nodes.backUp("a1");
+            nodes.start("a1");
+            each(List.of("b1", "c1"), nodes::join);
+            await("the later nodes vote", () -> nodes.voters("b1").size() == 3);
+            nodes.ingest("b1", 0);
+            each(List.of("a1", "c1"), nodes::stop);
+            long beyondTheTrueLog = nodes.catalog("b1").replica().index() + 20;
+            nodes.stop("b1");
+            nodes.rollBack("a1");
+            nodes.reboot("a1");
+            RatisCatalog restored = nodes.start("a1").catalog;
+            while (restored.replica().index() < beyondTheTrueLog) {
+                restored.sync(TIMEOUT);
+            }
+
+            TestNode sound = nodes.start("b1");
+
+            IdleTimeout patience = new IdleTimeout(TIMEOUT.dividedBy(2));
+            await("b1 stops, or has had its time", () -> sound.fatal.isDone() || patience.isOver());
+            KnownBug.breaks("B96", "the node with the true history goes on", !sound.fatal.isDone());
+            assertThat(sound.awaitFatal()).hasMessageContaining("keep this folder");
         }
     }
 
