@@ -26,7 +26,7 @@ Thin partials still cross if no site has all of a chunk, and the policy goes by 
 So did a join with a grid that has under 8 cells in some tile.
 
 **Fix.** A scan of a grid names its steps, and holders reduce a swath by the windows of those (`StepWindows`): at most two totals for a step, and nothing of the cells that no step can see.
-Totals for the steps of a grid, on either side, are what the job asks for, so they cross as `partial` however few cells they have. The estimate counts each once for every scanning node whose site lacks it (`CrossSiteEstimator`).
+Totals for the steps of a grid, on either side, cross as `partial` if they have 8 cells on average, or if a tile has no more than 8 totals. The estimate counts each once for every scanning node whose site lacks it (`CrossSiteEstimator`).
 
 Between two swaths no such fix exists. With `within: 0s`, `max(a.v * b.v)` needs pairs of cells from different sites. So if the tile map gives no site the whole trixel, a holder that would have to send
 single cells refuses the job at once, and names `halo: exchange`. A submitted job is confirmed first, and refused when it is fetched.
@@ -35,8 +35,8 @@ single cells refuses the job at once, and names `halo: exchange`. A submitted jo
 
 **Cost.** Two new fields in `Summarise`, which lists up to 8,192 steps. A grid with more in one bucket is treated as a swath. Speed was not measured.
 
-**Still open.** An independent tester joined a grid of 1,440 steps with tracks of 1,000 to 16,000 cells, at four sites. Nearly every total was of one cell: 10 bytes crossed for each, 157 kB at most, against 7 kB with four steps
-(`known/test_four_sites.py`). As between two swaths, the only other course is to refuse the job. The lists of steps took 647 kB of `control`, which the estimate leaves out.
+**At first they crossed however few cells they had.** An independent tester joined a grid of 1,440 steps with tracks of 1,000 to 16,000 cells, at four sites. Nearly every total was of one cell: 10 bytes crossed for each, 157 kB at most, against 7 kB with four steps.
+Such a job is now refused, as between two swaths. The lists of steps took 647 kB of `control`, which the estimate still leaves out (`known/test_four_sites.py`).
 The same check found no wrong answer in 60 random jobs of four joins each, through splits and the loss of a site.
 
 ## The estimate

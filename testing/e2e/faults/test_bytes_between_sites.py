@@ -125,6 +125,7 @@ def test_a_coarse_trixel_join_where_no_site_holds_a_whole_trixel(federation, tmp
     mirror.load("track", write_track(tmp_path / "track.nc", cells))
     mirror.load("rain", write_globe(tmp_path / "rain.nc", 10, range(0, 24, 6)))
     load(cluster, "dense", write_track(tmp_path / "dense.nc", 100 * cells))
+    load(cluster, "often", write_globe(tmp_path / "often.nc", 30, np.arange(24 * 60) / 60))
     cluster.await_full_replication()
 
     def joined(driver, partner):
@@ -139,9 +140,10 @@ def test_a_coarse_trixel_join_where_no_site_holds_a_whole_trixel(federation, tmp
     # The join reads 15,000 cells. Totals for the grid's steps cross, and not one for each cell.
     assert counted["raw"] == counted["halo"] == 0 < counted["partial"] < min(15_000, foreseen), (counted, foreseen)
 
-    # Between two tracks there is nothing to reduce by.
-    outcome = cluster.call("run", mirror.write(joined("track", "track")), "-o", tmp_path / "out.nc")
-    assert outcome.status == 2 and "halo: exchange" in outcome.failed(), outcome
+    # Between two tracks there is nothing to reduce by, and with a step a minute each total would be one cell.
+    for driver in ("track", "often"):
+        outcome = cluster.call("run", mirror.write(joined(driver, "track")), "-o", tmp_path / "out.nc")
+        assert outcome.status == 2 and "halo: exchange" in outcome.failed(), outcome
     assert mirror.check(joined("track", "track") | {"halo": "exchange"})["bytes"]["cross_site"]["halo"] > 0
 
 

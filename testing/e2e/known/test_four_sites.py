@@ -25,13 +25,14 @@ def test_a_coarse_trixel_join_of_two_tracks_works_at_four_sites(federation, tmp_
 
 
 @known_bug("B39")
-def test_a_grid_of_frequent_steps_draws_no_single_cells_from_other_sites(federation, tmp_path):
-    mirror, cells = federation(4, 1), 16_000
-    load(mirror.cluster, "track", write_track(tmp_path / "track.nc", cells))
+def test_the_estimate_includes_the_lists_of_a_grids_steps(federation, tmp_path):
+    mirror = federation(4, 1)
+    load(mirror.cluster, "track", write_track(tmp_path / "track.nc", 100))
     load(mirror.cluster, "rain", write_globe(tmp_path / "rain.nc", 30, np.arange(24 * 60) / 60))
     mirror.cluster.await_full_replication()
     join = {"track": {"match": "trixel", "level": 0, "within": "1h", "reduce": "max"}}
+    job = total_of("track") | {"from": "rain", "join": join}
 
-    counted = mirror.run(total_of("track") | {"from": "rain", "join": join})["bytes"]["cross_site"]
-    # A cell takes eight bytes, and one is ample for totals.
-    promise(counted["partial"] < cells, counted)
+    foreseen = mirror.cluster.json("explain", mirror.write(job))["bytes"]["cross_site"]
+    counted = mirror.run(job)["bytes"]["cross_site"]
+    promise(sum(counted.values()) < 3 * foreseen, (counted, foreseen))

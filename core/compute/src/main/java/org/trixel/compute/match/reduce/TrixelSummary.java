@@ -19,6 +19,7 @@ import org.trixel.mesh.HtmLocator;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
@@ -40,7 +41,10 @@ public final class TrixelSummary implements JoinMatcher {
     /** A total of fewer cells tells nearly as much as they do, and is nearly as large. */
     private static final int MIN_CELLS_A_TIME = 8;
 
-    /** @param isReduced false if some time has so few cells that its totals are, in effect, those cells */
+    /** The edge of a swath leaves a tile a few thin totals, as it may leave any job's partial. */
+    private static final int FEW_TOTALS = 8;
+
+    /** @param isReduced false if its totals have so few cells that they are, in effect, those cells */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     public record Serialised(byte[] bytes, boolean isReduced) {}
 
@@ -113,7 +117,15 @@ public final class TrixelSummary implements JoinMatcher {
         for (int number = 0; number < eligibleTimes.size(); number++) {
             totals.write(number, out);
         }
-        return new Serialised(out.toBytes(), Arrays.stream(cellsByTime).allMatch(cells -> cells >= MIN_CELLS_A_TIME));
+        boolean isBySteps = steps.isPresent() || !(join.dataset().schema().geometry() instanceof Geometry.Swath);
+        return new Serialised(out.toBytes(), isReduced(cellsByTime, isBySteps));
+    }
+
+    private static boolean isReduced(int[] cellsByTime, boolean isBySteps) {
+        long cells = Arrays.stream(cellsByTime).asLongStream().sum();
+        return isBySteps
+                ? cellsByTime.length <= Math.max(FEW_TOTALS, cells / MIN_CELLS_A_TIME)
+                : Arrays.stream(cellsByTime).allMatch(ofTime -> ofTime >= MIN_CELLS_A_TIME);
     }
 
     @Override

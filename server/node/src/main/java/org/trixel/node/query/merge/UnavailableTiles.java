@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.trixel.job.Job;
 import org.trixel.job.join.Match;
-import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
@@ -40,9 +39,7 @@ final class UnavailableTiles {
     /** Summaries that are single cells stay at their site, unless the job exchanges halos. */
     private static boolean mayLackSummaries(Job job) {
         return job.joins().stream()
-                .anyMatch(join -> join.match() instanceof Match.InTrixel
-                        && join.dataset().schema().geometry() instanceof Geometry.Swath
-                        && !job.exchangesHalo(join));
+                .anyMatch(join -> join.match() instanceof Match.InTrixel && !job.exchangesHalo(join));
     }
 
     /** For tiles whose holders have neither answered nor failed. */

@@ -24,7 +24,6 @@ import org.trixel.job.join.Match;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.IngestUnit;
-import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -61,8 +60,8 @@ import org.trixel.protocol.v1.SummariseRequest;
  * states. They are cached, since all the driving tiles of a trixel and period need the same ones.
  *
  * <p>Summaries stay within a site, so the work moves to a site that has all of a trixel's tiles. Only if there is none
- * do they cross. If a grid is on either side of the join, they are totals for its steps, which the job asks for.
- * Between two swaths they may be in effect cells, and those cross only as the halo of a job that exchanges halos.
+ * do they cross. If a grid is on either side of the join, they are totals for its steps.
+ * One that is in effect cells crosses only as the halo of a job that exchanges halos.
  * Thread-safe.
  */
 public final class TrixelSummaryService {
@@ -325,11 +324,6 @@ public final class TrixelSummaryService {
         if (plan.job().exchangesHalo(join)) {
             return Optional.of(
                     JobFrame.newBuilder().setHalo(Answers.newBuilder().addAnswers(answer)));
-        }
-        boolean isBySteps =
-                request.getDrivingStepsCount() > 0 || !(join.dataset().schema().geometry() instanceof Geometry.Swath);
-        if (isBySteps) {
-            return Optional.of(JobFrame.newBuilder().setPartial(answer));
         }
         if (request.getHasNoWholeSite()) {
             throw new TrixelException(
