@@ -25,6 +25,8 @@ A first version refused a sound series for its `sun_distance`, so a name of seve
 It costs `--ignore-levels` for a series with a bare tally of a short, unknown name. No format changes, but a node of an earlier build demands that these be equal like any others. Datasets that were created earlier have none, and refuse nothing new.
 Of 188 real and test files, 71 were read without options before, and the same 71 are now, with the same variables.
 
+**An independent tester** found sound series refused for their `edition`, `stdev` or `frame`, masks for "2000 m" in a history, and counts for their `spectral_range`. Those and their like are harmless now.
+
 **What is left cannot be fixed by a reader.** Files with the global `niveau` = 1000 and 100 equal a sound series with `lauf` = 1000 and 100, a run's number. Likewise `niveau(time)` equals any index in time, and a scalar
 described as "niveau de pression" equals one described as "nombre de stations". Comparing those too would refuse the ordinary series whose bookkeeping changes from file to file. Nor is there anything to compare with if the
 sample lacks the number. The expected failure is in `known/test_unmarked_packings.py`.

@@ -10,4 +10,7 @@
 
 **Test.** `test_a_namesake_in_another_group_is_not_taken_for_the_variable`, in `answers/test_odd_files.py`.
 
-**Cost.** A dataset that was created with a path refuses files that keep the variable in another group. One that was created with a bare name still takes it from any group, since products rename theirs.
+**Cost.** A dataset that was created with a path refuses files that keep the variable in another group.
+
+**An independent tester** showed that a dataset that was created with a bare name, or without `--variables`, still stored a lone `apriori/temp`. The sample's group is now kept as an
+[unexplained scalar](../docs/datasets.md#unexplained-scalars), and the same test shows it. A product that renames its group needs `--ignore-levels`. The root is not compared with a group.

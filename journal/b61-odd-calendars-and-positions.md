@@ -7,8 +7,11 @@ degrees east of Greenwich, and nominal axes for the positions that a variable li
 
 **Cause.** Each attribute was passed over, or matched in one spelling. A clock could follow a date without a day. netCDF-Java takes a parallel of 0 for none.
 
-**Fix.** A calendar's attribute is known in any case. The rest are refused, each with its remedy, and so is a time whose `units_metadata` says that it may count leap seconds.
+**Fix.** A calendar's attribute is known in any case. The rest are refused, each with its remedy.
 
 **Tests.** `test_a_calendar_is_known_however_it_is_spelt` and `test_odd_times_and_positions_are_refused`, in `answers/test_odd_files.py`. The reference knows only the calendars.
 
-**Cost.** Those files must be rewritten, but for nominal axes and leap seconds, which take options. A stale name in `coordinates` is still passed over unless the axes call themselves nominal, since such names are common.
+**Cost.** Those files must be rewritten, but for nominal axes, which take options. A stale name in `coordinates` is still passed over unless the axes call themselves nominal, since such names are common.
+
+**An independent tester** found sound files refused: a title with "from 90 degrees south", the units `0-360 degrees`, and a time with `units_metadata = "leap_seconds: utc"`. Producers write that on
+ordinary seconds since 1970, to say that the dates are UTC. All are read again, as the last two tests of that file show.

@@ -328,6 +328,7 @@ def test_a_bare_number_that_differs_from_the_first_file_s_is_refused(mirror, tmp
 def test_tallies_and_what_only_one_file_has_are_not_compared(mirror, tmp_path):
     def file(hour, only_here):
         numbers = dict.fromkeys(["nobs", "n_used", "orbit", "qcFlag", "sensor_temperature", only_here], hour + 2)
+        numbers |= dict.fromkeys(["edition", "stdev", "frame"], hour + 2)
         numbers |= {"moyenne": 287.4321 + hour, "niveau": np.float32(0.995) if hour else 0.995}
         variables = {name: ((), number, {}) for name, number in numbers.items()} | steps("time", [hour])
         variables |= {"tsi": ((), 1361 + hour, {"units": "W m-2"}), "kp": ((), hour, {"long_name": "planetary K"})}
@@ -367,6 +368,8 @@ def test_a_mask_that_was_made_again_replaces_the_old(mirror, tmp_path):
             "date_created": f"{year}-03-02T10:51:06Z",
             "comment": f"After Wessel 1996. Updated in {year}",
             "references": f"Smith {year}",
+            "edition": f"The {year} edition",
+            "processing_history": "masked the field for 2000 m and deeper",
         }
         return write(tmp_path / f"mask_v{year}.nc", of_file=made)
 

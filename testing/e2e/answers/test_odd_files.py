@@ -9,6 +9,7 @@ from harness import grib
 from harness.cluster import trixel
 from harness.files import write_grid
 from harness.mirror import each_of
+from trixel_reference import Refused
 from trixel_reference.files.formats import LIBRARY_LOCK
 
 
@@ -45,6 +46,13 @@ def test_a_namesake_in_another_group_is_not_taken_for_the_variable(mirror, tmp_p
     mirror.create("by_name", first, variables=["temp"])
     doubtful = file(3, retrieved=(560, {"Slope": 0.5}), apriori=guess)
     assert "could be any of" in mirror.cluster.call("ingest", "by_name", doubtful).failed()
+
+    lone = file(4, apriori=guess)
+    assert "--ignore-levels" in mirror.cluster.call("ingest", "by_name", lone).failed()
+    with pytest.raises(Refused):
+        mirror.reference.ingest("by_name", lone)
+    mirror.ingest("by_name", lone, ignore_levels=True)
+    mirror.load("by_orbit", file(5, orbit_7=guess), file(6, orbit_8=guess), variables=["temp"])
 
 
 def test_a_grib_field_of_another_statistic_or_level_is_refused(mirror, tmp_path):
@@ -102,7 +110,6 @@ def test_odd_times_and_positions_are_refused(tmp_path):
         "month_lengths": ({"time": {"calendar": None, "month_lengths": np.int32([30] * 12)}}, "month_lengths"),
         "spaces": ({"time": {"units": "days since 2019 07 02"}}, "not a unit and a date"),
         "ordinal": ({"time": {"units": "days since 2019-100"}}, "not a unit and a date"),
-        "leap_seconds": ({"time": {"units_metadata": "leap_seconds: utc"}}, "--leap-seconds"),
         "equator": (metres | {"crs": conic}, "the equator"),
         "paris": ({"crs": paris, "v": {"grid_mapping": "crs"}}, "longitude_of_prime_meridian"),
         "west": ({"lon": {"units": "degW"}}, "Change its sign"),
@@ -118,3 +125,15 @@ def test_odd_times_and_positions_are_refused(tmp_path):
     sound = {"lon": {"units": "degrees", "long_name": "Longitude (degrees west are negative)"}}
     sound |= {"lat": {"units": "DEGREES"}, "time": {"units": "days since 2019-07 00:00"}}
     trixel("inspect", grid(tmp_path / "sound.nc", **sound, v={"coordinates": "geolon geolat"})).succeeded()
+
+
+def test_a_time_that_is_said_to_be_utc_counts_no_leap_seconds(tmp_path):
+    time = {"units": "seconds since 1970-01-01", "units_metadata": "leap_seconds: utc"}
+    read = trixel("inspect", grid(tmp_path / "a.nc", 1577836800, time=time), json=True).json()
+    assert np.datetime64(read["first_time"].rstrip("Z")) == np.datetime64("2020-01-01")
+
+
+def test_a_number_before_degrees_need_not_be_a_scale_or_a_direction(tmp_path):
+    lat = {"units": "degrees", "long_name": "latitude, from 90 degrees south"}
+    lon = {"units": "0-360 degrees", "standard_name": "longitude"}
+    trixel("inspect", grid(tmp_path / "a.nc", lat=lat, lon=lon)).succeeded()

@@ -103,6 +103,11 @@ def test_what_may_be_a_packing_is_left_out_until_the_user_says(mirror, tmp_path,
         assert set(sums(mirror, "usual", file, packing="usual")) == {*CLEAR, *DOUBTFUL}
 
 
+def test_a_range_of_something_else_is_no_sign_of_a_packing(mirror, tmp_path):
+    counts = stored("i2", [100, 200, 300], spectral_range=[0.6, 0.7], min_snr=0.5, max_snr=3.0)
+    assert sums(mirror, "other_ranges", write(tmp_path / "a.nc", {"counts": counts})) == {"counts": 1500}
+
+
 def test_the_user_names_the_packing(mirror, tmp_path):
     variables = {"x": stored("i2", scale_factor=0.5, Add_Offset=3.0), "y": stored("i2", **CF)}
     file = write(tmp_path / "a.nc", variables)

@@ -26,7 +26,7 @@ from .series import (
 )
 from .signs import is_named_date
 from .times import TimeFinder
-from .unexplained import unexplained_dates, unexplained_numbers
+from .unexplained import unexplained_dates, unexplained_group, unexplained_numbers
 from .values import decode
 
 
@@ -69,6 +69,7 @@ class _Layout:
         self.times = finder.from_variables()
         self.named_times = [named(variables, name) for name in hints.time or () if not hints.dated_by_attributes]
         self.ignores_levels = hints.ignore_levels
+        self.compares_groups = not (hints.ignore_levels or hints.latitude)
         self.sizes = {}
         for position in (self.latitude, self.longitude):
             self.sizes.update(zip(position.dimensions, position.load().shape, strict=True))
@@ -187,9 +188,8 @@ class _Layout:
         }
 
     def _unexplained(self, variable):
-        return self.dates | (
-            {} if self.is_swath or self.ignores_levels else unexplained_numbers(variable, self.variables)
-        )
+        numbers = {} if self.is_swath or self.ignores_levels else unexplained_numbers(variable, self.variables)
+        return self.dates | numbers | (unexplained_group(variable) if self.compares_groups else {})
 
     def _dates(self, path):
         """Of a file that has passed as timeless."""

@@ -29,6 +29,7 @@ _PLAIN |= {"multiplier", "divisor", "divide", "multiply", "packing", "data", "va
 _LOW, _HIGH = "min(imum)?|low(er|est)?|bottom", ("max", "maximum", "high", "highest", "upper", "top")
 _OF_OTHER_THINGS = "^valid|^grib|display|plot|colou?r|palette|legend|suggest|lat|lon|geospatial|time|height|depth|level"
 _OF_OTHER_THINGS += "|wave|freq|angle|threshold|pressure|elev|alti|dist|radius|zenith|year|date|day|size|bin"
+_OF_OTHER_THINGS += "|spectr|band|vertical|temporal|scan|energy|snr|^[xy]range"
 
 
 def numbers(value):

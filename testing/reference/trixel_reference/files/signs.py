@@ -61,7 +61,7 @@ _WEAK_SHAPES = [
     rf"{_TWO_DIGIT_DAY}[-.]{_MONTH}[-.]\d\d|\d\d[-./]{_MONTH}[-./]{_TWO_DIGIT_DAY}|{_YEAR}{_MONTH}?",
     rf"\d\d{_MONTH}{_TWO_DIGIT_DAY}|{_TWO_DIGIT_DAY}{_MONTH}\d\d|{_MONTH}{_TWO_DIGIT_DAY}\d\d",
 ]
-_POSSIBLE = rf"(?i)(?<!\d)(?<!\d\.)(?:{'|'.join(_SHAPES + _WEAK_SHAPES)})(?!\d)"
+_POSSIBLE = rf"(?i)(?<!\d)(?<!\d\.)(?:{'|'.join(_SHAPES + _WEAK_SHAPES)})(?!\d| ?(?:k?m|met(?:er|re)s?|dbar)\b)"
 _AFTER_SELECTING = (
     r"(?i)(\bsel(date|year|ect,date)|(\bsel\(|-d ?)\w*time\w*|\b(observed|valid)( on| at| for| in)?"
     r"""|\b(step|slice|day|field|data|analysis|snapshot|observations?) (of|for))[ ,=:'"]*$"""
@@ -136,7 +136,7 @@ def possible_dates(name, value):
     if re.search("histor(?!ic)", key):
         names = [word for word in re.split(r"""[\s/=,'"(]""", text) if re.search(_SUFFIX, word)]
         return [date for each in names for date in possible_dates_in_file_name(each)]
-    is_harmless = re.search(_MEASURES + "|^units$", key) or _is_of_making_or_cites(name, text)
+    is_harmless = re.search(_MEASURES + "|^(units|edition)$", key) or _is_of_making_or_cites(name, text)
     return [] if is_harmless else [date[0] for date in _dates(_POSSIBLE, text)]
 
 

@@ -15,6 +15,7 @@ _TALLIES = (
     r"n|n[^aeiouy]\w*|no|nobs|niter\w*|num\w*|count\w*|cnt|total|sum|avg|rmse?|sd|score|weight|fraction|frac|pct"
     r"|coverage|obs\w*|samples?|stations?|pixels?|points?|cells?|records?|iter\w*|idx|seq\w*|serial|batch|job|seed"
     r"|checksum|crc|hash|qc|qa|quality|status|good|ok|complete\w*|precision|resolution|constant"
+    r"|edition|stdev|variance|peak|frame|segment|part|istep"
 )
 
 
@@ -33,6 +34,14 @@ def unexplained_numbers(variable, others):
     return {
         place: value for place, value in single.items() if np.isfinite(value) and np.float32(f"{value:.4g}") == value
     }
+
+
+def unexplained_group(variable):
+    group = variable.path.strip("/").rpartition("/")[0]
+    is_of_one_file = (
+        re.search(r"\d{4}", group) or says(group, ABOUT_TIME) or speaks_of_one_file(group.replace("/", "_"))
+    )
+    return {"group": group} if group and not is_of_one_file else {}
 
 
 def unexplained_dates(file_name, owners):

@@ -21,7 +21,8 @@ public record Variable(
          */
         public enum Doubt {
             NUMBER("unexplained number "),
-            DATE("unexplained date in ");
+            DATE("unexplained date in "),
+            GROUP("unexplained group of ");
 
             private final String mark;
 

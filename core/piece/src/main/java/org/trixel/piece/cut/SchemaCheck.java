@@ -124,6 +124,7 @@ record SchemaCheck(Dataset dataset, CellSource source) {
                 "If that is when the cells were observed, set time_coverage_start and time_coverage_end in each"
                         + " file, and create the dataset again. If this file holds at every time, and is to replace what the"
                         + " dataset has, give --timeless";
+            case GROUP -> "If the variable there is the same quantity, give --ignore-levels";
         };
     }
 

@@ -97,6 +97,10 @@ public final class CfFile {
             if (!hints.ignoresLevels()) {
                 identifying.addAll(otherLevels.of(variable, identifying));
             }
+            // To name the latitude is to choose its group.
+            if (!hints.ignoresLevels() && hints.latitude().isEmpty()) {
+                identifying.addAll(UnexplainedScalars.groupOf(variable));
+            }
             boolean comparesNumbers = !hints.ignoresLevels() && !fileUnits.isGranule();
             if (comparesNumbers) {
                 identifying.addAll(UnexplainedScalars.on(variable));

@@ -59,10 +59,10 @@ final class DateShapes {
                     + "(?:ed|en|ion)(?: (?:by|with|using) .*\\b(?:on|at))?\\W*(?:(?:on|at|in|date)\\W*)?(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*\\W*)?$");
     private static final int LOOK_BACK = 80;
 
-    /** Also a year, with or without its month, and a day in six digits. Many other numbers look like those. */
-    private static final Pattern POSSIBLE = Pattern.compile(
-            IN_TEXT.pattern() + "|" + WITHOUT_CENTURY.pattern() + "|(?<!\\d)(?<!\\d\\.)(?:" + YEAR + MONTH + "?|\\d\\d"
-                    + MONTH + DAY + "|" + DAY + MONTH + "\\d\\d|" + MONTH + DAY + "\\d\\d)(?!\\d)");
+    /** Also a year, with or without its month, and a day in six digits. Many other numbers look like those, as "2000 m" does. */
+    private static final Pattern POSSIBLE = Pattern.compile(IN_TEXT.pattern() + "|" + WITHOUT_CENTURY.pattern()
+            + "|(?<!\\d)(?<!\\d\\.)(?:" + YEAR + MONTH + "?|\\d\\d" + MONTH + DAY + "|" + DAY + MONTH + "\\d\\d|"
+            + MONTH + DAY + "\\d\\d)(?!\\d| ?(?:k?m|met(?:er|re)s?|dbar)\\b)");
 
     /** As in "cdo seldate,", ".sel(time=" and "the step of". */
     private static final Pattern AFTER_SELECTING = Pattern.compile(

@@ -58,7 +58,9 @@ record DateSigns(ArrayDirectory directory, CoordinateFrame frame, ChunkCache cac
             return DateShapes.possibleInHistory(text);
         }
         boolean isMeasure = MEASURES.matcher(key).find() || key.equals("units");
-        return isMeasure || isOfMakingOrCites(name, text) ? List.of() : DateShapes.possibleIn(text);
+        return isMeasure || key.equals("edition") || isOfMakingOrCites(name, text)
+                ? List.of()
+                : DateShapes.possibleIn(text);
     }
 
     private static boolean isHistory(String key) {

@@ -50,9 +50,6 @@ final class LeapSecondDetector {
                         time, "is in " + TAI93_UNITS + ", which satellites count with leap seconds and CF without");
             }
         }
-        if (time.attributes().text("units_metadata").matches("(?s).*leap_seconds: *utc.*")) {
-            throw undecided(time, "says in its units_metadata that it may count leap seconds");
-        }
         if (title.contains("gps") && (units.epoch() == GPS_EPOCH || title.contains("elapsed"))) {
             return true;
         }

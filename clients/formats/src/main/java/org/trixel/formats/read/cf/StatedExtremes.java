@@ -29,7 +29,8 @@ record StatedExtremes(String source, double least, double greatest) {
     /** Ranges of something other than the values, and those that {@link ValidRange} applies. */
     private static final Pattern OTHER_SUBJECT = Pattern.compile(
             "^valid|^grib|display|plot|colou?r|palette|legend|suggest|lat|lon|geospatial|time|height|depth|level|wave|freq|angle"
-                    + "|threshold|pressure|elev|alti|dist|radius|zenith|year|date|day|size|bin");
+                    + "|threshold|pressure|elev|alti|dist|radius|zenith|year|date|day|size|bin"
+                    + "|spectr|band|vertical|temporal|scan|energy|snr|^[xy]range");
 
     private static final int ROWS_READ = 16;
     private static final int MAX_COLUMNS = 1 << 22;

@@ -35,7 +35,8 @@ record UnexplainedScalars(ArrayDirectory directory, CoordinateFrame frame, Chunk
     private static final Pattern OF_ONE_FILE = TimeWords.anyOf("n|n[^aeiouy ][a-z]*|no|nobs|niter[a-z]*|num[a-z]*"
             + "|count[a-z]*|cnt|total|sum|avg|rmse?|sd|score|weight|fraction|frac|pct|coverage|obs[a-z]*|samples?"
             + "|stations?|pixels?|points?|cells?|records?|iter[a-z]*|idx|seq[a-z]*|serial|batch|job|seed|checksum|crc"
-            + "|hash|qc|qa|quality|status|good|ok|complete[a-z]*|precision|resolution|constant");
+            + "|hash|qc|qa|quality|status|good|ok|complete[a-z]*|precision|resolution|constant"
+            + "|edition|stdev|variance|peak|frame|segment|part|istep");
 
     /** Single numbers beside the variables. One for each step is a measurement in time like any other. */
     List<ScalarCoordinate> beside(List<FileArray> variables) throws IOException {
@@ -62,6 +63,17 @@ record UnexplainedScalars(ArrayDirectory directory, CoordinateFrame frame, Chunk
             }
         }
         return kept(found, ScalarCoordinate.Doubt.NUMBER);
+    }
+
+    /** A namesake in another group may be a first guess, or of another band. Some groups are named after their file. */
+    static List<ScalarCoordinate> groupOf(FileArray variable) {
+        String group = variable.group().replaceAll("^/|/$", "");
+        boolean isOfOneFile = group.matches("(?s).*\\d{4}.*")
+                || TimeWords.mayBeIn(group)
+                || ScalarCoordinates.speaksOfOneFile(group.replace('/', '_'));
+        return group.isEmpty() || isOfOneFile
+                ? List.of()
+                : kept(Map.of(variable.name(), group), ScalarCoordinate.Doubt.GROUP);
     }
 
     /** For a file that has passed as timeless. */
