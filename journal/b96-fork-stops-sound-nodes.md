@@ -8,8 +8,11 @@ With a shorter log it was the restored machine that stopped.
 
 **Cause.** A node without a leader follows any peer that names one, and takes any contradiction for a fault of its own disk.
 
-**Not fixed.** The error now says to keep the folder if another machine was restored. With that one stopped, the two started again, and had the ingest.
+**Fix.** `Follow` names the member that joined last, by the asker's replica. A callee that is ahead and has never had that member refuses, as it does if it lacks a removal (`CatalogService.checkMembers`).
+So the sound nodes elect a leader, whose call stops the restored machine. No true log is refused: one that is ahead has every join that the asker has. An empty replica names an initial member, and a replica with entries that a recovery did not keep stops before it follows.
 
-**A fix to try.** `Follow` could say that the asker's replica has it as a member. A callee that is ahead and has never had that member would refuse, as it does if it lacks a removal. The sound nodes would then elect a leader, whose call stops the other.
+A node that was down through every join since the backup cannot tell the two apart, and may still stop. That belongs to [what is left of B2](b02-restored-first-node.md). So the error now says to keep the folder if another machine was restored.
 
-**Test.** The expected failure `RestoredDisksTest.aMemberWithoutALeaderShouldNotBeStoppedByARestoredMachine`.
+**Test.** `RestoredDisksTest.aMemberWithoutALeaderIsNotStoppedByARestoredMachine`.
+
+**Cost.** `Follow` has a new field. A node that joined the restored machine's own catalog is refused by the true one in the same way: it serves nothing and logs why, where it used to stop.

@@ -26,8 +26,6 @@ import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.model.error.ErrorCode;
-import org.trixel.protocol.rpc.IdleTimeout;
-import org.trixel.testing.KnownBug;
 
 /** Disks that are old, may be old, or are another node's. */
 class RestoredDisksTest {
@@ -216,9 +214,9 @@ class RestoredDisksTest {
         }
     }
 
-    /** The restored machine leads alone, and its log has outgrown the true one. */
+    /** The restored machine leads alone, and its log has outgrown the true one (B96). */
     @Test
-    void aMemberWithoutALeaderShouldNotBeStoppedByARestoredMachine() throws Exception {
+    void aMemberWithoutALeaderIsNotStoppedByARestoredMachine() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1)) {
             nodes.found();
             nodes.stop("a1");
@@ -232,17 +230,22 @@ class RestoredDisksTest {
             nodes.stop("b1");
             nodes.rollBack("a1");
             nodes.reboot("a1");
-            RatisCatalog restored = nodes.start("a1").catalog;
-            while (restored.replica().index() < beyondTheTrueLog) {
-                restored.sync(TIMEOUT);
+            TestNode restored = nodes.start("a1");
+            while (restored.catalog.replica().index() < beyondTheTrueLog) {
+                restored.catalog.sync(TIMEOUT);
             }
 
             TestNode sound = nodes.start("b1");
 
-            IdleTimeout patience = new IdleTimeout(TIMEOUT.dividedBy(2));
-            await("b1 stops, or has had its time", () -> sound.fatal.isDone() || patience.isOver());
-            KnownBug.breaks("B96", "the node with the true history goes on", !sound.fatal.isDone());
-            assertThat(sound.awaitFatal()).hasMessageContaining("keep this folder");
+            Throwable refusal = catchThrowable(() -> sound.catalog.sync(ELECTIONS));
+            assertThat(sound.fatal).isNotDone();
+            assertThat(refusal).as("one of three seats serves nobody").isNotNull();
+
+            nodes.start("c1");
+            await("the restored machine stops", restored.fatal::isDone);
+            assertThat(restored.fatal.join()).hasMessageContaining("has led a catalog of its own");
+            nodes.stop("a1");
+            assertThat(nodes.ingest("b1", 1)).isEqualTo(2);
         }
     }
 

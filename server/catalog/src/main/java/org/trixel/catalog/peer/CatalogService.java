@@ -99,11 +99,9 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
             List<Entry> entries = node.replica().entriesAfter(request.getAfterIndex());
             // This node may have joined a recovered catalog meanwhile.
             checkBootstrap(request.getBootstrapId());
-            checkState(
-                    (!ahead && entries.isEmpty())
-                            || request.getFormerMembersList().stream().allMatch(node.federation()::hasLeft),
-                    "%s lacks a removal, so its log is false",
-                    node.self());
+            if (ahead || !entries.isEmpty()) {
+                checkMembers(request);
+            }
             FollowReply.Builder answer = FollowReply.newBuilder()
                     .addAllEntries(entries)
                     .setTooFarBehind(ahead && entries.isEmpty())
@@ -199,6 +197,21 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     /** A new node may have been given the address of a lost one. What it says of its disk must not pass for that one's. */
     private void checkAddressee(String name) {
         checkState(name.isEmpty() || name.equals(node.self().name()), "This is %s, not %s", node.self(), name);
+    }
+
+    /** A log that is ahead of the asker's, and lacks one of its changes of members, is another. It would stop the asker. */
+    private void checkMembers(FollowRequest request) {
+        Federation federation = node.federation();
+        checkState(
+                request.getFormerMembersList().stream().allMatch(federation::hasLeft),
+                "%s lacks a removal, so its log is false",
+                node.self());
+        String newest = request.getNewestMember();
+        checkState(
+                newest.isEmpty() || federation.find(newest).isPresent(),
+                "%s has never had the member %s, so one of the two has another history, as after a restore",
+                node.self(),
+                newest);
     }
 
     private void checkBootstrap(String id) {

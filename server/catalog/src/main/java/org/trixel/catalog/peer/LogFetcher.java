@@ -26,6 +26,7 @@ import org.trixel.catalog.v1.FollowReply;
 import org.trixel.catalog.v1.FollowRequest;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.StatePage;
+import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 
 /**
@@ -60,14 +61,17 @@ final class LogFetcher {
     /** Waits a moment if the source has nothing new yet. Empty if it fails. */
     Optional<Fetched> fetch(Member source) throws InterruptedException {
         Duration timeout = longerTimeouts.getOrDefault(source, MIN_TIMEOUT);
+        // Before the head, so that the request has no change of members from beyond that.
+        Federation federation = node.federation();
         List<String> formerMembers =
-                node.federation().formerMembers().stream().map(Member::name).toList();
+                federation.formerMembers().stream().map(Member::name).toList();
         Head head = node.replica().head();
         FollowRequest request = FollowRequest.newBuilder()
                 .setBootstrapId(node.identity().bootstrapId())
                 .setAfterIndex(head.getIndex())
                 .setVersion(head.getVersion())
                 .addAllFormerMembers(formerMembers)
+                .setNewestMember(federation.members().getLast().name())
                 .build();
         try {
             FollowReply reply = peers.<FollowReply>call(
