@@ -15,5 +15,5 @@
 **An independent tester** showed that a dataset that was created with a bare name, or without `--variables`, still stored a lone `apriori/temp`. The sample's group is now kept as an
 [unexplained scalar](../docs/datasets.md#unexplained-scalars), and the same test shows it. A product that renames its group needs `--ignore-levels`.
 
-**Still open.** The root is not compared with a group, nor is a group that is named for a time or an orbit (`known/test_unmarked_packings.py`). For the root, a fix is left to try: keep it as a group like any other.
+**Still open.** The root is not compared with a group, nor is a group that is named for a time or an orbit, or with four digits (`known/test_unmarked_packings.py`). For the root, a fix is left to try: keep it as a group like any other.
 That would change every schema, and refuse series that mix a product's files with flattened subsets of them.
