@@ -177,18 +177,19 @@ def test_a_commit_sent_twice_does_not_answer_the_next_question(mirror, bare):
 
 
 def test_a_stalled_client_gives_way_to_other_ingests(mirror, bare, cluster):
+    """An ingest of so many files does not declare its size, and so needs the memory that the stalled one has."""
     dataset = new_grid(mirror, bare, "stalled")
     files = [
         write_grid(
             mirror.folder / f"late{hour}.nc", LAT, LON, [hour], {"v": constant(3)}, units="hours since 2016-01-01"
         )
-        for hour in (0, 1)
+        for hour in range(257)
     ]
     with Stream(bare, dataset) as stalled:
         assert stalled.receive().HasField("accepted")
         mirror.ingest("stalled", *files, node=cluster.names()[0], timeout="5m")
         assert stalled.failure()[0] == "OVERLOADED"
-    mirror.check(totals("stalled"))
+    mirror.check(totals("stalled", time=["2016-01-01", "2016-02-01"]))
 
 
 def test_points_scattered_over_millennia_are_refused_before_they_fill_the_heap(mirror, bare, random, assert_healthy):
