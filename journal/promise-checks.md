@@ -105,3 +105,7 @@ No answer was wrong, and no acknowledged write was lost. All 23 planted lies wer
   So the scenario now cuts later.
 - **`result` stayed at a cut-off site that lacked a tile** ([B84](b84-result-at-a-cut-off-site.md)), and failed. A script showed that in two runs of two. With that site's nodes all dead, or all only cut off, it succeeded.
 - **Both were found by reading the client's failover,** and their scenarios were written afterwards. None of these runs had their fixes. On 057f851d, which has them, each script passed once, the first with its cut after 80 s.
+
+### The scripts of the first 42 bugs
+
+All 52 cases were run again at `e230f6c9`, on real processes. None showed its bug, and none failed to set up.

@@ -114,6 +114,8 @@ def test_odd_times_and_positions_are_refused(tmp_path):
         "paris": ({"crs": paris, "v": {"grid_mapping": "crs"}}, "longitude_of_prime_meridian"),
         "all_west": ({"lon": {"units": "degrees", "long_name": "longitude, 0 to 360 degrees west"}}, "Change its sign"),
         "thousandths": ({"lat": {"units": "1E-003 degrees", "standard_name": "latitude"}}, "1E-003 degrees"),
+        "power": ({"lat": {"units": "10^-2 degrees", "standard_name": "latitude"}}, "10^-2 degrees"),
+        "fraction": ({"lat": {"units": "1/100 degrees", "standard_name": "latitude"}}, "1/100 degrees"),
         "west": ({"lon": {"units": "degW"}}, "Change its sign"),
         "titled": ({"lon": {"units": "degrees", "long_name": "Longitude (degrees west)"}}, "Change its sign"),
         "hundredths": ({"lat": {"units": "0.01 degrees_north"}}, "Convert that to degrees"),
