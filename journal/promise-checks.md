@@ -60,6 +60,11 @@ Counts are of faults inflicted, writes acknowledged, and answers compared bit fo
 | 30b9ef5a | 3104 | `long-ingest-outlives-map` | 2, 149, 252 | None broken. |
 | 30b9ef5a | 3105 | `result-at-lost-site`, `long-ingest-cut-off` with its cut after 70 s | 3, 143, 268 | **P23, a new bug** (B84). The cut came too early to show B83. |
 | 30b9ef5a | 3106 | `long-ingest-cut-off` with its cut after 85 s | 1, 15, 19 | **P7, a new bug** (B83). |
+| e230f6c9 | 3201 | `covered-loss`, stopped before its audit to put the scenarios in another order | 1, 19, 21 | None broken. |
+| e230f6c9 | 3202 | None; stopped while its federation started, for lack of room | 0, 0, 0 | Void. |
+| e230f6c9 | 3203 | `covered-loss`, `rolled-back-majority`, `crash-and-roll-back`, `recover-then-loss`, `recover-from-one-survivor`, `restored-machines`, `during-drain`, `during-compaction`, `result-at-lost-site`, `frozen-leader`, `link-bytes` | 35, 244, 449 | None broken. |
+| e230f6c9 | 3203 | `long-ingest-cut-off`, stopped before its audit for lack of time | 1, 16, 13 | None broken. The ingest was acknowledged 169 s after the cut, and every day's sum was right. |
+| e230f6c9 | 3204 | `hung-leader-disk`, `new-voter-crashes`, `restored-first-node`, `join-during-drain`, `submitted-job-fails-over` | 10, 159, 341 | None broken. |
 
 Seeds 1101 to 1403 had four clients, and ran two at a time on 32 shared cores, at loads of up to 173. With seed 1501 they cover all 48 scenarios, with 276 faults, 2,003 acknowledged writes and
 3,601 answers. No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 1301.
@@ -109,3 +114,8 @@ No answer was wrong, and no acknowledged write was lost. All 23 planted lies wer
 ### The scripts of the first 42 bugs
 
 All 52 cases were run again at `e230f6c9`, on real processes. None showed its bug, and none failed to set up.
+
+### Seeds 3201 to 3204
+
+They had four clients. The audited runs cover 16 scenarios, with 45 faults, 403 acknowledged writes and 790 answers. No answer was wrong, and no acknowledged write was lost.
+All 23 planted lies were caught in the first history of seed 3203. There was no time for `tangle` and `timeouts`. These runs lack the fixes after e230f6c9, among them B96's.
