@@ -13,3 +13,4 @@
 **Cost.** Those files are opened once more. As with one file, an ingest for which its declared size gets too little memory is sent a second time.
 
 `test_a_stalled_client_gives_way_to_other_ingests` had relied on this bug: its two small files no longer needed the stalled client's memory, and so it failed. It now sends 257, which declare no size.
+An independent tester found the test wrong and the system right, since a stalled client must give way only to an ingest that waits for its memory, and the new form as strict: it keeps its timeout and assertions, and checks all 257 steps.

@@ -65,6 +65,9 @@ Counts are of faults inflicted, writes acknowledged, and answers compared bit fo
 | e230f6c9 | 3203 | `covered-loss`, `rolled-back-majority`, `crash-and-roll-back`, `recover-then-loss`, `recover-from-one-survivor`, `restored-machines`, `during-drain`, `during-compaction`, `result-at-lost-site`, `frozen-leader`, `link-bytes` | 35, 244, 449 | None broken. |
 | e230f6c9 | 3203 | `long-ingest-cut-off`, stopped before its audit for lack of time | 1, 16, 13 | None broken. The ingest was acknowledged 169 s after the cut, and every day's sum was right. |
 | e230f6c9 | 3204 | `hung-leader-disk`, `new-voter-crashes`, `restored-first-node`, `join-during-drain`, `submitted-job-fails-over` | 10, 159, 341 | None broken. |
+| 4002d61e | 3301 | `restored-first-node`, `covered-loss`, `recover-then-old-seats`, `during-drain`, `wiped-founders`, `join-during-drain` | 12, 323, 578 | None broken. |
+| 4002d61e | 3302 | `tangle`, `timeouts` | 32, 65, 105 | None broken. |
+| 4002d61e | 3303 | `hung-leader-disk` | 4, 44, 84 | None broken. |
 
 Seeds 1101 to 1403 had four clients, and ran two at a time on 32 shared cores, at loads of up to 173. With seed 1501 they cover all 48 scenarios, with 276 faults, 2,003 acknowledged writes and
 3,601 answers. No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 1301.
@@ -119,3 +122,13 @@ All 52 cases were run again at `e230f6c9`, on real processes. None showed its bu
 
 They had four clients. The audited runs cover 16 scenarios, with 45 faults, 403 acknowledged writes and 790 answers. No answer was wrong, and no acknowledged write was lost.
 All 23 planted lies were caught in the first history of seed 3203. There was no time for `tangle` and `timeouts`. These runs lack the fixes after e230f6c9, among them B96's.
+
+### Seeds 3301 to 3303
+
+They had four clients, and B96's fix. They cover 9 scenarios, with 48 faults, 432 acknowledged writes and 767 answers. No answer was wrong, and no acknowledged write was lost.
+All 23 planted lies were caught in the first history of seed 3301. There was no time for `link-bytes` and `long-ingest-cut-off`.
+
+- **`timeouts` passed narrowly.** Frozen nodes added 4.7 s to a timeout, of the 5 s that it allows.
+- **`start-node` took 117 s in `wiped-founders` again,** as in seed 2305, and then succeeded.
+- **Some of [B61](b61-odd-calendars-and-positions.md) is left,** as `inspect` showed apart from these runs. Latitudes in `10^-2 degrees` are refused, but those in `0.01*degrees`, `degrees/100` or `10^(-2) degrees`
+  are read as plain degrees. That misplaces cells whose raw latitudes are within 90. Beyond that, a grid is refused, and a swath's points are dropped and counted.
