@@ -15,4 +15,5 @@ degrees east of Greenwich, and nominal axes for the positions that a variable li
 
 **An independent tester** found sound files refused: a title with "from 90 degrees south", the units `0-360 degrees`, and a time with `units_metadata = "leap_seconds: utc"`. Producers write that on
 ordinary seconds since 1970, to say that the dates are UTC. All are read again, as the last two tests of that file show.
-Another found that this let "0 to 360 degrees west" and the units `1E-003 degrees` pass as plain degrees. They are refused again, and so now are `10^-2 degrees` and `1/100 degrees`.
+Another found that this let "0 to 360 degrees west" and the units `1E-003 degrees` pass as plain degrees. They are refused again.
+A third found fifteen more spellings of a factor, such as `degrees/100`. A factor is now known by its operator or its word, wherever it stands.

@@ -141,3 +141,14 @@ def test_a_number_before_degrees_need_not_be_a_scale_or_a_direction(tmp_path):
     lat = {"units": "degrees", "long_name": "latitude, from 90 degrees south"}
     lon = {"units": "0-360 degrees", "standard_name": "longitude"}
     trixel("inspect", grid(tmp_path / "a.nc", lat=lat, lon=lon)).succeeded()
+
+
+def test_degrees_with_a_factor_are_refused_however_that_is_spelt(tmp_path):
+    def inspect(units):
+        lat = {"units": units, "standard_name": "latitude"}
+        return trixel("inspect", grid(tmp_path / "a.nc", lat=lat))
+
+    for units in ["0.01*degrees", "degrees/100", "degrees x 100", "10^(-2) degrees", "hundredths of a degree", "mdeg"]:
+        assert "Convert that to degrees" in inspect(units).failed(), units
+    for units in ["0-90 degrees", "degrees +/-90", "decimal degrees (WGS84)"]:
+        inspect(units).succeeded()

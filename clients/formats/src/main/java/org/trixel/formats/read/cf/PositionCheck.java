@@ -19,9 +19,12 @@ final class PositionCheck {
             "(?i)(^|[^a-z])((sub)?sat(ellite)?|spacecraft|sc|platform|sub_?point|ssp|nadir)([^a-z]|$|lat|lon)");
     private static final Pattern TIME_OR_LEVEL = Pattern.compile("(?i)time|lev|layer|depth|height|altitude|pressure");
     private static final Pattern LENGTH = Pattern.compile("(?i)k?m|(kilo)?met(er|re)s?");
+
+    /** A smaller unit, or degrees with a factor: by a word, by an operator, or just before them. */
     private static final Pattern PART_OF_A_DEGREE = Pattern.compile(
-            "(?i)(arc|angular)[_ -]?(min|sec).*|(milli|micro|centi)deg.*|(10(\\^|\\*\\*)-?|1/)\\d+ *deg.*"
-                    + "|(?!1(\\.0*)? *deg)[\\d.]+([-+]\\d\\d?|e[-+]?\\d+)? *deg.*");
+            "(?i)(arc|angular)[_ -]?(min|sec).*|(m|milli|micro|centi|deci)[_ -]?deg.*|.*(ten|hundred|thousand|million)th.*deg.*"
+                    + "|(?=.*deg)(?=.*\\d).*([*^]|[/x] *10).*"
+                    + "|(?!1(\\.0*)? *deg|0-90 *deg)[\\d.]+([-+]\\d\\d?|e[-+]?\\d+)? *deg.*");
 
     /** Not as in "from 90 degrees south", which is a place. But "0 to 360 degrees west" is a direction. */
     private static final Pattern BACKWARDS_IN_TITLE = Pattern.compile(
