@@ -43,7 +43,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- JVMs for the tests of a module that allows several, since they only compute. See scripts/test.sh. -->
+    <!-- JVMs for the tests of a module that allows several, since they share no port or folder. See scripts/test.sh. -->
     <test.forks>1</test.forks>
     <!-- Every argLine begins with this, which is empty outside the profile coverage. -->
     <coverage.agent></coverage.agent>

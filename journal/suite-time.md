@@ -24,4 +24,4 @@ In a fresh clone on 32 quiet cores, with the libraries already fetched, the whol
 
 - **Dividing files among workers.** Most share a federation, which each worker would start again, and some tests build on the one before.
 - **More workers, or Java beside Python.** The second was tried before, and overloaded the machine.
-- **Several JVMs for the catalog or the node.** The catalog's tests draw ports without a lock between processes, and the node's are short.
+- **Several JVMs for the catalog.** Its tests draw ports without a lock between processes. The node's tests got three once they had grown to three minutes.
