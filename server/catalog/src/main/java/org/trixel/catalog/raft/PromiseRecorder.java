@@ -11,12 +11,8 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
-import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.grpc.ServerCall;
-import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
-import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.raft.workarounds.ReplyInterceptor;
 import org.trixel.catalog.raft.workarounds.TruncationWatch;
 import org.trixel.catalog.store.StoreFailure;
 import org.trixel.catalog.v1.DiskMarkRecord;
@@ -28,7 +24,7 @@ import org.trixel.catalog.v1.VoterState;
  * before a leader sends an append, and before an entry is applied. It records nothing until {@link #begin}.
  * Thread-safe.
  */
-final class PromiseRecorder implements ServerInterceptor {
+final class PromiseRecorder implements ReplyInterceptor {
     private final DiskMark mark;
     private final DiskMarkRecord blank;
     private final RaftCheckpoint checkpoint;
@@ -120,17 +116,9 @@ final class PromiseRecorder implements ServerInterceptor {
     }
 
     @Override
-    public <Q, R> ServerCall.Listener<Q> interceptCall(
-            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        return next.startCall(
-                new SimpleForwardingServerCall<>(call) {
-                    @Override
-                    public void sendMessage(R reply) {
-                        recordSynced();
-                        super.sendMessage(reply);
-                    }
-                },
-                headers);
+    public Object beforeSending(Object reply) {
+        recordSynced();
+        return reply;
     }
 
     /** A leader has overruled these entries, so they were never committed, and may be forgotten. */

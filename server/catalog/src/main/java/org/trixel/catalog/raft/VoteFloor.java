@@ -8,12 +8,12 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
-import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.trixel.catalog.raft.workarounds.GuardedListener;
 import org.trixel.catalog.v1.VoterState;
 
 /**
@@ -65,26 +65,13 @@ final class VoteFloor implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-            private boolean refused;
+        return new GuardedListener<>(call, next.startCall(call, headers), this::check);
+    }
 
-            @Override
-            public void onMessage(Q message) {
-                refused = message instanceof RequestVoteRequestProto vote && !isReachedBy(logOf(vote));
-                if (refused) {
-                    call.close(Status.UNAVAILABLE.withDescription("A voter has a longer log"), new Metadata());
-                } else {
-                    super.onMessage(message);
-                }
-            }
-
-            @Override
-            public void onHalfClose() {
-                if (!refused) {
-                    super.onHalfClose();
-                }
-            }
-        };
+    private Status check(Object message) {
+        return message instanceof RequestVoteRequestProto vote && !isReachedBy(logOf(vote))
+                ? Status.UNAVAILABLE.withDescription("A voter has a longer log")
+                : Status.OK;
     }
 
     private static VoterState logOf(RequestVoteRequestProto vote) {

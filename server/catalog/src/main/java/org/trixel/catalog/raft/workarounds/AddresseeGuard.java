@@ -6,7 +6,6 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
@@ -23,33 +22,16 @@ public record AddresseeGuard(VoterSeat seat) implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-            private boolean refused;
+        return new GuardedListener<>(call, next.startCall(call, headers), this::check);
+    }
 
-            @Override
-            public void onMessage(Q message) {
-                if (refused) {
-                    return;
-                }
-                refused = header(message)
-                        .filter(header -> !header.getReplyId().toStringUtf8().equals(seat.id()))
-                        .isPresent();
-                if (refused) {
-                    call.close(
-                            Status.UNAVAILABLE.withDescription("This address now belongs to " + seat.id()),
-                            new Metadata());
-                } else {
-                    super.onMessage(message);
-                }
-            }
-
-            @Override
-            public void onHalfClose() {
-                if (!refused) {
-                    super.onHalfClose();
-                }
-            }
-        };
+    private Status check(Object message) {
+        boolean isForAnother = header(message)
+                .filter(header -> !header.getReplyId().toStringUtf8().equals(seat.id()))
+                .isPresent();
+        return isForAnother
+                ? Status.UNAVAILABLE.withDescription("This address now belongs to " + seat.id())
+                : Status.OK;
     }
 
     static Optional<RaftRpcRequestProto> header(Object message) {

@@ -16,7 +16,6 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
@@ -119,30 +118,16 @@ public final class ConfirmedVotes implements InvocationHandler {
         @Override
         public <Q, R> ServerCall.Listener<Q> interceptCall(
                 ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-            return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-                private boolean refused;
+            return new GuardedListener<>(call, next.startCall(call, headers), this::check);
+        }
 
-                @Override
-                public void onMessage(Q message) {
-                    refused = message instanceof RequestVoteRequestProto request
-                            && request.getServerRequest().getCallId() == CONFIRMATION
-                            && division.get()
-                                    .filter(voter -> hasGranted(voter, request))
-                                    .isEmpty();
-                    if (refused) {
-                        call.close(Status.ABORTED.withDescription("This voter has no such vote"), new Metadata());
-                    } else {
-                        super.onMessage(message);
-                    }
-                }
-
-                @Override
-                public void onHalfClose() {
-                    if (!refused) {
-                        super.onHalfClose();
-                    }
-                }
-            };
+        private Status check(Object message) {
+            boolean isForgotten = message instanceof RequestVoteRequestProto request
+                    && request.getServerRequest().getCallId() == CONFIRMATION
+                    && division.get()
+                            .filter(voter -> hasGranted(voter, request))
+                            .isEmpty();
+            return isForgotten ? Status.ABORTED.withDescription("This voter has no such vote") : Status.OK;
         }
 
         private static boolean hasGranted(RaftServer.Division voter, RequestVoteRequestProto request) {

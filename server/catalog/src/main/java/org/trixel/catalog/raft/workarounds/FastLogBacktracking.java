@@ -5,11 +5,6 @@ import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
-import org.apache.ratis.thirdparty.io.grpc.Metadata;
-import org.apache.ratis.thirdparty.io.grpc.ServerCall;
-import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
-import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 
 /**
  * Fast log backtracking, as a gRPC interceptor. Where this voter's log conflicts with the leader's, it rewrites the
@@ -17,7 +12,7 @@ import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
  * trip, sending all later ones each time, and a leader that was cut off under load leaves dozens. The index in such a
  * reply is only a hint: every append is still checked.
  */
-public final class FastLogBacktracking implements ServerInterceptor {
+public final class FastLogBacktracking implements ReplyInterceptor {
     private final Supplier<Optional<RaftLog>> log;
 
     /** @param log empty unless Ratis has it open */
@@ -26,18 +21,8 @@ public final class FastLogBacktracking implements ServerInterceptor {
     }
 
     @Override
-    public <Q, R> ServerCall.Listener<Q> interceptCall(
-            ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        return next.startCall(
-                new SimpleForwardingServerCall<>(call) {
-                    @Override
-                    @SuppressWarnings("unchecked") // The reply keeps its type.
-                    public void sendMessage(R message) {
-                        super.sendMessage(
-                                message instanceof AppendEntriesReplyProto reply ? (R) hinted(reply) : message);
-                    }
-                },
-                headers);
+    public Object beforeSending(Object reply) {
+        return reply instanceof AppendEntriesReplyProto append ? hinted(append) : reply;
     }
 
     private AppendEntriesReplyProto hinted(AppendEntriesReplyProto reply) {

@@ -40,33 +40,23 @@ public final class SerialRpcInterceptor implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
-            private boolean refused;
-
+        return new SimpleForwardingServerCallListener<>(
+                new GuardedListener<>(call, next.startCall(call, headers), this::admit)) {
             @Override
             public void onMessage(Q message) {
-                if (!refused) {
-                    inTurn(() -> admit(message));
-                }
-            }
-
-            private void admit(Q message) {
-                refused = !awaitSyncIfNeeded(message);
-                if (refused) {
-                    call.close(Status.UNAVAILABLE.withDescription("The log is not synced yet"), new Metadata());
-                } else {
-                    super.onMessage(message);
-                }
+                inTurn(() -> super.onMessage(message));
             }
 
             // This is where a call of one message, such as a request for a vote, is served.
             @Override
             public void onHalfClose() {
-                if (!refused) {
-                    inTurn(super::onHalfClose);
-                }
+                inTurn(super::onHalfClose);
             }
         };
+    }
+
+    private Status admit(Object message) {
+        return awaitSyncIfNeeded(message) ? Status.OK : Status.UNAVAILABLE.withDescription("The log is not synced yet");
     }
 
     private void inTurn(Runnable step) {
