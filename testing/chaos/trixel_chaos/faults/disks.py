@@ -13,6 +13,14 @@ def replace(folder, source):
     shutil.copytree(source, folder)
 
 
+def replace_in_place(folder, source):
+    """Files that are in both keep their inodes, as in a snapshot of a volume."""
+    for path in sorted(folder.rglob("*"), reverse=True):
+        if not (source / path.relative_to(folder)).exists():
+            path.rmdir() if path.is_dir() else path.unlink()
+    shutil.copytree(source, folder, dirs_exist_ok=True)
+
+
 def corrupt(folder, random):
     """Damages some files in one way, and returns what it did."""
     files = _files(folder)

@@ -1,4 +1,4 @@
-"""Plays a schedule against a local cluster, one fault at a time."""
+"""Plays a schedule against a local cluster, one fault, or one set of overlapping faults, at a time."""
 
 import os
 import signal
@@ -80,6 +80,8 @@ class Injector:
                 self.cluster.wipe(*fault.nodes)
             case "roll-back":
                 return self._roll_back(fault.nodes, random.choice(["first", "recent", "recent"]))
+            case "roll-back-in-freeze" | "roll-back-in-outage" | "roll-back-in-partition":
+                self._roll_back_unwitnessed(fault, random.choice([disks.replace, disks.replace_in_place]))
             case "corrupt-pieces":
                 return self._corrupt(fault.nodes, disks.PIECES, random)
             case "corrupt-shrink":
@@ -91,9 +93,25 @@ class Injector:
             case "corrupt-catalog":
                 return self._corrupt_and_restart(fault.nodes, disks.CATALOG, random)
             case "partition":
-                for cut in fault.cuts:
-                    trixel("cluster", "partition", *cut, dir=self.cluster.folder, one_way=True).succeeded()
+                self._cut(fault.cuts)
         return []
+
+    def _cut(self, cuts):
+        for cut in cuts:
+            trixel("cluster", "partition", *cut, dir=self.cluster.folder, one_way=True).succeeded()
+
+    def _roll_back_unwitnessed(self, fault, restore):
+        """The old disks start while those who know better cannot tell them."""
+        self.cluster.kill(*fault.absent)
+        for name in fault.nodes:
+            self._copy_disk(name, "recent")
+        self._await_progress(now(), [])
+        self._cut(fault.cuts)
+        self.cluster.freeze(*fault.silent)
+        self.cluster.kill(*fault.nodes, *(fault.silent if "outage" in fault.kind else []))
+        for name in fault.nodes:
+            restore(self._disk(name), self._copy(name, "recent"))
+        self._start(fault.absent + fault.nodes)
 
     def _work_without(self, names):
         """For long enough that handoff nodes take pieces of every dataset, and have swept since."""
@@ -122,7 +140,11 @@ class Injector:
                 self._start(fault.absent + fault.nodes)
             case "freeze":
                 self.cluster.thaw(*fault.nodes)
-            case "partition":
+            case "roll-back-in-freeze":
+                self.cluster.thaw(*fault.silent)
+            case "roll-back-in-outage":
+                self._start(fault.silent)
+            case "partition" | "roll-back-in-partition":
                 trixel("cluster", "heal", dir=self.cluster.folder).succeeded()
 
     def _hold(self, event):

@@ -46,13 +46,24 @@ AIMED_KINDS = (
 MAP_KINDS = ("kill:mergers@map-begun", "freeze:mergers@map-begun", "kill:entry@map-begun")
 # Each strikes the node that is cutting a long streamed ingest, or its site.
 STREAM_KINDS = tuple(f"{action}:entry@mid-stream" for action in ("kill", "freeze", "wipe", "partition"))
+# Old or empty disks come back during another fault, or during a change of seats.
+OVERLAPPING_KINDS = (
+    "roll-back-in-freeze:site+2",
+    "roll-back-in-outage:site+2",
+    "roll-back-in-partition:site+2",
+    "roll-back:site+movers@joined",
+    "roll-back:site+movers@removed",
+    "roll-back-in-freeze:site+2@drain-begun",
+    "roll-back-in-outage:site+2@joined",
+    "wipe-in-outage:site+2@drain-begun",
+)
 
 
 @dataclass
 class Fault:
     """`sites` are those whose own clients may fail. Work must go on through a fault that is `covered`.
 
-    `absent` nodes are down for a while before the others are struck.
+    `absent` nodes are down for a while before the others are struck. `silent` ones do not answer when those return.
     """
 
     kind: str
@@ -60,6 +71,7 @@ class Fault:
     nodes: list[str] = field(default_factory=list)
     sites: list[str] = field(default_factory=list)
     absent: list[str] = field(default_factory=list)
+    silent: list[str] = field(default_factory=list)
     cuts: list[tuple[str, str]] = field(default_factory=list)
     covered: bool = True
     brief: bool = False
@@ -84,7 +96,13 @@ def draw_schedule(seed, sites, rounds, kinds=None, every_kind=KINDS):
 
 def _draw(kind, sites, random):
     action, scope = kind.partition("@")[0].split(":")
-    targets = {"partition": _cuts, "wipe-in-outage": _victims_in_outage}.get(action, _victims)(scope, sites, random)
+    targets = {
+        "partition": _cuts,
+        "wipe-in-outage": _victims_in_outage,
+        "roll-back-in-freeze": _victims_among_the_silent,
+        "roll-back-in-outage": _victims_among_the_silent,
+        "roll-back-in-partition": _victims_in_partition,
+    }.get(action, _victims)(scope, sites, random)
     # A node that is back at once, before the others have missed it, has races of its own.
     brief = action in ("kill", "wipe", "roll-back") and random.random() < 0.3
     yield Fault(kind, random.getrandbits(32), brief=brief, **targets)
@@ -117,6 +135,23 @@ def _victims_in_outage(_scope, sites, random):
     """What was saved during the outage is then left on three nodes at most, and too few are up for work to go on."""
     absent, lost, last = random.sample(list(sites.values()), 3)
     return {"nodes": lost + random.sample(last, 2), "absent": absent, "covered": False}
+
+
+def _victims_among_the_silent(scope, sites, random):
+    """With one node that has been down since they were copied, the old disks are a majority that lacks entries."""
+    nodes = _victims(scope, sites, random)["nodes"]
+    others = [node for each in sites.values() for node in each if node not in nodes]
+    behind, *current = random.sample(others, len(others))
+    silent = current[: random.choice([len(current), len(current), random.randint(1, len(current))])]
+    return {"nodes": nodes, "absent": [behind], "silent": silent, "covered": False}
+
+
+def _victims_in_partition(_scope, sites, random):
+    """The one site that has no old disk is cut off."""
+    site, lost, last = random.sample(list(sites), 3)
+    *restored, behind = random.sample(sites[last], 3)
+    cuts = [cut for other in (lost, last) for cut in ((site, other), (other, site))]
+    return {"nodes": sites[lost] + restored, "absent": [behind], "cuts": cuts, "covered": False}
 
 
 def _cuts(scope, sites, random):

@@ -35,7 +35,8 @@ class Victims:
                 site = random.choice([each for each in self._initial_members if each != changing])
                 movers = random.sample(self.cluster.names(changing), 2)
                 return replace(fault, nodes=self.cluster.names(site) + movers, sites=[site])
-        return replace(fault, nodes=self._present(fault.nodes), absent=self._present(fault.absent))
+        nodes, absent, silent = map(self._present, (fault.nodes, fault.absent, fault.silent))
+        return replace(fault, nodes=nodes, absent=absent, silent=silent)
 
     def _present(self, names):
         """All of a site's initial members stand for all its nodes."""

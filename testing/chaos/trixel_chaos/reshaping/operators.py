@@ -9,7 +9,7 @@ from ..workload.clients import RECOVERY_SECONDS
 from .dropper import Dropper
 from .members import Members
 
-RESHAPING_MODES = ("reshaping", "collecting")
+RESHAPING_MODES = ("reshaping", "collecting", "overlapping")
 MODES = ("fixed", *RESHAPING_MODES, "crowded", "streaming")
 # Jobs outlast versions by far, so that most late results depend on their pin.
 _KEEP_VERSIONS_SECONDS, _KEEP_JOBS_SECONDS = 8, 40
@@ -20,7 +20,9 @@ def cluster_options(mode):
     eager = {"compact_after": "0s", "split_floor": "16kB", "split_interval": "5s"}
     brief = {"keep_versions": f"{_KEEP_VERSIONS_SECONDS}s", "keep_jobs": f"{_KEEP_JOBS_SECONDS}s", "sweep_after": "60s"}
     far_and_slow = {"round_trip_ms": [40, 80, 120], "processors": 1, "heap": "1g"}
-    options = {"reshaping": eager, "collecting": eager | brief, "crowded": far_and_slow}.get(mode, {})
+    options = {"reshaping": eager, "overlapping": eager, "collecting": eager | brief, "crowded": far_and_slow}.get(
+        mode, {}
+    )
     return {"round_trip_ms": [10, 20, 30]} | options
 
 

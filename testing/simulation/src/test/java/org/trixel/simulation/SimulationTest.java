@@ -20,6 +20,7 @@ import org.trixel.simulation.probe.OutsideInputs;
 import org.trixel.simulation.probe.StaticState;
 import org.trixel.simulation.scenario.HungDisks;
 import org.trixel.simulation.scenario.Outcome;
+import org.trixel.simulation.scenario.Overlaps;
 import org.trixel.simulation.scenario.Player;
 import org.trixel.simulation.scenario.Schedules;
 
@@ -136,6 +137,20 @@ class SimulationTest {
 
     @Test
     @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void oldDisksThatReturnDuringAFaultAndAChangeOfMembersBreakNoPromise() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, Overlaps.class).play(seeds(System.getProperty("seeds", "1-16")), JVMS);
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Doverlaps -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("restored during moves", "node joined", "node left");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
     void aSeedGivesTheSameTraceInAnotherJvmAndAfterOtherSchedules() throws IOException {
         assertThat(schedules.findDivergences(seeds(System.getProperty("twice", "1-12"))))
                 .isEmpty();
@@ -164,8 +179,9 @@ class SimulationTest {
     @EnabledIfSystemProperty(named = "replay", matches = ".+")
     void replay() {
         Path trace = Path.of("target", "trace.txt").toAbsolutePath();
+        Schedules chosen = Boolean.getBoolean("overlaps") ? new Schedules(folder, jvm, Overlaps.class) : schedules;
 
-        assertThat(schedules.replay(Long.getLong("replay"), trace).failure())
+        assertThat(chosen.replay(Long.getLong("replay"), trace).failure())
                 .as("See %s", trace)
                 .isEmpty();
     }

@@ -29,6 +29,11 @@ record Growth(
                 dice.chance(0.2));
     }
 
+    static Growth drawWithChangeOfMembers(Dice dice) {
+        Growth rest = draw(dice);
+        return new Growth(rest.reshapes, rest.splitsByItself, true, rest.compacts, rest.retention, rest.drops);
+    }
+
     private static Duration drawTime(Dice dice) {
         return Duration.ofSeconds(dice.pick(List.of(1, 1, 3, 10)));
     }

@@ -82,6 +82,35 @@ final class Nemesis {
         strikeAt(growth.entries(), growth.steps());
     }
 
+    /**
+     * Likewise, and while that fault lasts, several disks come back together as older copies of themselves, or empty.
+     * The copies are from the start of the fault, or from longer ago.
+     */
+    void restoreDuringAFaultAt(Growth growth) {
+        Host victim = ambush.at(dice.pick(growth.steps()));
+        List<Machine> restored =
+                dice.chance(0.6) ? doomed : dice.shuffled(doomed).subList(0, dice.between(2, doomed.size()));
+        if (dice.chance(0.5)) {
+            restored.forEach(machine -> backups.put(machine, machine.image()));
+        }
+        Fault fault = dice.pick(kinds);
+        cluster.world().note("FAULT", fault.name(), "near", victim);
+        Runnable undo = begin(fault, victim);
+        InterruptibleWaits.sleep(dice.millis(30, 10_000));
+        cluster.world()
+                .note("FAULT: restored", restored.stream().map(Machine::member).toList());
+        cluster.world().count("restored during " + fault);
+        if (!cluster.log().view().tileMap().moves().isEmpty()) {
+            cluster.world().count("restored during moves");
+        }
+        Runnable restart = all(restored, machine -> dice.chance(0.8) ? rollBack(machine) : wipe(machine));
+        InterruptibleWaits.sleep(dice.millis(1, 3000));
+        restart.run();
+        InterruptibleWaits.sleep(dice.millis(30, 10_000));
+        cluster.world().note("END OF", fault.name(), "near", victim);
+        undo.run();
+    }
+
     void strikeAtLeave() {
         strikeAt(List.of(Command.KindCase.LEAVE), List.of("ProveCompleteness", "before LEAVE", "after LEAVE"));
     }

@@ -19,7 +19,11 @@ public final class Player {
     private Player() {}
 
     static void main(String[] arguments) {
-        playEach(arguments, director -> new Scenario(director, Path.of(arguments[0])).play());
+        playEach(
+                arguments,
+                director -> new Scenario(
+                                director, Path.of(arguments[0]), Growth::draw, (nemesis, _) -> nemesis.strike())
+                        .play());
     }
 
     /** Runs the script once for each seed. */

@@ -4,6 +4,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
@@ -40,6 +42,7 @@ final class Scenario {
     private final World world;
     private final Dice dice;
     private final Growth growth;
+    private final BiConsumer<Nemesis, Growth> strike;
     private final Requests requests;
     private final FullDisks fullDisks;
     private final Users users;
@@ -47,11 +50,13 @@ final class Scenario {
     private final DiskAudit disks;
     private final VersionAudit versions;
 
-    Scenario(Host director, Path folder) {
+    /** @param strike what each of the storm's faults does */
+    Scenario(Host director, Path folder, Function<Dice, Growth> drawGrowth, BiConsumer<Nemesis, Growth> strike) {
+        this.strike = strike;
         world = director.world();
         dice = world.dice();
         cluster = new Cluster(director, folder);
-        growth = Growth.draw(dice);
+        growth = drawGrowth.apply(dice);
         world.note(growth, world.knobs());
         CatalogLog log = cluster.log();
         History history = new History(world);
@@ -177,7 +182,7 @@ final class Scenario {
             for (int faults = dice.between(2, 10); faults > 0; faults--) {
                 taskGroup.start(() -> {
                     InterruptibleWaits.sleep(Duration.ofMillis(dice.between(0, 5000)));
-                    nemesis.strike();
+                    strike.accept(nemesis, growth);
                 });
             }
             taskGroup.awaitAll();
