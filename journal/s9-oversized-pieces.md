@@ -15,7 +15,23 @@
 **Tests.** `hostile/test_cutting_down.py` commits such a piece after a split. `PieceSplitterPropertiesTest` compares uncut pieces with cut ones. `SupplementMemoryTest`, `RepairProgressTest`. `known/test_uncut_pieces.py` shows what is left.
 
 **Cost.** Pieces have a second magic, which older nodes take for corruption. An uncut piece is slower to scan (not measured), and its batch is not compacted. A supplement that is not stored is fetched by every job, and needs that
-much of the job's memory. A neighbour still cannot take over 32 MiB of halo from one uncut piece: a widening or an exchange that would is refused.
+much of the job's memory.
 
-**What is left has no small fix.** `RepairProgressTest` has the expected failure of a job that lacks the memory for a supplement. The neighbour of an uncut piece cannot be given the larger tile's patches whole, since it may own some of their cells,
-and other leaves would give it the rest a second time. Sending the slices in several parts only moves the limit to the 64 MiB of a supplement. Both need supplements that are cut as they are read, which is a new stored format.
+## A join could not take its halo from an uncut piece
+
+**How it showed.** A job with `halo: exchange` failed with "over 32 MiB" if a tile needed that much from a neighbour's uncut piece. So did one within a widened halo, whose supplement could not be stored.
+
+**Cause.** The neighbour cut the halo into one answer. It could not send the larger tile's patches whole, since the target may own some of their cells, and other leaves would give it the rest a second time.
+
+**Fix.** Where that answer would be too large, a job gets the uncut piece as it is stored. `HaloSupplements.lazily` then cuts each block twice as it is read: to the cells that the source leaf owns, and to those in the target's halo.
+Nothing is stored, so no stored format changes, and only a job that would have failed takes this way.
+
+**Tests.** `known/test_uncut_pieces.py` asserts the join, which was its expected failure. `PieceSplitterPropertiesTest` compares the cells with those that a cut piece gives.
+
+**Cost.** Such a job is slow: the neighbour first finds that its answer is too large, every time. An older node takes the answer for corruption.
+
+## What is left
+
+- A widening that needs over 32 MiB from one uncut piece is refused and cancelled (`known/test_uncut_pieces.py`). A stored supplement does not say which leaf each part came from, so an uncut part needs a new stored format. `halo: exchange` gives the same answer.
+- A job may lack the memory for a supplement of over 64 MiB (`RepairProgressTest`). Uncut pieces do not help: such a supplement is already no larger than the pieces that it draws on, and a scan needs all of a tile's partners at once.
+  It would have to be stored in parts, under a new kind of key, or be spilled to a disk that may be full. Neither was tried.

@@ -1,4 +1,4 @@
-"""A leaf's piece is stored uncut, and its neighbour needs all of it as halo."""
+"""A leaf's piece is stored uncut, and its neighbour needs all of it as halo. A job gets it, and a widening cannot."""
 
 from harness.bare import BareClient
 from harness.costly import create_dense, split_request, stage_dense
@@ -7,7 +7,7 @@ from harness.streams import Stream
 
 
 @known_bug("S9")
-def test_a_join_takes_its_halo_from_an_uncut_piece(federation, tmp_path, seed):
+def test_a_join_and_a_widening_take_their_halo_from_an_uncut_piece(federation, tmp_path, seed):
     """The same piece goes to a bucket that is not split, and one that is split before the commit."""
     mirror = federation(1, 1, heap="8g")
     with BareClient(mirror.cluster) as bare:
@@ -27,7 +27,9 @@ def test_a_join_takes_its_halo_from_an_uncut_piece(federation, tmp_path, seed):
         return mirror.cluster.call("run", mirror.write(job | levels), "-o", tmp_path / output)
 
     run("whole.csv", "2020-01-21", "2020-01-22").succeeded()
-    split = run("split.csv", "2020-01-29", "2020-01-30")
-    promise("over 32 MiB" not in split.stderr, split)
-    split.succeeded()
+    run("split.csv", "2020-01-29", "2020-01-30").succeeded()
     assert only_number(tmp_path / "split.csv") == only_number(tmp_path / "whole.csv")
+
+    widening = mirror.cluster.call("dataset", "alter", "dense", halo_km=250, force=True)
+    promise("MiB" not in widening.stderr, widening)
+    widening.succeeded()

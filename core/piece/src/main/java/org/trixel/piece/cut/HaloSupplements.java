@@ -19,6 +19,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.piece.CellHashes;
 import org.trixel.piece.DerivedPiece;
+import org.trixel.piece.LazySlices;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 
@@ -96,6 +97,27 @@ public final class HaloSupplements {
         }
         return extract(
                 source, dataset, target, new PatchCutter(dataset.schema(), halo, tiling), HaloSupplements::addWhole);
+    }
+
+    /**
+     * Returns a part of a halo supplement, ready to be read. One that {@link Piece#isUncut} is its source's piece as
+     * stored. It then has the cells that {@link #extract} would have given, but each block is cut as it is read. Any
+     * other is returned as it is.
+     */
+    public static Piece lazily(Tile source, Piece part, Dataset dataset, Tile target, Halo halo, Tiling tiling) {
+        if (!part.isUncut()) {
+            return part;
+        }
+        LazySlices slices = new LazySlices();
+        PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
+        PatchCutter.forEachPatch(PieceSplitter.lazily(source, part, dataset, Halo.NONE, tiling), dataset, patch -> {
+            if (patch.isOwned()) {
+                cutter.partsOf(patch).apply(target).stream()
+                        .filter(slice -> !slice.isOwned())
+                        .forEach(slice -> slices.add(false, slice.cells(), slice.steps(), slice.slicer()));
+            }
+        });
+        return slices.toPiece();
     }
 
     private static Optional<byte[]> extract(

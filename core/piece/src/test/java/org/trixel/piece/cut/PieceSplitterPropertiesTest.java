@@ -189,6 +189,35 @@ class PieceSplitterPropertiesTest {
         }
     }
 
+    @Property(tries = 25)
+    void anUncutPieceGivesItsNeighboursTheHaloThatACutOneWould(@ForAll long seed) {
+        Scenario wide = Scenario.random(seed);
+        Dataset dataset = wide.dataset();
+        List<Batch> narrow = wide.withHalo(Halo.NONE).cut();
+        Random random = new Random(seed);
+        for (Tile base : someTiles(narrow, random)) {
+            byte[] piece = piecesOf(narrow, base).getFirst();
+            Piece uncut = open(Piece.markUncut(piece.clone()));
+            List<Tile> leaves = children(base, base.trixel().level() + 1, base.isTimeless() ? 1 : 2);
+            recut(wide, List.of(piece), leaves).forEach((source, cut) -> {
+                Tile target = leaves.get(random.nextInt(leaves.size()));
+                List<byte[]> expected =
+                        HaloSupplements.extract(open(cut.getFirst()), dataset, target, dataset.halo(), wide.tiling())
+                                .stream()
+                                .toList();
+                List<Patch> lazy = HaloSupplements.lazily(source, uncut, dataset, target, dataset.halo(), wide.tiling())
+                        .patches(dataset, _ -> true);
+                assertThat(lazy).noneMatch(OWNED);
+                CutterPropertiesTest.assertSameCells(
+                        lazy.stream()
+                                .flatMap(
+                                        patch -> Cell.of(patch, dataset.schema().layerCount()).stream())
+                                .toList(),
+                        cellsOf(wide, expected, HALO));
+            });
+        }
+    }
+
     private static Map<Tile, List<byte[]>> recut(Scenario scenario, List<byte[]> pieces, List<Tile> targets) {
         Map<Tile, List<byte[]>> found = new HashMap<>();
         for (byte[] piece : pieces) {

@@ -25,10 +25,14 @@ public final class GatheredSupplements {
     /** The heap overhead of a part: its array's header, its place in a list, and its parsed piece header. */
     static final int BYTES_PER_PART = 1024;
 
+    /** What one tile gave. For a job it may be that tile's uncut piece, which {@code HaloSupplements.lazily} reads. */
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+    public record Part(Tile source, byte[] bytes) {}
+
     private final Dataset dataset;
     private final Tile target;
     private final Halo halo;
-    private final Map<BatchId, List<byte[]>> parts = new HashMap<>();
+    private final Map<BatchId, List<Part>> parts = new HashMap<>();
     private final Predicate<BatchId> isUnlimited;
     private long bytes;
     private long limitedBytes;
@@ -46,7 +50,7 @@ public final class GatheredSupplements {
         this.halo = halo;
     }
 
-    void add(BatchId batch, ByteString part, MemoryAccount account) {
+    void add(BatchId batch, Tile source, ByteString part, MemoryAccount account) {
         if (part.isEmpty()) {
             return;
         }
@@ -61,7 +65,7 @@ public final class GatheredSupplements {
                     HaloExchange.MAX_SUPPLEMENT_BYTES >> 20);
         }
         account.add(MemoryUse.HALOS, part.size() + BYTES_PER_PART);
-        parts.computeIfAbsent(batch, _ -> new ArrayList<>()).add(part.toByteArray());
+        parts.computeIfAbsent(batch, _ -> new ArrayList<>()).add(new Part(source, part.toByteArray()));
     }
 
     void noteMissing(Tile source) {
@@ -82,7 +86,7 @@ public final class GatheredSupplements {
      * Returns each batch's halo supplement, in parts. Fails with {@link ErrorCode#DATA_UNAVAILABLE} unless all sources
      * have answered.
      */
-    public Map<BatchId, List<byte[]>> parts() {
+    public Map<BatchId, List<Part>> parts() {
         if (missingSource != null) {
             throw new TrixelException(
                     ErrorCode.DATA_UNAVAILABLE, "No node has %s, for the halo of %s.", missingSource, target);

@@ -38,6 +38,8 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ScatterGather;
 import org.trixel.node.rpc.TileReplicaLocator;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
+import org.trixel.piece.Piece;
+import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.HaloSupplements;
 import org.trixel.piece.cut.PieceSplitter;
 import org.trixel.protocol.ModelWire;
@@ -213,7 +215,9 @@ public final class HaloExchange {
                     for (Answer answer : frame.getHalo().getAnswersList()) {
                         answers.accept(answer.getItemsList(), () -> {
                             Source source = items.get(answer.getItems(0));
-                            gatheredFor.apply(source).add(source.batch().id(), answer.getContent(), account);
+                            gatheredFor
+                                    .apply(source)
+                                    .add(source.batch().id(), source.tile(), answer.getContent(), account);
                         });
                     }
                 });
@@ -281,7 +285,7 @@ public final class HaloExchange {
                 out.accept(JobFrame.newBuilder().setHalo(Answers.newBuilder().addAllAnswers(ready))));
         work.runEach(
                 items.size(),
-                item -> tryToExtract(items.get(item), dataset, halo, tiling),
+                item -> tryToExtract(items.get(item), dataset, halo, tiling, request.getJob()),
                 (supplement, item) -> supplement.ifPresent(bytes -> answers.add(Answer.newBuilder()
                         .addItems(item)
                         .setContent(UnsafeByteOperations.unsafeWrap(bytes))
@@ -290,7 +294,21 @@ public final class HaloExchange {
     }
 
     /** A piece that the disk cannot read is left to another holder, and does not end the answers for the others. */
-    private Optional<byte[]> tryToExtract(Extraction item, Dataset dataset, Halo halo, Tiling tiling) {
+    private Optional<byte[]> tryToExtract(Extraction item, Dataset dataset, Halo halo, Tiling tiling, String job) {
+        try {
+            return extractOrLeaveUncut(item, dataset, halo, tiling, job);
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.IO_FAILURE || Thread.currentThread().isInterrupted()) {
+                throw e;
+            }
+            LOG.warn("Cannot read {} for a halo: {}", item.source(), e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    /** If an uncut piece would give too large a part, a job gets the piece itself. Repair could not store that. */
+    private Optional<byte[]> extractOrLeaveUncut(
+            Extraction item, Dataset dataset, Halo halo, Tiling tiling, String job) {
         try {
             return pieces.read(
                     item.source(),
@@ -302,11 +320,14 @@ public final class HaloExchange {
                                     tiling)
                             .orElse(new byte[0]));
         } catch (TrixelException e) {
-            if (e.code() != ErrorCode.IO_FAILURE || Thread.currentThread().isInterrupted()) {
+            if (e.code() != ErrorCode.LIMIT_EXCEEDED || job.isEmpty()) {
                 throw e;
             }
-            LOG.warn("Cannot read {} for a halo: {}", item.source(), e.getMessage());
-            return Optional.empty();
+            Optional<byte[]> stored = pieces.readCharged(item.source());
+            if (stored.isPresent() && !Piece.open(PieceBytes.of(stored.get())).isUncut()) {
+                throw e;
+            }
+            return stored;
         }
     }
 }

@@ -380,9 +380,13 @@ public final class PieceFetcher {
                 cpu.maintenance(),
                 () -> account.run(() -> whole.forEach(key -> supplements.put(
                         key,
-                        HaloSupplements.join(requireNonNull(gathered.get(key.tile()))
-                                .parts()
-                                .getOrDefault(key.batch(), List.of()))))));
+                        HaloSupplements.join(
+                                requireNonNull(gathered.get(key.tile()))
+                                        .parts()
+                                        .getOrDefault(key.batch(), List.of())
+                                        .stream()
+                                        .map(GatheredSupplements.Part::bytes)
+                                        .toList())))));
         pieces.put(supplements);
     }
 

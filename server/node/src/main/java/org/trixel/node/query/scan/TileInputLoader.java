@@ -31,6 +31,7 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
+import org.trixel.node.data.GatheredSupplements;
 import org.trixel.node.data.HaloExchange;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.query.plan.JobPlan;
@@ -68,7 +69,7 @@ final class TileInputLoader {
 
     /** Fetches the cells that other tiles own within a halo of a target: see {@link HaloExchange}. */
     interface SupplementSource {
-        Map<BatchId, List<byte[]>> gather(HaloExchange.Target target);
+        Map<BatchId, List<GatheredSupplements.Part>> gather(HaloExchange.Target target);
     }
 
     TileInputLoader(JobPlan plan, Tile tile, LocalPieces pieces) {
@@ -122,13 +123,15 @@ final class TileInputLoader {
                             key -> patches.addAll(visible(open(key, dataset, wanted), dataset, batch, wanted)),
                             () -> withoutSupplement.add(batch));
         }
-        Map<BatchId, List<byte[]>> fetched = withoutSupplement.isEmpty()
+        Map<BatchId, List<GatheredSupplements.Part>> fetched = withoutSupplement.isEmpty()
                 ? Map.of()
                 : supplements.gather(new HaloExchange.Target(home, withoutSupplement));
         for (StoredBatch batch : withoutSupplement) {
-            fetched.getOrDefault(batch.id(), List.of())
-                    .forEach(supplement ->
-                            patches.addAll(visible(Piece.open(PieceBytes.of(supplement)), dataset, batch, wanted)));
+            for (GatheredSupplements.Part part : fetched.getOrDefault(batch.id(), List.of())) {
+                Piece supplement = HaloSupplements.lazily(
+                        part.source(), Piece.open(PieceBytes.of(part.bytes())), dataset, home, reach, plan.tiling());
+                patches.addAll(visible(supplement, dataset, batch, wanted));
+            }
         }
         return patches;
     }
