@@ -12,3 +12,11 @@ more than the one vote that it saves. They take about 1 KiB each, and jobs give 
 **Tests.** `ReserveQuotasTest`, and `faults/test_full_disks.py`, which needs root. `known/test_used_up_reserve.py` shows what is left.
 
 **Cost.** While one voter is full, long jobs beyond 64 MiB in all are refused with `DISK_FULL`. The state machine decides otherwise than before, so all nodes must be upgraded together, and not while a voter is full.
+
+## An attempt on the rest, which was dropped
+
+Every job was charged to that quota as soon as one voter was full. `ReserveQuotasTest` then took 13 of its 100 ordinary jobs, and refused the rest. With a reserve of 1 GiB, one full disk would so stop the jobs of all sites after some 70,000,
+until those expire. Today it costs one vote, several times later. Nor would it be a whole fix: commits take room too, and do not expire, so ingests would have to stop as well.
+
+No quota can do better. Every node keeps every confirmed job for its retention, and the disk is finite. So either the others refuse jobs, or confirmed jobs are forgotten early, or that one node stops. The first two break promises to all users.
+The last is a loss that the federation is built to survive, and it ends when there is room. It stays.
