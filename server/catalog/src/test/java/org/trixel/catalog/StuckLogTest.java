@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.TestFederation.await;
 
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,42 @@ class StuckLogTest {
             for (String name : nodes.names()) {
                 await(name + " knows that the lag is over", nodes.catalog(name)::votersHealthy);
             }
+        }
+    }
+
+    /** As when it has lost its seat. The catalog is never idle, so there are always more entries to fetch. */
+    @Test
+    void itsNodeStillWritesOnceItHearsNoLeader() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            String leader = nodes.leaderKnownTo("a1");
+            String victim = nodes.allBut(leader).getFirst();
+            nodes.awaitSeated(victim);
+            AtomicBoolean isDone = new AtomicBoolean();
+            CompletableFuture<Void> load;
+            try (RatisHook _ = failAppends(nodes.seat(victim))) {
+                long version = nodes.ingest(leader, 0);
+                load = CompletableFuture.runAsync(
+                        () -> {
+                            while (!isDone.get()) {
+                                nodes.catalog(leader).sync(TestFederation.TIMEOUT);
+                            }
+                        },
+                        Thread::startVirtualThread);
+                await(
+                        "it fetches what Raft does not bring",
+                        () -> nodes.catalog(victim).view().version() >= version);
+            }
+            try (RatisHook _ = new RatisHook(RatisHook.APPENDING, nodes.seat(victim), _ -> {
+                throw new IllegalStateException("It hears nothing");
+            })) {
+                await("it knows no leader", () -> nodes.catalog(victim).leader().isEmpty());
+
+                assertThat(nodes.ingest(victim, 1)).isEqualTo(2);
+            } finally {
+                isDone.set(true);
+            }
+            load.join();
         }
     }
 

@@ -72,7 +72,11 @@ public final class LogLearner {
             if (leader.equals(node.self()) || System.nanoTime() - lastMovedNanos < STANDSTILL.toNanos()) {
                 return;
             }
-            while (fetcher.fetch(leader).filter(LogFetcher.Fetched::broughtNews).isPresent()) {
+            // A busy catalog always has news. Without Raft's word of a leader, only follow() tells writes where to go.
+            while (node.leader().equals(leader.name())
+                    && fetcher.fetch(leader)
+                            .filter(LogFetcher.Fetched::broughtNews)
+                            .isPresent()) {
                 LOG.debug("Fetched entries from {} that Raft had not brought.", leader);
             }
         }
