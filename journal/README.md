@@ -154,7 +154,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b29-any-user-uses-up-splits](b29-any-user-uses-up-splits.md) | Any user could use up all splits, for good. |
 | [b30-removed-node-keeps-raft](b30-removed-node-keeps-raft.md) | A removed node's certificate could write to the catalog, or delete its logs. |
 | [b30a-false-catalog-spread](b30a-false-catalog-spread.md) | A node that a removed one had misled passed the lie on, and stopped the others. |
-| [b30b-attempts-on-the-rest](b30b-attempts-on-the-rest.md) | Why a second node's word, a record of senders and a majority do not stop a removed node's key. |
+| [b30b-attempts-on-the-rest](b30b-attempts-on-the-rest.md) | Why a second node's word, a record of senders, the names of a log's feeders and a majority do not stop a removed node's key. |
 | [catalog-corners](catalog-corners.md) | An empty log's vote was ignored, a wiped founder was not found, and a removed node got a seat. |
 | [b31-keys-of-jobs-kept](b31-keys-of-jobs-kept.md) | The keys of every job's regions were kept. |
 | [b32-unknown-fields-kept](b32-unknown-fields-kept.md) | An ingest stream kept its unknown fields. |

@@ -1,4 +1,4 @@
-# B30: three attempts on what is left, which failed
+# B30: four attempts on what is left, which failed
 
 [Four parts of B30](b30a-false-catalog-spread.md) are open. A fix was coded for three of them, and none was kept. Each part has an expected failure, which the README names.
 
@@ -30,8 +30,25 @@ It was tested with real appends, by the removed node's key, to one of three vote
 **Why it failed.** The liar needs no removal in its log. Raft compares logs by term and index alone, so the misled voter seems the most advanced, and wins a true election. It then sends the entries in its own name, as a member.
 The one case that the record closes is thus no gain. It would also stop sound voters, should a leader that is losing its seat ever pass on its own removal.
 
-**Not shown to be impossible.** The misled voter must take the entries, by the argument above, but it need not pass them on. It could keep the name of whoever last fed its log, and hear each voter's removals before it counts
-that one's vote or sends it entries. If that name is among them, it would abstain until another leader had fed it. This changes every election, and was not built.
+**Tried next: naming who fed the log.** The misled voter must take the entries, by the argument above, but it need not pass them on. So each voter kept on its disk the latest term in which each node had sent it entries.
+A candidate named its *feeders* in its requests for votes, and once elected in its appends. A node that knew one of them to be removed gave it no vote, and neither took nor fetched entries from it, unless it had itself applied an entry of that leader's term.
+There are two ways to say when a feeder no longer counts, and both were coded and run:
+
+| | without the names | until the log ends in a later term | until another node has fed it |
+|---|---|---|---|
+| The liar appends 100 entries, not committed | the misled voter is elected, and the other takes them | no harm in 45 s | not run |
+| It appends the true log, 100 more entries, and a configuration with the misled voter as the only seat | the other fetches them | no harm in 45 s | not run |
+| The same, and the misled voter is started again | the other fetches them | **the other fetches them** | no harm in 45 s |
+| No lie: the only seat passes on, its former holder is removed, and the new one is started again | the names play no part | the other member goes on | **the other member is cut off** |
+
+**Why it failed.** A leader may write any configuration, so the liar's victim needs no honest vote. Once it has led, its log ends in entries of its own, and a second election finds no feeder.
+If its own entries do not clear the name, the last row fails: a leader whose predecessor was drained and removed has the same record as the victim, and nobody else will ever feed it. The federation is then split without any fault.
+So the first rule costs a liar one more entry, and the second stops honest federations. Neither was kept, since each changes every election. The first and third rows are expected failures, in `RaftPortLiesTest`.
+
+To compare the feeder's term with that of its removal was not coded. The liar chooses its term, which need only reach its victim's, and that may be older than the removal.
+
+**Not shown to be impossible.** But a name on the victim's disk is not enough. The others would have to check who made each entry and each configuration, back to a point that they share: entries signed by their leaders,
+which is a new format for the log, or certificates that can be revoked.
 
 ## Two nodes that accuse each other
 

@@ -124,18 +124,20 @@ final class FakeLeader implements AutoCloseable {
     ManagedChannel channelOf(String caller) {
         return channels.computeIfAbsent(caller, _ -> {
             try {
-                NodeCredentials keys = nodes.certify(caller);
-                ChannelCredentials tls = TlsChannelCredentials.newBuilder()
-                        .keyManager(keys.certificate().toFile(), keys.key().toFile())
-                        .trustManager(keys.authority().toFile())
-                        .build();
-                Member member = nodes.federation.member(seat.node());
-                return Grpc.newChannelBuilderForAddress(member.host(), member.raftPort(), tls)
-                        .build();
+                return channel(nodes.certify(caller), nodes.federation.member(seat.node()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    static ManagedChannel channel(NodeCredentials keys, Member voter) throws IOException {
+        ChannelCredentials tls = TlsChannelCredentials.newBuilder()
+                .keyManager(keys.certificate().toFile(), keys.key().toFile())
+                .trustManager(keys.authority().toFile())
+                .build();
+        return Grpc.newChannelBuilderForAddress(voter.host(), voter.raftPort(), tls)
+                .build();
     }
 
     /** Sends the entries from {@code first} to {@code last}, of the given term, on a stream of their own. */

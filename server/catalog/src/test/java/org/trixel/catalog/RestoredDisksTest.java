@@ -26,6 +26,8 @@ import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.testing.KnownBug;
 
 /** Disks that are old, may be old, or are another node's. */
 class RestoredDisksTest {
@@ -246,6 +248,39 @@ class RestoredDisksTest {
             assertThat(restored.fatal.join()).hasMessageContaining("has led a catalog of its own");
             nodes.stop("a1");
             assertThat(nodes.ingest("b1", 1)).isEqualTo(2);
+        }
+    }
+
+    /** d1 was down while d2 joined, so it knows of no member that the restored voters lack (B96). */
+    @Test
+    void aMemberThatMissedEveryJoinShouldNotBeStoppedByRestoredMachines() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 1)) {
+            nodes.found();
+            List<String> voters = nodes.allBut("d1");
+            each(voters, nodes::stop);
+            each(voters, nodes::backUp);
+            each(voters, nodes::start);
+            nodes.ingest("d1", 0);
+            long beyondItsLog = nodes.catalog("d1").replica().index() + 20;
+            nodes.stop("d1");
+            nodes.join("d2");
+            nodes.stop("d2");
+            each(voters, nodes::stop);
+            each(voters, nodes::rollBack);
+            each(voters, nodes::reboot);
+            each(voters, nodes::start);
+            RatisCatalog restored = nodes.catalog("a1");
+            while (restored.replica().index() < beyondItsLog) {
+                restored.sync(TIMEOUT);
+            }
+
+            TestNode sound = nodes.start("d1");
+
+            IdleTimeout patience = new IdleTimeout(TIMEOUT.dividedBy(2));
+            await("it has stopped, or has had its time", () -> sound.fatal.isDone() || patience.isOver());
+            assertThat(sound.catalog.view().version()).as("its write is kept").isEqualTo(1);
+            KnownBug.breaks("B96", "a node with the true history waits for its own leader", !sound.fatal.isDone());
+            assertThat(sound.fatal.join()).hasMessageContaining("keep this folder");
         }
     }
 
