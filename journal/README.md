@@ -180,6 +180,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b51-grib-interval-with-two-dates](b51-grib-interval-with-two-dates.md) | A GRIB2 interval with two dates took one in silence. |
 | [b52-zarr-result-absent](b52-zarr-result-absent.md) | A kill between two renames left no Zarr result. |
 | [b53-granule-deleted-by-path](b53-granule-deleted-by-path.md) | A granule that was named by its path was said to be deleted. |
+| [b127-garbled-argument](b127-garbled-argument.md) | A granule whose name the locale had garbled was said to be deleted. |
 | [b54-joins-at-once](b54-joins-at-once.md) | Nodes that joined at once got one name. |
 | [b55-ended-threads-of-ratis](b55-ended-threads-of-ratis.md) | A voter looked alive after one of Ratis's threads had ended. |
 | [b56-term-not-written](b56-term-not-written.md) | A voter that could not write its term started again with an earlier one. |

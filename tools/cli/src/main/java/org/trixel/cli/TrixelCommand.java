@@ -135,12 +135,23 @@ final class TrixelCommand implements CommandContext {
         terminal =
                 new Terminal(terminal.out(), terminal.err(), List.of(arguments).contains("--json"));
         try {
+            List.of(arguments).forEach(TrixelCommand::checkDecoded);
             return commandLine(arguments).execute(arguments);
         } catch (OutOfMemoryError e) {
             return terminal.fail(
                     ErrorCode.INTERNAL, "This command ran out of memory. Set TRIXEL_HEAP, as in TRIXEL_HEAP=4g.");
-        } catch (Error e) {
+        } catch (TrixelException | Error e) {
             return report(e);
+        }
+    }
+
+    /** The JVM replaces the bytes that its locale cannot decode, and the argument would then name something else. */
+    private static void checkDecoded(String argument) {
+        if (argument.contains("\uFFFD")) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "'%s' cannot be read in this shell's locale. Give it in UTF-8, and set LC_ALL=C.UTF-8.",
+                    argument);
         }
     }
 

@@ -34,6 +34,8 @@ class TrixelCommandTest {
             ingest rain DIR/absent.nc                        | BAD_FILE     | absent.nc
             delete rain                                      | BAD_ARGUMENT | either
             delete rain --granule g --time 2020-01 2020-02   | BAD_ARGUMENT | either
+            delete rain --granule=                           | BAD_ARGUMENT | empty
+            delete rain --granule Z\uFFFDrich.nc             | BAD_ARGUMENT | LC_ALL
             dataset alter rain                               | BAD_ARGUMENT | --halo-km
             dataset alter rain --halo-km 5 --cancel          | BAD_ARGUMENT | --cancel alone
             dataset alter rain --halo-km NaN                 | BAD_ARGUMENT | between 0

@@ -33,6 +33,9 @@ public final class DeleteCommand extends NamedDatasetCommand {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "Give either --time START END, for a grid, or --granule G, for a swath.");
         }
+        if (granule.filter(String::isEmpty).isPresent()) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--granule is empty. Give the base name of a file.");
+        }
         if (granule.filter(given -> given.contains("/")).isPresent()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
