@@ -205,6 +205,10 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b59-namesake-in-another-group](b59-namesake-in-another-group.md) | A variable of the same name in another group was stored in its place. |
 | [b60-grib-fields-of-one-name](b60-grib-fields-of-one-name.md) | GRIB2 fields of another statistic or level had the same name. |
 | [b61-odd-calendars-and-positions](b61-odd-calendars-and-positions.md) | Odd calendars, epochs and positions were misread. |
+| [b102-unknown-units-of-positions](b102-unknown-units-of-positions.md) | Positions in unknown units were taken for degrees north and east. |
+| [b103-text-of-named-types](b103-text-of-named-types.md) | HDF5 text of a named type was passed over. |
+| [b104-grib-namesakes](b104-grib-namesakes.md) | Lake ice replaced sea ice in GRIB2, and layers those that end elsewhere. |
+| [b105-gaussian-latitudes](b105-gaussian-latitudes.md) | The outer rows of a fine Gaussian grid were misplaced. |
 | [b62-entry-named-as-a-dimension](b62-entry-named-as-a-dimension.md) | An entry called `region_name_length` broke the names of regions. |
 | [b95-unused-name-awaited](b95-unused-name-awaited.md) | Rebooted voters waited for a name that a repeated `member join` had left unused. |
 | [b96-fork-stops-sound-nodes](b96-fork-stops-sound-nodes.md) | A restored machine that led alone stopped the nodes with the true history. |

@@ -16,4 +16,4 @@ and every listed codec by zarr. It compares every cell. What else it found is un
 **Cost.** None measured. The tests need hdf5plugin. Datasets that were ingested from such files must be ingested again.
 
 **Named types.** jHDF takes a dataset's reference to a named (committed) type for a type of its own. Such a variable was left out as holding no numbers, and levels of such a type were taken for 0, 1...,
-so that `select` picked another. `Hdf5Storage.typeOf` now follows the reference (`test_variables_and_attributes_of_named_types_are_read`). Attributes of named types were always read rightly. Text of such a type is still not read.
+so that `select` picked another. `Hdf5Storage.typeOf` now follows the reference (`test_variables_and_attributes_of_named_types_are_read`). Attributes of named types were always read rightly. For text of such a type, see [B103](b103-text-of-named-types.md).

@@ -15,5 +15,9 @@
 **An independent tester** showed that a dataset that was created with a bare name, or without `--variables`, still stored a lone `apriori/temp`. The sample's group is now kept as an
 [unexplained scalar](../docs/datasets.md#unexplained-scalars), and the same test shows it. A product that renames its group needs `--ignore-levels`.
 
-**Still open.** The root is not compared with a group, nor is a group that is named for a time or an orbit, or with four digits (`known/test_unmarked_packings.py`). For the root, a fix is left to try: keep it as a group like any other.
-That would change every schema, and refuse series that mix a product's files with flattened subsets of them.
+**The rest.** The root was not compared with a group. Nor was a group whose name had four digits or spoke of time (`band_0550` and `band_0670`, `day` and `night`), nor any if `--latitude` was given,
+though groups may share their latitudes. Now every group is compared. A file names its group even if that is the root, and names none under `--ignore-levels`. A dataset that names none
+had it in the root, so the schemas of files without groups are as before. `test_the_root_and_groups_of_any_name_are_compared` shows all five cases.
+
+**Its cost.** A series needs `--ignore-levels` if its groups are named for each file's time or orbit, or if it mixes a product's files with flattened subsets. So do further files for an older
+dataset whose group was not kept, since that now counts as the root.

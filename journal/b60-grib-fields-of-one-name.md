@@ -8,6 +8,6 @@
 
 **Fix.** The name has the inner statistics (`temperature_average_of_maximum`). A missing scale is 0, as ecCodes has it. A second surface of another kind is the scalar coordinate `second_surface`.
 
-**Test.** `test_a_grib_field_of_another_statistic_or_level_is_refused`, in `answers/test_odd_files.py`. The reference does not read such fields.
+**Test.** `test_a_grib_field_of_another_statistic_or_level_is_refused`, in `answers/test_odd_files.py`. The reference reads and refuses the same fields.
 
 **Cost.** A dataset that was created earlier from such fields refuses further ones, and must be created again.

@@ -72,3 +72,28 @@ def test_variables_and_attributes_of_named_types_are_read(mirror, tmp_path, vers
     for variable, total in {"plain": 15, "named": 7.5}.items():
         job = {"from": version, "select": {version: {"k": 1}}, "compute": {"x": f"sum({version}.{variable})"}}
         assert mirror.check(job)["expected"].values["x"] == total
+
+
+@pytest.mark.parametrize("kind", ["fixed", "chunked", "varying"])
+def test_text_of_a_named_type_is_read(mirror, tmp_path, kind):
+    """Such a member or such labels were once passed over, so that a file of others joined the series."""
+
+    def file(name, member, labels):
+        with h5py.File(path := tmp_path / f"{name}.h5", "w") as file:
+            file["text"] = h5py.string_dtype() if kind == "varying" else np.dtype("S32")
+            file.create_dataset("member", shape=(), dtype=file["text"])[()] = member
+            file.create_dataset("k", shape=(2,), dtype=file["text"], chunks=(1,) if kind == "chunked" else None)
+            file["k"][:] = labels
+            file["lat"], file["lon"], file["time"], file["x"] = [1.0, 2], [3.0, 4], [360.0], np.ones((1, 2, 2, 2))
+            for each, units in {"lat": "degrees_north", "lon": "degrees_east", "time": "days since 2000-01-01"}.items():
+                file[each].attrs.create("units", units, dtype=file["text"])
+            file["time"].attrs.create("calendar", "360_day", dtype=file["text"])
+            for each in ("lat", "lon", "time", "k", "x"):
+                file[each].attrs["DimensionNames"] = np.bytes_("time,k,lat,lon" if each == "x" else each)
+        return path
+
+    first = file("first", b"r1", [b"oak", b"ash"])
+    assert trixel("inspect", first, json=True).json()["first_time"].startswith("2001-01-01")
+    mirror.load(kind, first)
+    assert "r2" in mirror.cluster.call("ingest", kind, file("member", b"r2", [b"oak", b"ash"])).failed()
+    assert "ash" in mirror.cluster.call("ingest", kind, file("labels", b"r1", [b"ash", b"oak"])).failed()

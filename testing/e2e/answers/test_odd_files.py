@@ -9,7 +9,7 @@ from harness import grib
 from harness.cluster import trixel
 from harness.files import write_grid
 from harness.mirror import each_of
-from trixel_reference import Refused
+from trixel_reference import Archive, Refused
 from trixel_reference.files.formats import LIBRARY_LOCK
 
 
@@ -52,7 +52,34 @@ def test_a_namesake_in_another_group_is_not_taken_for_the_variable(mirror, tmp_p
     with pytest.raises(Refused):
         mirror.reference.ingest("by_name", lone)
     mirror.ingest("by_name", lone, ignore_levels=True)
-    mirror.load("by_orbit", file(5, orbit_7=guess), file(6, orbit_8=guess), variables=["temp"])
+    mirror.load("by_orbit", file(5, orbit_7=guess), file(6, orbit_8=guess), variables=["temp"], ignore_levels=True)
+
+
+def test_the_root_and_groups_of_any_name_are_compared(mirror, tmp_path):
+    cases = {
+        "from_root": ("", "apriori", {}),
+        "to_root": ("retrieved", "", {}),
+        "bands": ("band_0550", "band_0670", {}),
+        "halves": ("day", "night", {}),
+        "shared_latitude": ("retrieved", "apriori", {"latitude": "lat", "longitude": "lon"}),
+    }
+
+    def file(name, hour, group):
+        with LIBRARY_LOCK, netCDF4.Dataset(path := grid(tmp_path / f"{name}{hour}.nc", hour), "a") as opened:
+            opened.createVariable(f"{group}/temp", "f4", ("time", "lat", "lon"))[:] = 280
+        return path
+
+    def check(name):
+        own, other, options = cases[name]
+        mirror.create(name, file(name, 0, own), variables=["temp"], **options)
+        assert "--ignore-levels" in mirror.cluster.call("ingest", name, later := file(name, 1, other)).failed(), name
+        with pytest.raises(Refused):
+            mirror.reference.ingest(name, later)
+        mirror.ingest(name, later, ignore_levels=True)
+
+    each_of(cases, check)
+    mirror.ingest("from_root", file("from_root", 2, ""))
+    assert "unexplained" not in mirror.cluster.call("dataset", "show", "from_root").succeeded().stdout
 
 
 def test_a_grib_field_of_another_statistic_or_level_is_refused(mirror, tmp_path):
@@ -86,10 +113,61 @@ def test_a_grib_field_of_another_statistic_or_level_is_refused(mirror, tmp_path)
 
     def check(name):
         own, other = (file(name, number) for number in cases[name][1])
-        mirror.cluster.call("dataset", "create", name, like=own).succeeded()
+        mirror.load(name, own)
+        (variable,) = mirror.reference.dataset(name).schema.variables
+        mirror.check({"from": name, "time": ["2007-01-01", "2008-01-01"], "compute": {"t": f"max({name}.{variable})"}})
         assert cases[name][2] in mirror.cluster.call("ingest", name, other).failed()
+        with pytest.raises(Refused):
+            mirror.reference.ingest(name, other)
 
     each_of(cases, check)
+
+
+def test_grib_fields_of_one_name_are_told_apart(mirror, tmp_path):
+    def parameter(discipline, category, number, **keys):
+        numbers = {"discipline": discipline, "parameterCategory": category, "parameterNumber": number}
+        return grib.message(np.ones(12), **numbers, **keys)
+
+    def layers(*edges):
+        def surface(which, centimetres):
+            keys = {"typeOf": 106, "scaleFactorOf": 2, "scaledValueOf": centimetres}
+            return {f"{key}{which}FixedSurface": value for key, value in keys.items()}
+
+        return b"".join(parameter(2, 0, 2, **surface("First", top), **surface("Second", end)) for top, end in edges)
+
+    cases = {
+        "lake": (parameter(10, 2, 8), parameter(1, 2, 6), "inland_ice_temperature"),
+        "climate": (parameter(2, 0, 1), parameter(2, 0, 1, typeOfGeneratingProcess=9), "roughness_climatology"),
+        "bottoms": (layers((0, 10), (10, 40)), layers((0, 10), (10, 200)), "second_levels"),
+        "digits": (layers((100, 200)), layers((0, 120)), "second_levels"),
+    }
+
+    def check(name):
+        own, other = (grib.write(tmp_path / f"{name}{index}.grib2", cases[name][index]) for index in (0, 1))
+        mirror.load(name, own)
+        assert cases[name][2] in mirror.cluster.call("ingest", name, other).failed()
+        with pytest.raises(Refused):
+            mirror.reference.ingest(name, other)
+
+    each_of(cases, check)
+    icing = grib.write(tmp_path / "icing.grib2", parameter(0, 19, 7), parameter(0, 19, 20, forecastTime=6))
+    assert "different units" in trixel("inspect", icing).failed()
+
+
+def test_a_fine_gaussian_grid_has_its_latitudes_to_the_microdegree(mirror, tmp_path):
+    with LIBRARY_LOCK:
+        outermost = next(iter(eccodes.codes_get_gaussian_latitudes(1280)))
+        handle = eccodes.codes_grib_new_from_samples("regular_gg_sfc_grib2")
+        keys = {"N": 1280, "Ni": 2, "Nj": 2560, "longitudeOfLastGridPointInDegrees": 180}
+        keys |= {"latitudeOfFirstGridPointInDegrees": outermost, "latitudeOfLastGridPointInDegrees": -outermost}
+        for key, value in (keys | {"iDirectionIncrementInDegrees": 180}).items():
+            eccodes.codes_set(handle, key, value)
+        eccodes.codes_set_values(handle, np.ones(2 * 2560))
+        file = grib.write(tmp_path / "a.grib2", eccodes.codes_get_message(handle))
+    mirror.load("gaussian", file)
+    compute = {"outermost": "max(lat)", "all": "sum(lat * lat)"}
+    report = mirror.check({"from": "gaussian", "time": ["2007-01-01", "2008-01-01"], "compute": compute})
+    assert report["expected"].values["outermost"] == 89.946188
 
 
 def test_a_calendar_is_known_however_it_is_spelt(mirror, tmp_path):
@@ -123,7 +201,9 @@ def test_odd_times_and_positions_are_refused(tmp_path):
     }
 
     def check(name):
-        assert cases[name][1] in trixel("inspect", grid(tmp_path / f"{name}.nc", **cases[name][0])).failed()
+        assert cases[name][1] in trixel("inspect", file := grid(tmp_path / f"{name}.nc", **cases[name][0])).failed()
+        with pytest.raises(Refused):
+            Archive().create(name, file)
 
     each_of(cases, check)
     sound = {"lon": {"units": "degrees", "long_name": "Longitude (degrees west are negative)"}}
@@ -150,5 +230,17 @@ def test_degrees_with_a_factor_are_refused_however_that_is_spelt(tmp_path):
 
     for units in ["0.01*degrees", "degrees/100", "degrees x 100", "10^(-2) degrees", "hundredths of a degree", "mdeg"]:
         assert "Convert that to degrees" in inspect(units).failed(), units
+        with pytest.raises(Refused):
+            Archive().create("a", tmp_path / "a.nc")
     for units in ["0-90 degrees", "degrees +/-90", "decimal degrees (WGS84)"]:
         inspect(units).succeeded()
+        Archive().create("a", tmp_path / "a.nc")
+
+
+def test_unknown_units_of_a_position_are_refused_until_the_user_vouches_for_them(mirror, tmp_path):
+    file = grid(tmp_path / "a.nc", lat={"units": "Grad Nord", "standard_name": "latitude"})
+    named = mirror.cluster.call("dataset", "create", "vouched", like=file, latitude="lat", longitude="lon")
+    assert "--packing usual" in named.failed()
+    with pytest.raises(Refused):
+        mirror.reference.create("vouched", file)
+    mirror.load("vouched", file, packing="usual")

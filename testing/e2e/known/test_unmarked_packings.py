@@ -46,14 +46,3 @@ def test_a_level_in_a_global_attribute_of_an_unknown_name_is_compared(federation
     load(cluster, "air", tmp_path / "1000.nc")
     answer = cluster.call("ingest", "air", tmp_path / "100.nc")
     promise(answer.status == 2, answer)
-
-
-@known_bug("B59")
-def test_a_namesake_in_a_group_is_not_taken_for_a_variable_of_the_root(federation, tmp_path):
-    cluster = federation(1, 1).cluster
-    load(cluster, "air", write_grid(tmp_path / "a.nc", [1, 2], [3, 4], [0], {"t": np.ones((1, 2, 2))}))
-    later = write_grid(tmp_path / "b.nc", [1, 2], [3, 4], [1], {"other": np.ones((1, 2, 2))})
-    with netCDF4.Dataset(later, "a") as opened:
-        opened.createGroup("apriori").createVariable("t", "f8", opened["other"].dimensions)[...] = 2
-    answer = cluster.call("ingest", "air", later)
-    promise(answer.status == 2, answer)

@@ -5,6 +5,7 @@ import re
 import numpy as np
 
 from ..errors import require
+from .signs import says
 from .stored import Stored
 from .values import decode
 
@@ -54,6 +55,17 @@ def require_cell_positions(variables, latitude, longitude, time_dimensions, *, w
             require(were_named or not (is_image or (is_platform and sideways)), "that may be the platform's position")
 
 
+def require_true_positions(variable, others, latitude, *, were_named):
+    """Refuses longitudes from another meridian, and nominal axes in place of the positions that a variable lists."""
+    by_name = {v.name: v for v in others}
+    mapping = by_name.get(variable.text("grid_mapping").split(":")[0].rpartition("/")[2])
+    if mapping and mapping.text("grid_mapping_name") == "latitude_longitude":
+        require(not float(mapping.attributes.get("longitude_of_prime_meridian", 0)), "its meridian is not Greenwich")
+    listed = [name.rpartition("/")[2] for name in variable.text("coordinates").replace(",", " ").split()]
+    lacks_latitude = any("lat" in name.lower() and name not in by_name for name in listed)
+    require(were_named or not (lacks_latitude and says(latitude, "nominal")), f"{latitude.name} is only nominal")
+
+
 def _is_map_axis(variable):
     is_rotated = re.fullmatch("s?rl(at|on)", variable.name) or "rotated" in variable.text("long_name").lower()
     is_rotated = is_rotated and variable.dimensions == (variable.name,)
@@ -81,6 +93,8 @@ def _inverse(attributes, x, y):
         is_scaled = attributes.get("scale_factor_at_projection_origin", 1) != 1
         require(not is_scaled or name.endswith(("stereographic", "geostationary")), f"{name} is not computed to scale")
         is_sphere = crs.ellipsoid.semi_minor_metre == crs.ellipsoid.semi_major_metre
+        has_equator = name == "lambert_conformal_conic" and 0 in np.ravel(attributes.get("standard_parallel", []))
+        require(is_sphere or not has_equator, "the equator is not computed as a parallel on an ellipsoid")
         is_polar = name == "stereographic" and abs(attributes["latitude_of_projection_origin"]) == 90
         require(name in _ON_ANY_EARTH or is_polar or (is_sphere and name in _ON_A_SPHERE), f"{name} is not computed")
     metres = {"km": 1000, "rad": attributes.get("perspective_point_height")}

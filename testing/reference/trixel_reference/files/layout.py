@@ -10,9 +10,9 @@ from ..errors import require
 from ..geometry.grid import Grid
 from ..geometry.sphere import Positions, microdegrees, wrap
 from .attribute_dates import group_attributes
-from .coordinates import find_position, named, without_bounds
+from .coordinates import find_position, named, require_plain_degrees, without_bounds
 from .formats import open_file
-from .grid_mappings import projected_positions, require_cell_positions
+from .grid_mappings import projected_positions, require_cell_positions, require_true_positions
 from .sampling import time_sampling
 from .series import (
     dimension_meanings,
@@ -65,11 +65,14 @@ class _Layout:
             find_position(variables, hints.latitude, "latitude", "north", hints.variables),
             find_position(variables, hints.longitude, "longitude", "east", hints.variables),
         )
+        require_plain_degrees(self.latitude, "north", hints.packing)
+        require_plain_degrees(self.longitude, "east", hints.packing)
         finder = TimeFinder(variables, texts, hints, self.latitude, self.longitude)
         self.times = finder.from_variables()
+        for source in self.times.sources if self.times else ():
+            require(not source.refusal, f"{source.name}: {source.refusal}")
         self.named_times = [named(variables, name) for name in hints.time or () if not hints.dated_by_attributes]
         self.ignores_levels = hints.ignore_levels
-        self.compares_groups = not (hints.ignore_levels or hints.latitude)
         self.sizes = {}
         for position in (self.latitude, self.longitude):
             self.sizes.update(zip(position.dimensions, position.load().shape, strict=True))
@@ -83,6 +86,7 @@ class _Layout:
         for variable in self.data:
             require(not variable.refusal, f"{variable.name}: {variable.refusal}")
             require(self._spans_cells(variable), f"{variable.name} is not given for every cell")
+            require_true_positions(variable, variables + texts, self.latitude, were_named=hints.latitude)
         if self.times:
             finder.require_no_rival(self.times, self.data, global_attributes)
         else:
@@ -189,7 +193,7 @@ class _Layout:
 
     def _unexplained(self, variable):
         numbers = {} if self.is_swath or self.ignores_levels else unexplained_numbers(variable, self.variables)
-        return self.dates | numbers | (unexplained_group(variable) if self.compares_groups else {})
+        return self.dates | numbers | ({} if self.ignores_levels else unexplained_group(variable))
 
     def _dates(self, path):
         """Of a file that has passed as timeless."""

@@ -37,11 +37,7 @@ def unexplained_numbers(variable, others):
 
 
 def unexplained_group(variable):
-    group = variable.path.strip("/").rpartition("/")[0]
-    is_of_one_file = (
-        re.search(r"\d{4}", group) or says(group, ABOUT_TIME) or speaks_of_one_file(group.replace("/", "_"))
-    )
-    return {"group": group} if group and not is_of_one_file else {}
+    return {"group": variable.path.strip("/").rpartition("/")[0]}
 
 
 def unexplained_dates(file_name, owners):

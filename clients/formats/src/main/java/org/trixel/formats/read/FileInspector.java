@@ -24,7 +24,7 @@ final class FileInspector {
 
     FileInspector(FileSource source) {
         this.source = source;
-        schema = source.schema();
+        schema = source.schema().withoutRootGroups();
     }
 
     Inspection inspect() throws IOException {

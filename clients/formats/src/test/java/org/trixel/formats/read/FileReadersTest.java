@@ -84,7 +84,10 @@ class FileReadersTest {
                 .containsExactly(new Variable.Dimension("level", List.of((double) 0.995f, 0.5)));
         assertThat(schemaOf("h5netcdf.nc").variables().getFirst().dimensions())
                 .containsExactly(new Variable.Dimension("band", List.of(0.0, 1.0), "red, blue"));
-        assertThat(schemaOf("packings.grib2").variable("temperature_isobaric").orElseThrow())
+        assertThat(schemaOf("packings.grib2")
+                        .withoutRootGroups()
+                        .variable("temperature_isobaric")
+                        .orElseThrow())
                 .isEqualTo(new Variable(
                         "temperature_isobaric",
                         "K",

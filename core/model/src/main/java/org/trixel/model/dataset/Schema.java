@@ -39,6 +39,16 @@ public record Schema(
         return timing == Timing.TIMELESS;
     }
 
+    /** As a dataset keeps it. Only a file need name the root, since one that names no group asks not to be compared. */
+    public Schema withoutRootGroups() {
+        return new Schema(
+                geometry,
+                timing,
+                calendar,
+                variables.stream().map(Variable::withoutRootGroup).toList(),
+                accumulation);
+    }
+
     public Optional<Variable> variable(String name) {
         return variables.stream()
                 .filter(variable -> variable.name().equals(name))

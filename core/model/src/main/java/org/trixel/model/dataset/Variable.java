@@ -15,6 +15,8 @@ public record Variable(
      * @param value with its units, if it has any: {@code 2 m}
      */
     public record ScalarCoordinate(String name, String value) {
+        private static final String ROOT = "/";
+
         /**
          * Marks one that is <i>unexplained</i>: the file holds it without saying what it is. Files must agree on it only
          * if both have it. The mark is the start of its name.
@@ -33,6 +35,15 @@ public record Variable(
             public ScalarCoordinate about(String place, String value) {
                 return new ScalarCoordinate(mark + place, value);
             }
+        }
+
+        /** @param path empty for the root */
+        public static ScalarCoordinate groupOf(String variable, String path) {
+            return Doubt.GROUP.about(variable, path.isEmpty() ? ROOT : path);
+        }
+
+        private boolean isRootGroup() {
+            return doubt().equals(Optional.of(Doubt.GROUP)) && value.equals(ROOT);
         }
 
         public Optional<Doubt> doubt() {
@@ -71,6 +82,25 @@ public record Variable(
     /** Its scalar coordinates, without the unexplained ones. */
     public List<ScalarCoordinate> certainScalars() {
         return scalars.stream().filter(scalar -> scalar.doubt().isEmpty()).toList();
+    }
+
+    /** Those that a file is compared with. A dataset's variable that names no group was in the root. */
+    public List<ScalarCoordinate> unexplainedScalars() {
+        boolean namesGroup =
+                scalars.stream().anyMatch(scalar -> scalar.doubt().equals(Optional.of(ScalarCoordinate.Doubt.GROUP)));
+        return Stream.concat(
+                        scalars.stream(), namesGroup ? Stream.empty() : Stream.of(ScalarCoordinate.groupOf(name, "")))
+                .filter(scalar -> scalar.doubt().isPresent())
+                .toList();
+    }
+
+    Variable withoutRootGroup() {
+        return new Variable(
+                name,
+                units,
+                dimensions,
+                scalars.stream().filter(scalar -> !scalar.isRootGroup()).toList(),
+                sampling);
     }
 
     /** How many values a cell has: one for each combination of the further dimensions, in row-major order. */

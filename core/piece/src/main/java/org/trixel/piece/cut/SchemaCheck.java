@@ -100,9 +100,9 @@ record SchemaCheck(Dataset dataset, CellSource source) {
 
     private void compareUnexplained(Variable wanted, Variable found) {
         ListMultimap<String, ScalarCoordinate> given = Multimaps.index(found.scalars(), ScalarCoordinate::name);
-        for (ScalarCoordinate own : wanted.scalars()) {
+        for (ScalarCoordinate own : wanted.unexplainedScalars()) {
             List<ScalarCoordinate> others = given.get(own.name());
-            if (own.doubt().isPresent() && !others.isEmpty() && !others.contains(own)) {
+            if (!others.isEmpty() && !others.contains(own)) {
                 throw new TrixelException(
                         ErrorCode.SCHEMA_MISMATCH,
                         "%s has the %s, but the file that dataset '%s' was created from has %s there. %s.",
@@ -110,7 +110,7 @@ record SchemaCheck(Dataset dataset, CellSource source) {
                         others.getFirst(),
                         dataset.name(),
                         own.value(),
-                        remedyFor(own.doubt().get()));
+                        remedyFor(own.doubt().orElseThrow()));
             }
         }
     }
@@ -124,7 +124,9 @@ record SchemaCheck(Dataset dataset, CellSource source) {
                 "If that is when the cells were observed, set time_coverage_start and time_coverage_end in each"
                         + " file, and create the dataset again. If this file holds at every time, and is to replace what the"
                         + " dataset has, give --timeless";
-            case GROUP -> "If the variable there is the same quantity, give --ignore-levels";
+            case GROUP ->
+                "If the variable there is the same quantity, as when each file's group is named for its time or"
+                        + " orbit, give --ignore-levels";
         };
     }
 

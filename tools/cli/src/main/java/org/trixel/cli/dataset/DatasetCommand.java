@@ -74,7 +74,7 @@ public final class DatasetCommand {
             }
             Dataset dataset;
             try (CellSource source = FileReaders.open(like, reader.toMap(), variables)) {
-                dataset = new Dataset(name, source.schema(), halo.orDefault(), options);
+                dataset = new Dataset(name, source.schema().withoutRootGroups(), halo.orDefault(), options);
             }
             DatasetView view = request("Creating " + name, (client, _) -> {
                 client.createDataset(dataset, halo.force);

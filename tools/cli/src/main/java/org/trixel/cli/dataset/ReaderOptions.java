@@ -66,7 +66,8 @@ final class ReaderOptions {
      */
     @Option(
             names = "--ignore-levels",
-            description = "Files may differ in auxiliary coordinates and attributes that look like levels.")
+            description =
+                    "Files may differ in their groups, and in auxiliary coordinates and attributes that look like levels.")
     boolean ignoreLevels;
 
     /** These options, and those of a dataset that they do not contradict. */

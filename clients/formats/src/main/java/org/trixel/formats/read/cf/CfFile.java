@@ -61,7 +61,7 @@ public final class CfFile {
         this.cache = cache;
         directory = new ArrayDirectory(
                 ProjectedPositions.addTo(ProductAttributes.restate(file, packing, cache), hints, cache));
-        var finder = new CoordinateFinder(directory, hints);
+        var finder = new CoordinateFinder(directory, hints, packing);
         selection = variables.isEmpty()
                 ? VariableSelection.ofAllUsable(directory, finder)
                 : VariableSelection.of(variables, directory, finder);
@@ -96,10 +96,7 @@ public final class CfFile {
             var identifying = new ArrayList<>(scalars.of(variable));
             if (!hints.ignoresLevels()) {
                 identifying.addAll(otherLevels.of(variable, identifying));
-            }
-            // To name the latitude is to choose its group.
-            if (!hints.ignoresLevels() && hints.latitude().isEmpty()) {
-                identifying.addAll(UnexplainedScalars.groupOf(variable));
+                identifying.add(UnexplainedScalars.groupOf(variable));
             }
             boolean comparesNumbers = !hints.ignoresLevels() && !fileUnits.isGranule();
             if (comparesNumbers) {

@@ -31,9 +31,9 @@ final class CoordinateFinder {
     private final ListMultimap<CoordinateRole, FileArray> hinted = ArrayListMultimap.create();
     private final ListMultimap<CoordinateRole, FileArray> candidates = ArrayListMultimap.create();
 
-    CoordinateFinder(ArrayDirectory directory, CoordinateHints hints) {
+    CoordinateFinder(ArrayDirectory directory, CoordinateHints hints, PackingChoice packing) {
         this.directory = directory;
-        positionCheck = new PositionCheck(directory);
+        positionCheck = new PositionCheck(directory, packing);
         this.hints = hints;
         dateFields = new DateFieldFinder(directory);
         offsets = new TimeOffsets(directory, hints, dateFields);

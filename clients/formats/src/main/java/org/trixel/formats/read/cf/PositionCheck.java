@@ -2,7 +2,6 @@ package org.trixel.formats.read.cf;
 
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -19,27 +18,18 @@ final class PositionCheck {
             "(?i)(^|[^a-z])((sub)?sat(ellite)?|spacecraft|sc|platform|sub_?point|ssp|nadir)([^a-z]|$|lat|lon)");
     private static final Pattern TIME_OR_LEVEL = Pattern.compile("(?i)time|lev|layer|depth|height|altitude|pressure");
     private static final Pattern LENGTH = Pattern.compile("(?i)k?m|(kilo)?met(er|re)s?");
-
-    /** A smaller unit, or degrees with a factor: by a word, by an operator, or just before them. */
-    private static final Pattern PART_OF_A_DEGREE = Pattern.compile(
-            "(?i)(arc|angular)[_ -]?(min|sec).*|(m|milli|micro|centi|deci)[_ -]?deg.*|.*(ten|hundred|thousand|million)th.*deg.*"
-                    + "|(?=.*deg)(?=.*\\d).*([*^]|[/x] *10).*"
-                    + "|(?!1(\\.0*)? *deg|0-90 *deg)[\\d.]+([-+]\\d\\d?|e[-+]?\\d+)? *deg.*");
-
-    /** Not as in "from 90 degrees south", which is a place. But "0 to 360 degrees west" is a direction. */
-    private static final Pattern BACKWARDS_IN_TITLE = Pattern.compile(
-            "(?is)(?!.*(negative|minus|east|north|-)).*((360 ?|(?<!\\d ?))deg(rees?)?[_ ]|positive )(west|south).*");
-
     private static final Pattern NOMINAL = TimeWords.anyOf("nominal");
     private static final String GIVE_POSITIONS =
             "Add arrays of each cell's latitude and longitude, from pyproj or, for a radar, from Py-ART or xradar";
 
     private final ArrayDirectory directory;
+    private final PackingChoice packing;
     private final boolean hasAzimuths;
     private final boolean hasRotatedPole;
     private final IdentityHashMap<FileArray, Boolean> platforms = new IdentityHashMap<>();
 
-    PositionCheck(ArrayDirectory directory) {
+    PositionCheck(ArrayDirectory directory, PackingChoice packing) {
+        this.packing = packing;
         this.directory = directory;
         hasAzimuths = directory.all().stream().anyMatch(array -> array.name().equalsIgnoreCase("azimuth"));
         hasRotatedPole = directory.all().stream().anyMatch(ProjectedPositions::isRotatedPole);
@@ -154,28 +144,12 @@ final class PositionCheck {
         return CoordinateRole.standardName(axis).matches("projection_[xy]_.*|grid_l(at|ong)itude");
     }
 
-    private static void checkDegrees(CoordinateRole role, FileArray position) {
-        String units = position.attributes().text("units");
-        if (isMapAxis(position) || LENGTH.matcher(units).matches()) {
+    private void checkDegrees(CoordinateRole role, FileArray position) {
+        if (isMapAxis(position)
+                || LENGTH.matcher(position.attributes().text("units")).matches()) {
             throw new UnreadableFile(
                     "%s is an axis of a map, not a true %s. %s", position.path(), role, GIVE_POSITIONS);
         }
-        if (units.toLowerCase(Locale.ROOT).startsWith("rad")) {
-            throw new UnreadableFile("its %s, %s, is in radians. Convert that to degrees", role, position.path());
-        }
-        if (PART_OF_A_DEGREE.matcher(units).matches()) {
-            throw new UnreadableFile("its %s, %s, is in %s. Convert that to degrees", role, position.path(), units);
-        }
-        // The usual units settle it, whatever a title says.
-        boolean isTitledSo = !units.matches("(?i).*(east|north|_[en])")
-                && (position.attributes().text("positive").matches("(?i)west|south")
-                        || BACKWARDS_IN_TITLE
-                                .matcher(position.attributes().text("long_name"))
-                                .matches());
-        if (units.matches("(?i)deg(rees?)?[_ ]?(w|west|south|[_ ]s|(?-i:(?<=[a-z])S))") || isTitledSo) {
-            throw new UnreadableFile(
-                    "its %s, %s, counts westward or southward. Change its sign, and make its units degrees_east or degrees_north",
-                    role, position.path());
-        }
+        PositionUnits.check(role, position.path(), position.attributes(), packing);
     }
 }

@@ -65,15 +65,10 @@ record UnexplainedScalars(ArrayDirectory directory, CoordinateFrame frame, Chunk
         return kept(found, ScalarCoordinate.Doubt.NUMBER);
     }
 
-    /** A namesake in another group may be a first guess, or of another band. Some groups are named after their file. */
-    static List<ScalarCoordinate> groupOf(FileArray variable) {
-        String group = variable.group().replaceAll("^/|/$", "");
-        boolean isOfOneFile = group.matches("(?s).*\\d{4}.*")
-                || TimeWords.mayBeIn(group)
-                || ScalarCoordinates.speaksOfOneFile(group.replace('/', '_'));
-        return group.isEmpty() || isOfOneFile
-                ? List.of()
-                : kept(Map.of(variable.name(), group), ScalarCoordinate.Doubt.GROUP);
+    /** A namesake in another group may be a first guess, or of another band. No name shows that it is not. */
+    static ScalarCoordinate groupOf(FileArray variable) {
+        return ScalarCoordinate.groupOf(
+                variable.name(), LongText.abbreviated(variable.group().replaceAll("^/|/$", "")));
     }
 
     /** For a file that has passed as timeless. */

@@ -84,6 +84,9 @@ public final class Grib2File {
                 throw new UnreadableFile("its fields have different grids. Separate them with `grib_copy`");
             }
         }
+        if (fields.stream().map(GribField::units).distinct().count() > 1) {
+            throw new UnreadableFile("its fields have different units. Separate them with `grib_copy`");
+        }
         if (fields.stream().map(GribField::otherSurface).distinct().count() > 1) {
             throw new UnreadableFile("its layers end at different kinds of surface. Separate them with `grib_copy`");
         }
@@ -140,6 +143,9 @@ public final class Grib2File {
         if (first.isInterval()) {
             attributes = attributes.with("Grib_Statistical_Interval_Type", first.statisticName());
         }
+        if (fields.stream().anyMatch(field -> field.secondLevel().isPresent())) {
+            attributes = attributes.with("second_levels", secondLevelsOf(fields));
+        }
         var scalars = new ArrayList<String>();
         first.definingCentre().ifPresent(centre -> scalars.add(coordinates.scalar("centre", centre)));
         first.otherSurface().ifPresent(kind -> scalars.add(coordinates.scalar("second_surface", kind)));
@@ -148,6 +154,14 @@ public final class Grib2File {
             scalars.add(coordinates.scalar("realization", first.member().get()));
         }
         return attributes.with("coordinates", String.join(" ", scalars));
+    }
+
+    /** A dimension has only where its layers begin. Files are compared by this attribute, as by any that names levels. */
+    private static String secondLevelsOf(List<GribField> fields) {
+        var byFirst = new TreeMap<Double, Double>();
+        fields.forEach(field ->
+                byFirst.put(field.level().orElse(0.0), field.secondLevel().orElse(0.0)));
+        return byFirst.values().stream().map(String::valueOf).collect(Collectors.joining(", "));
     }
 
     /** Forecasts hold overlapping intervals, and a sum over all of them would count the same rain many times. */

@@ -32,12 +32,11 @@ record GribField(
     /** At an instant or over an interval, alone or as a member of an ensemble. */
     private static final Set<Integer> PLAIN_TEMPLATES = Set.of(0, 1, 8, 11);
 
-    /** The error of a forecast or of an analysis, which has the parameter number of the quantity itself. */
-    private static final Set<Integer> ERROR_PROCESSES = Set.of(6, 7);
-
     private static final int SURFACE = 1;
     private static final int ACCUMULATION = 1;
     private static final int NEGATIVELY_PERTURBED = 2;
+    private static final int HYDROLOGY = 1;
+    private static final int INLAND_WATER = 2;
     private static final int MRMS = 209;
     private static final int NONE = 255;
 
@@ -46,7 +45,9 @@ record GribField(
         ByteBuffer raw = raw();
         int category = raw.get(9) & 0xff;
         int number = raw.get(10) & 0xff;
-        String parameter = entry().map(entry -> words(entry.getName()))
+        // WMO gives the ice and water of lakes the same names as those of the sea.
+        String prefix = discipline == HYDROLOGY && category == INLAND_WATER ? "inland_" : "";
+        String parameter = entry().map(entry -> prefix + words(entry.getName()))
                 .orElse("parameter_%d_%d_%d".formatted(discipline, category, number));
         if (!isPlain()) {
             return parameter + "_template_" + definition.getPDSTemplateNumber();
@@ -55,8 +56,19 @@ record GribField(
         return parameter
                 + (statistic < 0 || statistic == ACCUMULATION ? "" : "_" + statisticName(statistic))
                 + innerStatistics().map(inner -> "_of_" + statisticName(inner)).collect(Collectors.joining())
-                + (ERROR_PROCESSES.contains(product().getGenProcessType()) ? "_error" : "")
+                + processSuffix()
                 + (product().getLevelType1() == SURFACE ? "" : "_" + levelName());
+    }
+
+    /** These have the parameter number of the quantity itself. */
+    private String processSuffix() {
+        return switch (product().getGenProcessType()) {
+            case 6, 7 -> "_error";
+            case 9 -> "_climatology";
+            case 18 -> "_difference";
+            case 20, 21 -> "_increment";
+            default -> "";
+        };
     }
 
     String units() {
@@ -191,7 +203,8 @@ record GribField(
     private Optional<WmoCodeTable.TableEntry> entry() {
         return Optional.ofNullable(
                         WmoCodeTable.getParameterEntry(discipline, raw().get(9) & 0xff, raw().get(10) & 0xff))
-                .filter(entry -> entry.start == entry.stop && entry.start < 192);
+                .filter(entry -> entry.start == entry.stop && entry.start < 192)
+                .filter(entry -> !words(entry.getName()).equals("reserved"));
     }
 
     String statisticName() {

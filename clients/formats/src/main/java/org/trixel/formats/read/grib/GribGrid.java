@@ -1,10 +1,9 @@
 package org.trixel.formats.read.grib;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.trixel.formats.read.array.UnreadableFile;
-import ucar.unidata.util.GaussianLatitudes;
 
 /**
  * A GRIB2 grid definition section that describes a regular or Gaussian grid of latitudes and longitudes. The corners
@@ -16,6 +15,9 @@ record GribGrid(ByteBuffer section) {
     private static final int GAUSSIAN = 40;
     private static final int MAX_POINTS = 1 << 26;
     private static final int MAX_PARALLELS = 4000;
+
+    /** The first guess has over one digit right, and each step doubles that. */
+    private static final int NEWTON_STEPS = 5;
 
     private static final int WESTWARD = 0x80;
     private static final int BY_COLUMN = 0x20;
@@ -72,7 +74,9 @@ record GribGrid(ByteBuffer section) {
             throw UnreadableFile.damaged("a Gaussian grid has %d parallels".formatted(parallels));
         }
         double slack = 0.01;
-        double[] rising = Arrays.stream(new GaussianLatitudes(2 * parallels).latd)
+        double[] rising = IntStream.range(0, parallels)
+                .mapToDouble(row -> gaussianLatitude(row, 2 * parallels))
+                .flatMap(latitude -> DoubleStream.of(latitude, -latitude))
                 .filter(latitude ->
                         latitude > Math.min(first, last) - slack && latitude < Math.max(first, last) + slack)
                 .sorted()
@@ -83,6 +87,25 @@ record GribGrid(ByteBuffer section) {
         return IntStream.range(0, rows())
                 .mapToDouble(row -> rising[first < last ? row : rows() - 1 - row])
                 .toArray();
+    }
+
+    /**
+     * A root of the Legendre polynomial, by Newton's method. netCDF-Java's are up to 20 m off near the
+     * poles.
+     */
+    private static double gaussianLatitude(int rowFromPole, int degree) {
+        double sine = StrictMath.cos(Math.PI * (rowFromPole + 0.75) / (degree + 0.5));
+        for (int step = 0; step < NEWTON_STEPS; step++) {
+            double lower = 1;
+            double value = sine;
+            for (int order = 2; order <= degree; order++) {
+                double next = ((2 * order - 1) * sine * value - (order - 1) * lower) / order;
+                lower = value;
+                value = next;
+            }
+            sine -= value * (1 - sine * sine) / (degree * (lower - sine * value));
+        }
+        return Math.toDegrees(StrictMath.asin(sine));
     }
 
     private static double[] spaced(double first, double last, int count) {

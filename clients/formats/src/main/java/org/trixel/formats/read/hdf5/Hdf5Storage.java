@@ -43,13 +43,13 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
 
     /** @param lengths those of its dimensions, which may be longer than the dataset if they are unlimited */
     FileArray.Content contentOf(Dataset dataset, ArrayAttributes attributes, int[] lengths) {
-        if (isOneString(dataset)) {
+        DataType own = typeOf((DatasetBase) dataset);
+        if (isOneString(dataset, own)) {
             return new FileArray.Text(() -> String.join("", stringsOf(dataset)));
         }
-        if (isListOfStrings(dataset)) {
+        if (isListOfStrings(dataset, own)) {
             return new FileArray.Labels(() -> labelsOf(dataset));
         }
-        DataType own = typeOf((DatasetBase) dataset);
         DataType stored = own instanceof EnumDataType labels ? labels.getBaseType() : own;
         Optional<NumberType> type = NumberType.named(nameOf(stored));
         if (type.isEmpty() || dataset.getSize() == 0 && dataset.isScalar()) {
@@ -64,7 +64,7 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         }
     }
 
-    /** jHDF takes a dataset's reference to a named (committed) type for a type, and so finds no numbers in it. */
+    /** jHDF takes a dataset's reference to a named (committed) type for a type, and so finds no numbers or text in it. */
     DataType typeOf(DatasetBase dataset) {
         if (!dataset.getHeader().getMessageOfType(DataTypeMessage.class).isMessageShared()) {
             return dataset.getDataType();
@@ -76,26 +76,22 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
     }
 
     /** NetCDF-4 keeps a string as one, or as a row of single characters. */
-    private static boolean isOneString(Dataset dataset) {
+    private static boolean isOneString(Dataset dataset, DataType type) {
         int[] shape = dataset.getDimensions();
-        return isShortText(dataset)
+        return isShortText(dataset, type)
                 && (dataset.getSize() == 1
-                        || (dataset.getDataType().getSize() == 1
-                                && shape.length > 0
-                                && dataset.getSize() == shape[shape.length - 1]));
+                        || (type.getSize() == 1 && shape.length > 0 && dataset.getSize() == shape[shape.length - 1]));
     }
 
-    private static boolean isListOfStrings(Dataset dataset) {
+    private static boolean isListOfStrings(Dataset dataset, DataType type) {
         int rank = dataset.getDimensions().length;
-        return isShortText(dataset)
-                && (rank == 1 || (rank == 2 && dataset.getDataType().getSize() == 1))
-                && dataset.getSize() > 0;
+        return isShortText(dataset, type) && (rank == 1 || (rank == 2 && type.getSize() == 1)) && dataset.getSize() > 0;
     }
 
-    private static boolean isShortText(Dataset dataset) {
-        boolean isText = dataset.getDataType() instanceof StringData
-                || (dataset.getDataType() instanceof VariableLength text && text.isVariableLengthString());
-        return isText && dataset.getSizeInBytes() <= FileArray.MAX_TEXT_BYTES;
+    private static boolean isShortText(Dataset dataset, DataType type) {
+        boolean isText =
+                type instanceof StringData || (type instanceof VariableLength text && text.isVariableLengthString());
+        return isText && dataset.getSize() * type.getSize() <= FileArray.MAX_TEXT_BYTES;
     }
 
     private List<String> labelsOf(Dataset dataset) {
@@ -106,13 +102,23 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
     }
 
     private String[] stringsOf(Dataset dataset) {
-        if (!(dataset instanceof ChunkedDatasetBase chunked)) {
-            return (String[]) dataset.getDataFlat();
-        }
+        DataType type = typeOf((DatasetBase) dataset);
+        int count = Math.toIntExact(dataset.getSize());
+        ByteBuffer stored = switch (dataset) {
+            case ChunkedDatasetBase chunked -> wholeOf(chunked, type.getSize());
+            case ContiguousDataset flat
+            when flat.getDataAddress() == Constants.UNDEFINED_ADDRESS -> ByteBuffer.allocate(count * type.getSize());
+            case ContiguousDataset flat ->
+                structure.readBufferFromAddress(flat.getDataAddress(), count * type.getSize());
+            default -> ((DatasetBase) dataset).getDataBuffer();
+        };
+        return (String[]) DatasetReader.readDataset(type, stored.order(ByteOrder.LITTLE_ENDIAN), count, structure);
+    }
+
+    private ByteBuffer wholeOf(ChunkedDatasetBase dataset, int stringBytes) {
         int[] extent = dataset.getDimensions();
-        int stringBytes = dataset.getDataType().getSize();
-        var chunks = new Hdf5Chunks(this, chunked, () -> new byte[stringBytes]);
-        var all = StridedView.rowMajor(new byte[Math.toIntExact(dataset.getSizeInBytes())], extent, stringBytes);
+        var chunks = new Hdf5Chunks(this, dataset, () -> new byte[stringBytes]);
+        var all = StridedView.rowMajor(new byte[Math.toIntExact(dataset.getSize() * stringBytes)], extent, stringBytes);
         int[] across = new int[extent.length];
         Arrays.setAll(across, axis -> Math.ceilDiv(extent[axis], chunks.shape()[axis]));
         try {
@@ -125,9 +131,7 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        ByteBuffer strings = ByteBuffer.wrap(all.bytes()).order(ByteOrder.LITTLE_ENDIAN);
-        return (String[])
-                DatasetReader.readDataset(dataset.getDataType(), strings, StridedView.count(extent), structure);
+        return ByteBuffer.wrap(all.bytes());
     }
 
     /** Addresses count from the end of the user block. */
