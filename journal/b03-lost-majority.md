@@ -15,7 +15,7 @@ And there is [`trixel recover`](../docs/operations.md#recovering-the-catalog), w
 - **Fencing is drawing a new disk incarnation,** which is durable, and keeps the old log. A node says where its log ends only after that.
 - **The most advanced log is kept to its end,** by term and then index. A voter may hold an acknowledged entry without knowing that it is committed.
 - **All the new seats at once.** Growing from one voter would acknowledge ingests that one disk holds. For the same reason the lost voters' seats stay vacant (`RecoveredSeats`): else a quorum could lie at one site.
-- **Versions leap by a million.** If more was lost than is promised, nobody knows which versions were given. They are refused, and never get a second meaning.
+- **Versions leap,** by a million at first, and now [to a number from the clock](b85-two-recoveries-one-backup.md). If more was lost than is promised, nobody knows which versions were given. They are refused, and never get a second meaning.
 - **A node with entries that were not kept stops.** Its disk may be all that is left of them. At first that also hit sound nodes, whose long poll of the old catalog
   was answered with the new one's entries. So the source now checks the bootstrap again before it answers.
 

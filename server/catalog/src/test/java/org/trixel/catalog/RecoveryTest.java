@@ -23,6 +23,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.state.tables.VersionGaps;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.FollowRequest;
@@ -410,9 +411,13 @@ class RecoveryTest {
             nodes.rollBack("a1");
             nodes.start("a1");
 
+            long began = System.currentTimeMillis();
             recover(nodes, "a1", lost);
 
-            assertThat(nodes.ingest("a1", 1)).isNotEqualTo(first);
+            assertThat(nodes.ingest("a1", 1))
+                    .isGreaterThan(first)
+                    .isBetween(
+                            VersionGaps.clockVersionAt(began), VersionGaps.clockVersionAt(System.currentTimeMillis()));
             assertThatThrownBy(() -> nodes.catalog("a1").confirm(Samples.job("old"), OptionalLong.of(first), TIMEOUT))
                     .hasMessageContaining("There is no version " + first);
         }

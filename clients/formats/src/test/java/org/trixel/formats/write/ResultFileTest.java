@@ -224,6 +224,23 @@ class ResultFileTest {
     }
 
     @Test
+    void aVersionFromAfterARecoveryKeepsAllItsDigits() throws Exception {
+        long snapshot = 179_923_635_312_301L;
+        for (String name : List.of("out.nc", "out.zarr")) {
+            try (ResultFile file = ResultFile.create(folder.resolve(name))) {
+                file.begin(new ResultLayout(List.of(DAYS), ENTRIES, "", snapshot));
+                file.accept(block(randomValues(3), 0, 3));
+                file.finish();
+            }
+        }
+        NetcdfFile file = NetcdfFile.open(folder.resolve("out.nc").toString());
+        assertThat(file.findGlobalAttribute("snapshot").getNumericValue().longValue())
+                .isEqualTo(snapshot);
+        file.close();
+        assertThat(folder.resolve("out.zarr/zarr.json")).content().contains(Long.toString(snapshot));
+    }
+
+    @Test
     void noEntryIsTakenForTheCoordinateOfTheCharactersOfNames() throws Exception {
         List<ResultLayout.Entry> entries = Stream.of("region_name_length", "region_name_length_")
                 .map(name -> new ResultLayout.Entry(name, "count(x.y)", "", true, 0))

@@ -176,6 +176,7 @@ public final class RecoveryCoordinator {
                         .setNumber(number)
                         .setTimeMillis(timeMillis)
                         .setVersionLeap(VersionGaps.leapOf(number, timeMillis))
+                        .setClockVersion(VersionGaps.clockVersionAt(timeMillis))
                         .setRequest(request.getId())
                         .setKeptTerm(kept.getTerm())
                         .setKeptIndex(kept.getIndex()))

@@ -38,6 +38,7 @@ public final class CatalogLineage {
                 .addAllSeats(recovered.getSeatsList())
                 .setRecovery(recovery.getNumber())
                 .setVersionLeap(recovery.getVersionLeap())
+                .setClockVersion(recovery.getClockVersion())
                 .build();
     }
 }

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.CatalogTable;
@@ -79,13 +81,15 @@ class GarbageCollectionTest {
         assertThat(retentionRegistry.isWaiting()).isFalse();
     }
 
-    @Test
-    void versionsGoOnExpiringAcrossTheGapThatARecoveryLeaves() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 180_000_000_000_000L})
+    void versionsGoOnExpiringAcrossTheGapThatARecoveryLeaves(long clockVersion) {
         long kept = log.commit(steps(log.view, 0));
         log.replica.apply(Entry.newBuilder()
                 .setTerm(++log.term)
                 .setIndex(log.replica.index() + 1)
                 .setRecovery(1)
+                .setClockVersion(clockVersion)
                 .build());
         long next = log.commit(steps(log.view, 0));
         assertRefused(ErrorCode.UNKNOWN_SNAPSHOT, () -> retentionRegistry.check(pinned("lost", kept + 1)));

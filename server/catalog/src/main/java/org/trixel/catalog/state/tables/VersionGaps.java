@@ -10,18 +10,26 @@ import org.trixel.model.error.TrixelException;
 /**
  * The version numbers that recoveries leave out. A recovery cannot know whether the lost voters gave versions beyond the
  * last that it keeps. If it gave those numbers again, one snapshot would have two answers.
+ *
+ * <p>So it goes on with a number that is made from its clock, and rises far faster than versions are given. That is
+ * above every version so far, even those of a recovery that no disk remembers.
  */
 public final class VersionGaps {
     private static final long WIDTH = 1_000_000;
     private static final long DAY_MILLIS = 86_400_000;
     private static final long MILLIS_A_VERSION = 10;
+    private static final long VERSIONS_A_MILLI = 100;
 
     private VersionGaps() {}
 
+    /** It has 15 digits until the year 2286, so JSON's readers and NetCDF's doubles keep it exactly. */
+    public static long clockVersionAt(long timeMillis) {
+        return timeMillis * VERSIONS_A_MILLI;
+    }
+
     /**
-     * Later recoveries leap further, in case the log of an earlier one is what was lost. If every trace of it is, as when
-     * all nodes are restored from one backup twice, only the time of day tells the two apart. The whole time would make
-     * versions too long to read, or to fit in 32 bits.
+     * For a recovery whose clock is behind the versions that it keeps, or hardly ahead. Later recoveries leap further, in
+     * case the log of an earlier one is what was lost. If every trace of it is, only the time of day tells the two apart.
      */
     public static long leapOf(long recovery, long timeMillis) {
         return (10 * recovery - 9) * WIDTH + Math.floorMod(timeMillis, DAY_MILLIS) / MILLIS_A_VERSION;
@@ -29,7 +37,9 @@ public final class VersionGaps {
 
     public static void open(Head.Builder head, Entry founding) {
         long leap = founding.getVersionLeap() > 0 ? founding.getVersionLeap() : founding.getRecovery() * WIDTH;
-        head.putVersionGaps(head.getVersion(), head.getVersion() + leap);
+        long kept = head.getVersion();
+        head.putVersionGaps(
+                kept, founding.getClockVersion() >= kept + WIDTH ? founding.getClockVersion() : kept + leap);
     }
 
     /** The version that follows another. */
