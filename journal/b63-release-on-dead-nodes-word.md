@@ -12,6 +12,7 @@ Nothing else gives up a copy for another. A widening releases only halo suppleme
 
 A node that dies after that ping still counts, as in B43. That is no worse than its death just after the entry.
 
-**Tests.** `CompactionAttemptTest`, `MapSwitchoverTest` and `HintedHandoffTest`.
+**Tests.** `CompactionAttemptTest`, `MapSwitchoverTest` (a move and a split), `MembersServiceTest` (a removal) and `HintedHandoffTest`.
 
-**Cost.** A round of pings before each such entry.
+**Cost.** A round of pings before each such entry. A voter with no room for its log does not answer as ready, so it counts as down here, as it does for proofs.
+The hinted copies of its tiles then stay until it has room or its slots have moved. That takes space, and loses nothing.

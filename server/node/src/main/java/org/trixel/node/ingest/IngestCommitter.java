@@ -1,5 +1,6 @@
 package org.trixel.node.ingest;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
@@ -73,14 +73,10 @@ final class IngestCommitter {
     }
 
     private IngestManifest withoutDeadNodes(IngestManifest manifest) {
-        Predicate<Receipt> isAlive = witnesses.ofLivingNodes(
-                manifest.getBatchesList().stream().flatMap(batch -> batch.getReceiptsList().stream()));
         IngestManifest.Builder pruned = manifest.toBuilder();
-        for (BatchManifest.Builder batch : pruned.getBatchesBuilderList()) {
-            List<Receipt> kept =
-                    batch.getReceiptsList().stream().filter(isAlive).toList();
-            batch.clearReceipts().addAllReceipts(kept);
-        }
+        witnesses
+                .ofLivingNodes(Maps.toMap(pruned.getBatchesBuilderList(), BatchManifest.Builder::getReceiptsList))
+                .forEach((batch, kept) -> batch.clearReceipts().addAllReceipts(kept));
         return pruned.build();
     }
 

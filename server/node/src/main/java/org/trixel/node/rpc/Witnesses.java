@@ -1,14 +1,19 @@
 package org.trixel.node.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.view.CatalogView;
@@ -32,17 +37,34 @@ public record Witnesses(PeerNetwork network, CatalogView catalog) {
     private static final Duration PAUSE = Duration.ofMillis(100);
 
     /**
-     * Returns a test for those receipts whose nodes answer now, and have registered their present start. Of any other,
-     * the disk may be gone.
+     * Keeps those receipts or proofs whose nodes answer now, and have registered their present start. Of any other, the
+     * disk may be gone.
      */
-    public Predicate<Receipt> ofLivingNodes(Stream<Receipt> receipts) {
-        List<Member> named = receipts.map(Receipt::getNode)
+    public <T> List<T> ofLivingNodes(List<T> statements, Function<T, Receipt> signature) {
+        List<Member> named = statements.stream()
+                .map(signature)
+                .map(Receipt::getNode)
                 .distinct()
                 .flatMap(name -> catalog.federation().find(name).stream())
                 .toList();
         Set<String> alive =
                 answering(named, Pong::getReady).stream().map(Member::name).collect(Collectors.toSet());
-        return receipt -> alive.contains(receipt.getNode());
+        return statements.stream()
+                .filter(each -> alive.contains(signature.apply(each).getNode()))
+                .toList();
+    }
+
+    /** The same for the receipts of many batches, with one round of pings. */
+    public <B> Map<B, List<Receipt>> ofLivingNodes(Map<B, List<Receipt>> receipts) {
+        List<Map.Entry<B, Receipt>> all = new ArrayList<>();
+        Map<B, List<Receipt>> kept = new LinkedHashMap<>();
+        receipts.forEach((batch, given) -> {
+            given.forEach(receipt -> all.add(Map.entry(batch, receipt)));
+            kept.put(batch, new ArrayList<>());
+        });
+        ofLivingNodes(all, Map.Entry::getValue)
+                .forEach(each -> requireNonNull(kept.get(each.getKey())).add(each.getValue()));
+        return kept;
     }
 
     /** Makes a change that a user will rely on. It waits before it too, so that one which fails seldom takes effect. */

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
 import org.trixel.node.maintenance.rebalance.CompletenessCollector;
 import org.trixel.node.rpc.DyingNodes;
+import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.MembersRequest;
 
 class MembersServiceTest {
@@ -48,6 +51,25 @@ class MembersServiceTest {
 
         assertThatThrownBy(() -> service.change(late)).hasMessageContaining("changed meanwhile");
         assertThat(settings().draining()).isTrue();
+    }
+
+    @Test
+    void aNodeIsNotRemovedOnTheProofsOfNodesThatHaveDiedSince() {
+        Member leaver = new Member("a9", "a", "new-host", 1, 2);
+        nodes.catalog.members().join(leaver, 1, Duration.ZERO);
+        service.change(request().setNames(0, leaver.name()).setDraining(true).build());
+        MembersRequest removal = request()
+                .setNames(0, leaver.name())
+                .setLeave(Empty.getDefaultInstance())
+                .build();
+
+        nodes.dying.addAll(nodes.catalog.view().tileMap().holdersOfSlot(0).subList(0, 3));
+        assertThatThrownBy(() -> service.change(removal)).hasMessageContaining("nothing was removed");
+        assertThat(nodes.catalog.view().federation().hasLeft(leaver)).isFalse();
+
+        nodes.reviveAll();
+        service.change(removal);
+        assertThat(nodes.catalog.view().federation().hasLeft(leaver)).isTrue();
     }
 
     private MembersRequest.Builder request() {

@@ -136,8 +136,6 @@ final class CompactionAttempt {
             }
         });
         // The slowest builder may have taken minutes, in which others have died.
-        return receipts.stream()
-                .filter(new Witnesses(network, catalog.view()).ofLivingNodes(receipts.stream()))
-                .toList();
+        return new Witnesses(network, catalog.view()).ofLivingNodes(receipts, receipt -> receipt);
     }
 }

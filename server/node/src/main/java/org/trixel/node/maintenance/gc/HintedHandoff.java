@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.placement.TileMap;
@@ -97,11 +96,8 @@ final class HintedHandoff {
                 narrow(hintedCopies, (_, leaf) -> tileMap.holders(leaf).stream().noneMatch(network::isSuspect));
         // Holders read and verify a piece only once all of them report having it: one may lack it for days.
         List<HintedCopy> present = withAllReceipts(reachable, ask(reachable, false));
-        Map<HintedCopy, List<Receipt>> receipts = ask(present, true);
         // A holder may have died while another was verifying.
-        Predicate<Receipt> isAlive = new Witnesses(network, catalog)
-                .ofLivingNodes(receipts.values().stream().flatMap(List::stream));
-        receipts.values().forEach(given -> given.removeIf(isAlive.negate()));
+        Map<HintedCopy, List<Receipt>> receipts = new Witnesses(network, catalog).ofLivingNodes(ask(present, true));
         if (!withAllReceipts(present, receipts).isEmpty()) {
             ingestRegistry.handoff(network.self(), tileMap, receipts, SweepService.CATALOG_TIMEOUT);
         }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.commands.CompletenessProofs;
 import org.trixel.catalog.v1.ProofSet;
@@ -20,7 +19,6 @@ import org.trixel.protocol.v1.CompletenessProof;
 import org.trixel.protocol.v1.CompletenessReply;
 import org.trixel.protocol.v1.CompletenessRequest;
 import org.trixel.protocol.v1.PeersGrpc;
-import org.trixel.protocol.v1.Receipt;
 
 /**
  * Collects completeness proofs from nodes ({@link CompletenessReporter}), all as of one entry of the catalog's log. A
@@ -67,14 +65,9 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
 
     /** Leaves out the proofs of nodes that have died while others were being waited for. No copy is released on those. */
     public ProofSet ofLivingNodes(ProofSet set) {
-        Predicate<Receipt> isAlive = new Witnesses(network, catalog.view())
-                .ofLivingNodes(set.getProofsList().stream().map(CompletenessProof::getSignature));
-        return set.toBuilder()
-                .clearProofs()
-                .addAllProofs(set.getProofsList().stream()
-                        .filter(proof -> isAlive.test(proof.getSignature()))
-                        .toList())
-                .build();
+        List<CompletenessProof> kept = new Witnesses(network, catalog.view())
+                .ofLivingNodes(set.getProofsList(), CompletenessProof::getSignature);
+        return set.toBuilder().clearProofs().addAllProofs(kept).build();
     }
 
     /**

@@ -12,7 +12,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.placement.TileSplit;
+import org.trixel.mesh.Trixel;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.tile.Tiling;
 import org.trixel.node.rpc.DyingNodes;
 
 class MapSwitchoverTest {
@@ -50,6 +54,22 @@ class MapSwitchoverTest {
         nodes.reviveAll();
         switchover.plan();
         assertThat(map().holdersOfSlot(0)).contains(taker);
+    }
+
+    @Test
+    void aTileIsNotSplitOnTheProofsOfNodesThatHaveDiedSince() {
+        nodes.catalog.tileMapWriter().cancel(List.of(0), List.of(), Duration.ZERO);
+        Tile tile = new Tile(new Trixel(128), Tiling.DEFAULT.bucketOf(0));
+        TileSplit split = new TileSplit(tile, 1, 1, List.of(1, 1, 1, 1), true);
+        nodes.catalog.tileMapWriter().begin(map(), Map.of(), List.of(split), Duration.ZERO);
+
+        nodes.dying.addAll(map().holdersOfSlot(1).subList(0, 3));
+        switchover.plan();
+        assertThat(map().isSplit(tile)).isFalse();
+
+        nodes.reviveAll();
+        switchover.plan();
+        assertThat(map().isSplit(tile)).isTrue();
     }
 
     @Test
