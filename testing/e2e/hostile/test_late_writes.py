@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from harness.bare import BareClient, client, error_code, grpc, model, new_id
+from harness.bare import BareClient, client, compaction, error_code, grpc, model, new_id, tile_map
 from harness.cluster import PATIENCE_SECONDS, concurrently
 from harness.files import write_grid, write_swath
 from harness.streams import Stream, describe, grid_source, slab
@@ -77,6 +77,29 @@ def test_a_change_of_weight_held_at_a_frozen_node_is_refused(cluster, bare):
 
     assert call.exception() and error_code(call.exception()) == "WRITE_CONFLICT"
     assert bare.clients.ChangeMembers(client.MembersRequest(names=[other], **wait)).nodes[0].weight == 1
+
+
+@pytest.mark.parametrize("kind", ["compaction", "splitting"])
+def test_a_setting_held_at_a_frozen_node_is_refused(cluster, bare, kind):
+    frozen, other, _ = cluster.names()
+    wait = {"timeout_millis": 1000 * PATIENCE_SECONDS}
+    method, request, switch, settings_of = {
+        "compaction": (bare.clients.Compaction, compaction.CompactionRequest, "enabled", lambda reply: reply.settings),
+        "splitting": (bare.clients.SetSplitting, tile_map.SplittingRequest, "on", lambda reply: reply),
+    }[kind]
+    seen = settings_of(method(request(**wait)))
+    was_on = getattr(seen, switch)
+    late = request(change={switch: not was_on, "changes": seen.changes}, **wait)
+    cluster.freeze(frozen)
+    try:
+        call = method.future(late, timeout=PATIENCE_SECONDS)
+        word = "on" if was_on else "off"
+        cluster.call(kind, f"--{word}" if kind == "compaction" else word, node=other).succeeded()
+    finally:
+        cluster.thaw(frozen)
+
+    assert call.exception() and error_code(call.exception()) == "WRITE_CONFLICT"
+    assert getattr(settings_of(method(request(**wait))), switch) == was_on
 
 
 def test_a_streamed_commit_held_at_a_frozen_node_waits_for_its_clients_word(mirror, cluster):

@@ -19,6 +19,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -138,6 +139,27 @@ final class FailoverNodes implements AutoCloseable {
                 }
                 noteVersion(call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), idleTimeout.left())
                         .getVersion());
+            }
+        }
+    }
+
+    /**
+     * Optimistic concurrency control, for a write that names the state which it has just read. Only this loop reads again,
+     * so a request that outlives it can undo nothing that came later.
+     */
+    static <R> R untilNoConflict(Duration timeout, Supplier<R> readAndWrite) {
+        IdleTimeout conflicts = new IdleTimeout(timeout);
+        for (boolean isFirstTry = true; ; isFirstTry = false) {
+            try {
+                return readAndWrite.get();
+            } catch (TrixelException e) {
+                if (isFirstTry) {
+                    // A try at a node that then failed may itself have been the change, however long that took.
+                    conflicts.progressed();
+                }
+                if (e.code() != ErrorCode.WRITE_CONFLICT || conflicts.isOver()) {
+                    throw e;
+                }
             }
         }
     }

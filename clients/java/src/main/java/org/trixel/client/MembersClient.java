@@ -109,26 +109,11 @@ public final class MembersClient {
                 draining.getNodesList().stream().filter(MembersClient::hasSeat).count());
     }
 
-    /**
-     * Optimistic concurrency control. Only this loop reads the registry's index, so a request that outlives it can undo
-     * nothing that came later.
-     */
     private MemberList update(List<String> names, MembersRequest.Builder request) {
-        IdleTimeout conflicts = new IdleTimeout(timeout);
-        for (boolean isFirstTry = true; ; isFirstTry = false) {
+        return FailoverNodes.untilNoConflict(timeout, () -> {
             long seen = ask(List.of(), MembersRequest.newBuilder()).getRegistryIndex();
-            try {
-                return ask(names, request.clone().setSeenRegistryIndex(seen));
-            } catch (TrixelException e) {
-                if (isFirstTry) {
-                    // A try at a node that then failed may itself have been the change, however long that took.
-                    conflicts.progressed();
-                }
-                if (e.code() != ErrorCode.WRITE_CONFLICT || conflicts.isOver()) {
-                    throw e;
-                }
-            }
-        }
+            return ask(names, request.clone().setSeenRegistryIndex(seen));
+        });
     }
 
     private MemberList ask(List<String> names, MembersRequest.Builder request) {

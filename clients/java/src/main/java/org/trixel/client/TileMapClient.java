@@ -84,6 +84,17 @@ public final class TileMapClient {
 
     /** Changes the settings that are given, and returns them all. */
     public SplitSettingsProto setSplitting(SplitSettingsProto change) {
+        SplitSettingsProto none = SplitSettingsProto.getDefaultInstance();
+        return FailoverNodes.untilNoConflict(timeout, () -> {
+            SplitSettingsProto seen = askSplitting(none);
+            return change.equals(none)
+                    ? seen
+                    : askSplitting(
+                            change.toBuilder().setChanges(seen.getChanges()).build());
+        });
+    }
+
+    private SplitSettingsProto askSplitting(SplitSettingsProto change) {
         SplittingRequest.Builder request = SplittingRequest.newBuilder().setChange(change);
         return nodes.call(
                 ClientsGrpc.getSetSplittingMethod(),

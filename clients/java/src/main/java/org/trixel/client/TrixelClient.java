@@ -135,6 +135,18 @@ public final class TrixelClient implements AutoCloseable {
 
     /** Changes those settings that are given, if any. */
     public CompactionState compaction(CompactionSettings change) {
+        CompactionSettings none = CompactionSettings.getDefaultInstance();
+        return FailoverNodes.untilNoConflict(timeout, () -> {
+            CompactionState seen = askCompaction(none);
+            return change.equals(none)
+                    ? seen
+                    : askCompaction(change.toBuilder()
+                            .setChanges(seen.getSettings().getChanges())
+                            .build());
+        });
+    }
+
+    private CompactionState askCompaction(CompactionSettings change) {
         CompactionRequest.Builder request = CompactionRequest.newBuilder().setChange(change);
         return nodes.call(
                 ClientsGrpc.getCompactionMethod(),

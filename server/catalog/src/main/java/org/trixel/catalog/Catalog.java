@@ -76,7 +76,8 @@ public interface Catalog extends AutoCloseable {
     JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout);
 
     /**
-     * Changes the settings for splitting hot tiles, as far as they are given. Refuses bad ones ({@code BAD_ARGUMENT}).
+     * Changes the settings for splitting hot tiles, as far as they are given. Refuses bad ones ({@code BAD_ARGUMENT}),
+     * and a change that was made for older settings ({@code WRITE_CONFLICT}).
      */
     void setSplitting(SplitSettingsProto change, Duration timeout);
 

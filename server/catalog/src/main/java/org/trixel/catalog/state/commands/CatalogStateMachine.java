@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.limits.CostClasses;
 import org.trixel.catalog.state.limits.EntryBudget;
@@ -120,11 +119,7 @@ public final class CatalogStateMachine {
             case DROP -> datasets.drop(command.getDrop());
             case COMMIT -> CommitCommands.commit(transition, datasets, command.getCommit());
             case DELETE -> CommitCommands.delete(transition, datasets, command.getDelete());
-            case SPLITTING -> {
-                SplitSettings.check(
-                        transition.head().mergeSplitting(command.getSplitting()).getSplitting());
-                yield 0;
-            }
+            case SPLITTING -> SettingsCommands.setSplitting(transition, command.getSplitting());
             case CONFIRM -> JobCommands.confirm(transition, datasets.byName(), command.getConfirm());
             case CHANGE_RETENTION -> VersionHorizon.changeRetention(transition, command.getChangeRetention());
             case COLLECT ->
@@ -137,7 +132,7 @@ public final class CatalogStateMachine {
             case SWITCH_OVER -> new TileMapCommands(transition).switchOver(command.getSwitchOver());
             case CANCEL -> new TileMapCommands(transition).cancel(command.getCancel());
             case COMPACT -> new CompactionCommands(transition, datasets).compact(command.getCompact());
-            case CONFIGURE_COMPACTION -> CompactionCommands.configure(transition, command.getConfigureCompaction());
+            case CONFIGURE_COMPACTION -> SettingsCommands.setCompaction(transition, command.getConfigureCompaction());
             case JOIN -> members.join(command.getJoin());
             case UPDATE_MEMBERS -> members.updateMembers(command.getUpdateMembers());
             case LEAVE -> members.leave(command.getLeave());

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,18 +23,15 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CompactionSource;
 import org.trixel.protocol.v1.CompactionState;
 
 /**
- * Applies the commit of a compaction, which puts one batch in the place of several, and changes to compaction's
- * settings. A compaction takes no new version, and every version that is kept holds the same cells as before. Like the
- * commit of an ingest, it needs receipts that meet the copy rule, and ends a lease.
+ * Applies the commit of a compaction, which puts one batch in the place of several. A compaction takes no new version,
+ * and every version that is kept holds the same cells as before. Like the commit of an ingest, it needs receipts that
+ * meet the copy rule, and ends a lease.
  */
 record CompactionCommands(StateTransition transition, DatasetCommands datasets) {
-    private static final Duration MAX_QUIET = Duration.ofDays(365);
-
     private static final int HEAP_BYTES_A_RECORD_BYTE = 16;
     /** Its origin in the compacted record, and its new place. */
     private static final int HEAP_BYTES_A_UNIT = 384;
@@ -71,17 +67,6 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
                     "The halo of dataset '%s' was widened during the compaction.",
                     dataset.name());
         }
-    }
-
-    static long configure(StateTransition transition, CompactionSettings change) {
-        if (change.getQuietMillis() < 0 || change.getQuietMillis() > MAX_QUIET.toMillis()) {
-            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--quiet must be from 0s to %dd.", MAX_QUIET.toDays());
-        }
-        if (change.hasMany() && change.getMany() < 2) {
-            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--many must be 2 or more, not %d.", change.getMany());
-        }
-        transition.head().getCompactionBuilder().getSettingsBuilder().mergeFrom(change);
-        return transition.head().getVersion();
     }
 
     private List<BatchRecord> sources(List<CompactionSource> named) {

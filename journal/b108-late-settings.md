@@ -1,0 +1,25 @@
+# B108: a late `compaction` or `splitting` setting undid a newer one
+
+**How it showed.** `compaction --on` waited at a frozen node while `compaction --off` was acknowledged elsewhere. When the node thawed, compaction was on. A command that entered the log twice could do the same.
+
+**Found by** reading, after [B64](b64-late-member-changes.md).
+
+**Cause.** The catalog merged whatever settings came, whenever they came.
+
+**Fix** (`SettingsCommands`). As for the retention, the catalog counts how often the settings were set, and a change names the count that its client has just read. It is refused with `WRITE_CONFLICT` unless that is still current.
+A client that is still waiting reads again and repeats it, so two operators at once both succeed. A change that leaves the settings as they were counts too.
+
+**The operator's other writes,** by reading:
+
+| a late | is harmless, since |
+|---|---|
+| `retention` | it names a count of changes. |
+| `member drain`, `resume`, `weight` | it names the registry's index (B64). |
+| `member remove` | the catalog refuses it unless the node is drained then, so it undoes no `resume`. |
+| `dataset drop` | it [names a version](late-writes.md). |
+| `split` | nothing undoes a split, and a tile that is split already stays as it is. |
+| `recover` | it is refused while there is a leader, and [gives up if it was paused](b70-paused-recovery.md). |
+
+**Tests.** `SettingsCommandsTest` and `hostile/test_late_writes.py`.
+
+**Cost.** One more call, and one more entry in the log, for each such command. Two new fields. A bare client that leaves out `changes` is neither protected nor counted, so that older logs are applied as before.
