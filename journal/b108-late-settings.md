@@ -20,6 +20,9 @@ A client that is still waiting reads again and repeats it, so two operators at o
 | `split` | nothing undoes a split, and a tile that is split already stays as it is. |
 | `recover` | it is refused while there is a leader, and [gives up if it was paused](b70-paused-recovery.md). |
 
+A user's `dataset create` or `alter` that was given up on may still take effect later, even after a drop, or a `--cancel` that found nothing to cancel. That makes an empty dataset or a wider halo, and overwrites nothing.
+
 **Tests.** `SettingsCommandsTest` and `hostile/test_late_writes.py`.
 
 **Cost.** One more call, and one more entry in the log, for each such command. Two new fields. A bare client that leaves out `changes` is neither protected nor counted, so that older logs are applied as before.
+Older code checks no count, so change no setting while an upgrade is under way.

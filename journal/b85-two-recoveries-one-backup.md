@@ -18,4 +18,4 @@ No fix can rule that out: with the same disks and the same clock, the second rec
 **Tests.** `VersionGapsTest`, which also has the expected failure, and `RecoveryTest.twoRecoveriesFromOneBackupShareNoVersion`. For the long numbers: `ResultFileTest`, `GarbageCollectionTest` and `faults/test_recover.py`.
 
 **Cost.** After a recovery, versions have 15 digits, and do not fit the 32 bits in which users' tools may keep them. They stay under 2^53, and Trixel keeps 64 bits everywhere. A NetCDF result has no 64-bit integers, so its `snapshot` is then a float64, which is exact.
-Two new fields in the recovery and in its founding entry. Earlier recoveries keep their leaps. Older code ignores the fields, so upgrade all nodes before a recovery.
+Two new fields in the recovery and in its founding entry. Earlier recoveries keep their leaps. Older code ignores the fields, [and stops](b109-recovery-at-an-older-node.md), so upgrade all nodes before a recovery.

@@ -24,14 +24,20 @@ final class HistoryChain {
         this.recent = recent;
     }
 
-    /** A proposal's id is random, so it stands for the command. */
+    /**
+     * A proposal's id is random, so it stands for the command. A founding entry has no proposal, and its version stands for
+     * it: a replica that went on with another, such as one whose code knows no such field, has another history.
+     */
     static long next(long history, Entry entry) {
         return Hashing.sipHash24()
                 .newHasher()
                 .putLong(history)
                 .putLong(entry.getTerm())
                 .putLong(entry.getIndex())
-                .putLong(entry.getProposal().getTimeMillis())
+                .putLong(
+                        entry.getRecovery() > 0
+                                ? entry.getClockVersion()
+                                : entry.getProposal().getTimeMillis())
                 .putBytes(entry.getProposal().getId().asReadOnlyByteBuffer())
                 .hash()
                 .asLong();

@@ -62,6 +62,25 @@ class HistoryChainTest {
         assertStopsAt(entry.build());
     }
 
+    /** Older code knows no such field, and goes on with other version numbers (B109). */
+    @Test
+    void aReplicaThatTookARecoveryWithoutItsVersionStopsAtTheNextEntry() {
+        try (CatalogReplica older = new CatalogReplica(folder.resolve("older"), real.federation, 100, () -> {})) {
+            real.entries.forEach(older::apply);
+            Entry.Builder founding = Entry.newBuilder()
+                    .setTerm(++real.term)
+                    .setIndex(older.index() + 1)
+                    .setRecovery(1);
+            older.apply(founding.build());
+            real.replica.apply(founding.setClockVersion(180_000_000_000_000L).build());
+            real.commit(Samples.steps(real.view, 1));
+
+            assertThatThrownBy(() ->
+                            older.apply(real.replica.entriesAfter(older.index()).getFirst()))
+                    .hasMessageContaining("another history");
+        }
+    }
+
     @Test
     void theSameEntriesMayComeAgainByAnyWay() {
         List<Entry> kept = real.replica.entriesAfter(-1);

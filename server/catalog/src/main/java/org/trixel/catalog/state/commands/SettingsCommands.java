@@ -44,13 +44,14 @@ final class SettingsCommands {
         return 0;
     }
 
+    /** A replica that missed a count, under code that kept none, agrees with the others again after the next change. */
     private static long count(String subject, long changes, long seen) {
-        if (seen != changes) {
+        if (seen < changes) {
             throw new TrixelException(
                     ErrorCode.WRITE_CONFLICT,
                     "The settings were changed meanwhile. See 'trixel %s', and repeat the command if need be.",
                     subject);
         }
-        return changes + 1;
+        return seen + 1;
     }
 }
