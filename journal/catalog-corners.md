@@ -14,4 +14,11 @@
 - The fourth corner: a node that saw a recovery, and was named as lost in a second that went on from before the first, has entries that were not kept. A replica cannot take an entry back, and even
   without a version of its own it may have confirmed jobs or created datasets. So it still stops, and leaves its disk as it is.
 
+**A second look,** by reading, found no safe fix for either:
+
+- The founder sees the same in `BootstrapTest.wipedInitialMembersBootstrapAgainOnlyWhenTheyAreToldTo`, where no later node exists, as when the later nodes are down: an empty disk, no permit and no call.
+  To wait in the one is to hang in the other. Its mark in `/dev/shm` could tell them apart only until a reboot.
+- The node of the fourth corner could wait until a peer's log is longer than its own, and copy that state. But to ask, it must join the new catalog, and until the copy is in it would serve its own entries to learners under that catalog's name,
+  across crashes too. A slip there spreads a false history, where the bug costs one emptied folder.
+
 **Cost.** A first node without a permit stops 10 s later. `Survey` has a new field.
