@@ -288,3 +288,10 @@ At `3fc89166`, one run each, with the default seed, on a busy machine. All nine 
 | `unproven-switch` | `goes-on` 77, `saved` 69, and others |
 
 `skipped-sync` needs a real loss of power, and was not run.
+
+## 2027-01-06: faults that overlap
+
+`--mode overlapping` restores a site and two nodes while the others are frozen, down or cut off, and during joins, drains and removals. Its first run found [B122](b122-learner-lost-its-leader.md), and was stopped there.
+With that fix, every promise held on seed 1, with 8 faults, 5 replaced nodes, 321 acknowledged ingests and 907 answers. The simulation's `Overlaps` was clean on seeds 1 to 204.
+
+For a few seconds after a split, `status` once said that some tiles were out of reach, with all nodes up. Most likely it counts a leaf whose piece is still to be cut from its parent's.

@@ -53,7 +53,7 @@ public final class MembersClient {
         long atFirst = Math.max(1, slotsOf(now));
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
         Duration pause = Duration.ofMillis(MIN_POLL_MILLIS);
-        while (!now.getNodesList().stream().allMatch(MembersClient::holdsNothing)) {
+        while (!isDrained(now)) {
             InterruptibleWaits.sleep(pause);
             Stopwatch asking = new Stopwatch();
             now = ask(names, MembersRequest.newBuilder());
@@ -63,7 +63,7 @@ public final class MembersClient {
             progress.reached(Math.max(0, 1 - (double) slotsOf(now) / atFirst));
             if (drainProgress.hasAdvancedTo(now)) {
                 idleTimeout.progressed();
-            } else if (idleTimeout.isOver()) {
+            } else if (idleTimeout.isOver() && !isDrained(now)) {
                 throw stalled(now);
             }
         }
@@ -85,6 +85,10 @@ public final class MembersClient {
      */
     public static boolean holdsNothing(NodeStatus node) {
         return node.getSlots() == 0 && !hasSeat(node) && !(node.getHasHintedCopies() && node.getUp());
+    }
+
+    private static boolean isDrained(MemberList draining) {
+        return draining.getNodesList().stream().allMatch(MembersClient::holdsNothing);
     }
 
     private static boolean hasSeat(NodeStatus node) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.error.ErrorCode;
@@ -27,6 +28,16 @@ class MembersClientTest {
     @Test
     void piecesOfNewIngestsDoNotKeepAStuckDrainWaiting() {
         assertThatThrownBy(() -> drain(5, 0, 5, 0)).hasMessageContaining("stuck");
+    }
+
+    @Test
+    void aDrainThatEndsWithItsSeatIsNotCalledStuck() {
+        Iterator<Boolean> isVoter = List.of(true, false).iterator();
+
+        assertThat(drain(() -> MemberList.newBuilder()
+                        .addNodes(NodeStatus.newBuilder().setDraining(true).setVoter(isVoter.next()))
+                        .build()))
+                .allMatch(MembersClient::holdsNothing);
     }
 
     @Test
@@ -70,8 +81,12 @@ class MembersClientTest {
     /** Its last slot moves after these reports. The timeout is shorter than one poll, so each must show progress. */
     private static List<NodeStatus> drain(LongStream piecesAwaited) {
         Iterator<Long> reports = piecesAwaited.iterator();
+        return drain(() -> report(reports));
+    }
+
+    private static List<NodeStatus> drain(Supplier<MemberList> reports) {
         Dialer dialer = (_, _) -> new ScriptedChannel(request -> request instanceof MembersRequest asked
-                ? asked.getNamesCount() == 0 ? MemberList.getDefaultInstance() : report(reports)
+                ? asked.getNamesCount() == 0 ? MemberList.getDefaultInstance() : reports.get()
                 : Pong.newBuilder().setReady(true).build());
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
             return new MembersClient(nodes, Duration.ofMillis(100)).drain(List.of("leaver"), _ -> {});

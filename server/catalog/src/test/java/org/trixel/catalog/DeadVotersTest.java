@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -155,6 +156,39 @@ class DeadVotersTest {
                 // Its first failure would have ended the writer, and left the log idle.
                 int soFar = commits.get();
                 await("the writer still commits", () -> commits.get() > soFar);
+            }
+        }
+    }
+
+    @Test
+    void aNewcomersNewDiskIsNotBlamedForTheSilenceOfItsOldOne() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 6).replacingVotersAfter(SILENCE)) {
+            nodes.found();
+            AtomicReference<String> first = new AtomicReference<>();
+            try (TaskGroup writer = new TaskGroup(1);
+                    RatisHook _ = muteIfFirst(nodes, "a6", RatisHook.INSTALLING, first);
+                    RatisHook _ = muteIfFirst(nodes, "a6", RatisHook.APPENDING, first)) {
+                // On an idle log, Ratis would give the change up by itself.
+                writer.start(() -> {
+                    while (true) {
+                        nodes.catalog("a2").sync(TIMEOUT);
+                        InterruptibleWaits.sleep(Duration.ofMillis(20));
+                    }
+                });
+                nodes.stop("a1");
+                await("the spare is being given the seat", () -> first.get() != null);
+
+                nodes.stop("a6");
+                nodes.wipe("a6");
+                nodes.start("a6");
+
+                AtomicBoolean isFed = new AtomicBoolean();
+                try (RatisHook _ = new RatisHook(RatisHook.APPENDING, nodes.seat("a6"), _ -> isFed.set(true))) {
+                    await("its new disk is being given the seat", () -> {
+                        assertThat(nodes.describe("a6").getDeclinesSeat()).isFalse();
+                        return isFed.get();
+                    });
+                }
             }
         }
     }

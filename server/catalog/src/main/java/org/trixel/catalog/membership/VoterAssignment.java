@@ -85,7 +85,9 @@ final class VoterAssignment {
      */
     private void abortChange(RaftVoter leader, List<VoterSeat> stalled) throws InterruptedException, IOException {
         LOG.warn("Stepping down, since {} did not catch up.", stalled);
-        peers.withdrawSeats(stalled.stream().map(this::nodeOf).toList());
+        peers.withdrawSeats(
+                stalled.stream().map(this::nodeOf).toList(),
+                stalled.stream().map(VoterSeat::id).toList());
         leader.stepDown();
     }
 

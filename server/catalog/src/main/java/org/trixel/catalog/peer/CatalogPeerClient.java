@@ -111,8 +111,14 @@ public final class CatalogPeerClient {
     }
 
     /** For the leader. Tells these nodes that they have stalled a change of seats. One may not hear of it. */
-    public void withdrawSeats(List<Member> members) throws InterruptedException {
-        ask(members, question().setWithdrawsSeat(true).build(), (_, _) -> false);
+    public void withdrawSeats(List<Member> members, List<String> stalledSeats) throws InterruptedException {
+        ask(
+                members,
+                question()
+                        .setWithdrawsSeat(true)
+                        .addAllStalledSeats(stalledSeats)
+                        .build(),
+                (_, _) -> false);
     }
 
     /** For a recovery. Asks them all at once, and returns the answers that come. */

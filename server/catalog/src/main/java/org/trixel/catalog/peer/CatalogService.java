@@ -65,7 +65,9 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
             if (request.getOffersSeat()) {
                 node.offer().renew();
             }
-            if (request.getWithdrawsSeat()) {
+            if (request.getWithdrawsSeat()
+                    && request.getStalledSeatsList()
+                            .contains(node.identity().seat().id())) {
                 node.offer().backOff();
             }
             node.noteProgressOf(request);
