@@ -68,6 +68,11 @@ Counts are of faults inflicted, writes acknowledged, and answers compared bit fo
 | 4002d61e | 3301 | `restored-first-node`, `covered-loss`, `recover-then-old-seats`, `during-drain`, `wiped-founders`, `join-during-drain` | 12, 323, 578 | None broken. |
 | 4002d61e | 3302 | `tangle`, `timeouts` | 32, 65, 105 | None broken. |
 | 4002d61e | 3303 | `hung-leader-disk` | 4, 44, 84 | None broken. |
+| 23505142 | 4101 | `link-bytes`, `during-split`, `during-repair`, `flapping`, `during-widening`, `rolled-back-voters`, `quantile-at-wiped-site`, `drain-wiped-voter`, `rolling-restart`, `repair-frozen-sources`, `replaced-batch`, `covered-loss` | 42, 289, 507 | **P56, a new bug** (B123), in `drain-wiped-voter`. |
+| 23505142 | 4102 | `long-ingest-cut-off`, `blackout`, `lost-voter-then-site`, `lost-voter-then-restored`, `strike-when-whole`, `crash-while-seating`, `seats-change-unseen`, `spare-takes-the-seat`, `expiry` | 23, 253, 439 | None broken. |
+| 23505142 | 4103 | Two trials, described below: recoveries during upkeep, and losses while slots move away and back | 45, 127, 237 | None broken. |
+| 23505142 | 4104 | A trial in which sites are drained during losses; `rolled-back-majority`, `crash-and-roll-back`, `swapped-disks` | 42, 143, 267 | None broken. |
+| 23505142 | 4105 | `restored-in-place`, `restored-without-witnesses`, `vanished-and-rotten-pieces`, `read-errors-on-last-copies`, `drains-with-a-spare-down`, `recover-from-one-survivor` | 19, 106, 193 | None broken. |
 
 Seeds 1101 to 1403 had four clients, and ran two at a time on 32 shared cores, at loads of up to 173. With seed 1501 they cover all 48 scenarios, with 276 faults, 2,003 acknowledged writes and
 3,601 answers. No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 1301.
@@ -132,3 +137,15 @@ All 23 planted lies were caught in the first history of seed 3301. There was no 
 - **`start-node` took 117 s in `wiped-founders` again,** as in seed 2305, and then succeeded.
 - **Some of [B61](b61-odd-calendars-and-positions.md) is left,** as `inspect` showed apart from these runs. Latitudes in `10^-2 degrees` are refused, but those in `0.01*degrees`, `degrees/100` or `10^(-2) degrees`
   are read as plain degrees. That misplaces cells whose raw latitudes are within 90. Beyond that, a grid is refused, and a swath's points are dropped and counted.
+
+### Seeds 4101 to 4105
+
+They had four clients, and ran two at a time. They cover 30 scenarios and three trials, with 171 faults, 918 acknowledged writes and 1,643 answers.
+No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 4101. These runs lack the fixes after 23505142.
+
+- **`member drain` exited with 3 while the federation was whole** ([B123](b123-drain-called-stuck.md)). The incoming voter had been wiped, and its new disk declined seats for a minute.
+  A script showed that in two runs of two, once the drained node had few slots left. With that voter started 30 s later, the drain took 8 s.
+- **The trials used the check's clients and judge, and are not among its scenarios.** For most of their time a command was allowed to fail, so they say little of P7.
+  - Three times, one voter was lost and then a site and two more, while weights changed, tiles were split and batches compacted. `recover` followed, once after the survivors had lost power.
+  - With two spares, a site and two nodes were wiped at random, while weights changed, and drains and widenings were begun and cancelled.
+  - A fourth site joined 3 sites of 3. Two sites were drained in turn, while another and one node were wiped at random.
