@@ -36,7 +36,7 @@ single cells refuses the job at once, and names `halo: exchange`. A submitted jo
 **Cost.** Two new fields in `Summarise`, which lists up to 8,192 steps. A grid with more in one bucket is treated as a swath. Speed was not measured.
 
 **At first they crossed however few cells they had.** An independent tester joined a grid of 1,440 steps with tracks of 1,000 to 16,000 cells, at four sites. Nearly every total was of one cell: 10 bytes crossed for each, 157 kB at most, against 7 kB with four steps.
-Such a job is now refused, as between two swaths. The lists of steps took 647 kB of `control`, which the estimate still leaves out (`known/test_four_sites.py`).
+Such a job is now refused, as between two swaths. The lists of steps took 647 kB of `control`, which the estimate left out until [later](#the-lists-of-steps).
 The same check found no wrong answer in 60 random jobs of four joins each, through splits and the loss of a site.
 
 ## The estimate
@@ -54,3 +54,15 @@ A quantile of a constant sent a fourteenth, and one of a timeless grid nothing, 
 
 **Cost.** Values that repeat need fewer passes than noise, so such a quantile may be refused though it would just have fitted. That needs tiles with no holder at the job's site.
 It is still an estimate, which leaves out hedged requests and lists of tiles. The limit at the senders stays the guarantee.
+
+### The lists of steps
+
+**Fix.** For a sample of the join's trixels, `CrossSiteEstimator` counts the requests for summaries that go between sites, from the tiles in which each dataset has pieces. Each lists its bucket's steps, at 6 bytes apiece.
+For eight joins, on 4 x 1 and on 4 x 3, what crossed is now 0.5 to 2.9 times the estimate. Nothing was fitted to them.
+
+**Tests.** `faults/test_estimates.py`, with what was the expected failure.
+
+**Cost.** Such a join may be refused though it would just have fitted. A job whose estimate is worked out makes up to 32 more look-ups in the catalog for each such join.
+
+**What is left.** A quantile's passes depend on its values, which the catalog does not know. Over two tracks with the same 400,000 places and times, one of noise and one constant, the same job sent 1.2 and 0.05 times one and the same estimate.
+So a higher estimate would refuse more jobs that fit. A quantile of few groups sends 3 to 90 times its estimate, though only 5 to 12 kB, since each pass has its own requests. `known/test_four_sites.py` has the expected failure.

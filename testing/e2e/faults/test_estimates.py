@@ -1,6 +1,9 @@
 """`explain` foresees the bytes that a job will send between sites, so that too large a job is refused at once."""
 
+import numpy as np
+
 from harness.cluster import Cluster
+from harness.files import write_swath
 from harness.known import load, total_of, write_globe
 from harness.mirror import Mirror
 
@@ -19,3 +22,20 @@ def test_the_estimate_includes_the_passes_of_a_quantile_and_chunks_that_are_halv
             foreseen = cluster.json("explain", mirror.write(job), node=last)["bytes"]["cross_site"]
             assert counted <= 2 * foreseen, f"{entry}: {foreseen} bytes were foreseen, and {counted} crossed"
             assert foreseen <= 4 * counted, f"{entry}: {foreseen} bytes were foreseen, and only {counted} crossed"
+
+
+def test_the_estimate_includes_the_lists_of_a_grids_steps(tmp_path):
+    random, cells = np.random.default_rng(0), 100
+    places = random.uniform(-80, 80, cells), random.uniform(-180, 180, cells)
+    track = write_swath(tmp_path / "track.nc", *places, np.linspace(0, 23, cells), {"v": random.random(cells)})
+    with Cluster(tmp_path / "cluster", sites=4, nodes_per_site=1, processors=2) as cluster:
+        mirror = Mirror(cluster, tmp_path)
+        load(cluster, "track", track)
+        load(cluster, "rain", write_globe(tmp_path / "rain.nc", 30, np.arange(24 * 60) / 60))
+        cluster.await_full_replication()
+        join = {"track": {"match": "trixel", "level": 0, "within": "1h", "reduce": "max"}}
+        job = total_of("track") | {"from": "rain", "join": join}
+
+        foreseen = cluster.json("explain", mirror.write(job))["bytes"]["cross_site"]
+        counted = sum(mirror.run(job)["bytes"]["cross_site"].values())
+        assert foreseen / 3 < counted < 3 * foreseen, f"{foreseen} bytes were foreseen, and {counted} crossed"

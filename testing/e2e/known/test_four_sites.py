@@ -3,7 +3,7 @@
 import numpy as np
 
 from harness.files import write_swath
-from harness.known import known_bug, load, promise, total_of, write_globe
+from harness.known import known_bug, load, promise, total_of
 
 
 def write_track(path, cells):
@@ -25,13 +25,11 @@ def test_a_coarse_trixel_join_of_two_tracks_works_at_four_sites(federation, tmp_
 
 
 @known_bug("B39")
-def test_the_estimate_includes_the_lists_of_a_grids_steps(federation, tmp_path):
+def test_the_estimate_of_a_quantile_is_near_what_crosses(federation, tmp_path):
     mirror = federation(4, 1)
-    load(mirror.cluster, "track", write_track(tmp_path / "track.nc", 100))
-    load(mirror.cluster, "rain", write_globe(tmp_path / "rain.nc", 30, np.arange(24 * 60) / 60))
+    load(mirror.cluster, "track", write_track(tmp_path / "track.nc", 20_000))
     mirror.cluster.await_full_replication()
-    join = {"track": {"match": "trixel", "level": 0, "within": "1h", "reduce": "max"}}
-    job = total_of("track") | {"from": "rain", "join": join}
+    job = total_of("track") | {"compute": {"median": "quantile(track.v, 0.5)"}}
 
     foreseen = mirror.cluster.json("explain", mirror.write(job))["bytes"]["cross_site"]
     counted = mirror.run(job)["bytes"]["cross_site"]

@@ -20,7 +20,7 @@ import org.trixel.piece.Patch;
  */
 public final class StepWindows {
     /** They are listed in each request for summaries. This allows for a step every minute of a bucket. */
-    private static final int MAX_STEPS = 8192;
+    public static final int MAX_STEPS = 8192;
 
     /** Where each stretch starts, ascending. */
     private final long[] starts;
@@ -45,13 +45,18 @@ public final class StepWindows {
         }
     }
 
+    /** Whether the join's partners are reduced by windows, if a grid drives it. */
+    public static boolean suit(Join join) {
+        return join.dataset().schema().geometry() instanceof Geometry.Swath
+                && join.eligibility() instanceof TimeEligibility.Within;
+    }
+
     /**
      * Returns the ascending times of the driving steps in a range. Empty unless a grid of not too many steps is joined
      * with a swath.
      */
     public static Optional<List<Long>> stepsOf(Join join, List<Patch> driving, TimeRange range) {
-        if (!(join.dataset().schema().geometry() instanceof Geometry.Swath)
-                || !(join.eligibility() instanceof TimeEligibility.Within)) {
+        if (!suit(join)) {
             return Optional.empty();
         }
         SortedSet<Long> times = new TreeSet<>();

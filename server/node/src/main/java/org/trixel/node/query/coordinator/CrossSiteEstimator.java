@@ -9,12 +9,18 @@ import java.util.OptionalInt;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
+import org.trixel.compute.match.reduce.StepWindows;
 import org.trixel.job.group.Chunk;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.YieldPoint;
 import org.trixel.node.query.plan.CostEstimate;
 import org.trixel.node.query.plan.JobPlan;
@@ -29,6 +35,9 @@ final class CrossSiteEstimator {
     /** Enough tiles to tell what share of a job's work must go to other sites. */
     private static final int TILES_SAMPLED = 256;
 
+    /** Each takes look-ups in the catalog. */
+    private static final int COARSE_TILES_SAMPLED = 16;
+
     private final PeerNetwork network;
     private final Catalog catalog;
 
@@ -40,9 +49,15 @@ final class CrossSiteEstimator {
     /** What {@link #bytesOf} would give at worst. It lists no tiles. */
     double mostBytesOf(JobPlan plan) {
         CostEstimate estimate = plan.estimate();
+        double nodes = catalog.view().federation().members().size();
+        double trixels = 8L << 2 * plan.tiling().level();
         return Math.max((double) estimate.crossSiteBytes(1), (double) estimate.resultBytes() + estimate.haloBytes())
-                + (estimate.summaryBytes() + estimate.partials().queryBytes())
-                        * catalog.view().federation().members().size();
+                + (estimate.summaryBytes() + estimate.partials().queryBytes()) * nodes
+                + estimate.stepListBytes()
+                        * trixels
+                        * nodes
+                        * nodes
+                        * plan.job().joins().size();
     }
 
     long bytesOf(JobPlan plan) {
@@ -68,7 +83,7 @@ final class CrossSiteEstimator {
                 .mapToDouble(tiles -> crossings(plan, tiles))
                 .average()
                 .orElse(0);
-        return (long) (ofScans + crossings * estimate.summaryBytes());
+        return (long) (ofScans + crossings * estimate.summaryBytes() + stepListBytes(plan, sample));
     }
 
     /** The nodes that would be asked first for a tile. */
@@ -129,6 +144,68 @@ final class CrossSiteEstimator {
         return scannersBySite.entrySet().stream()
                 .mapToDouble(site -> site.getValue() * shareOf(tiles, tile -> !isAt(site.getKey(), tile)))
                 .sum();
+    }
+
+    /** Every request for summaries of a swath lists the driving grid's steps in its bucket. */
+    private double stepListBytes(JobPlan plan, List<Tile> sample) {
+        long ofOneList = plan.estimate().stepListBytes();
+        double lists = 0;
+        for (Join join : plan.job().joins()) {
+            if (ofOneList > 0
+                    && StepWindows.suit(join)
+                    && join.match() instanceof Match.InTrixel match
+                    && match.level() < plan.tiling().level()) {
+                List<Tile> coarse = sample.stream()
+                        .map(tile -> new Tile(
+                                tile.trixel().ancestor(match.level()),
+                                plan.tiling().baseOf(tile).period()))
+                        .distinct()
+                        .toList();
+                lists += coarse.stream().map(Tile::trixel).distinct().count()
+                        * coarse.stream()
+                                .limit(COARSE_TILES_SAMPLED)
+                                .mapToLong(tile -> requestsBetweenSites(plan, join, tile))
+                                .average()
+                                .orElse(0);
+            }
+        }
+        return lists * ofOneList;
+    }
+
+    /** Each node that scans in a join's trixel asks once each node that it picks for the tiles that its site lacks. */
+    private long requestsBetweenSites(JobPlan plan, Join join, Tile coarse) {
+        TimeRange times = coarse.period().intersection(plan.job().time());
+        List<Tile> partners = leavesIn(
+                plan,
+                join.dataset(),
+                coarse.trixel(),
+                times.widenedBy(plan.reach(join).millis()));
+        return leavesIn(plan, plan.job().driver(), coarse.trixel(), times).stream()
+                .filter(tile -> TrixelCover.mayTouch(tile.trixel(), plan.job().region()))
+                .flatMap(tile -> anyOf(workers(tile), tile))
+                .distinct()
+                .mapToLong(scanner -> partners.stream()
+                        .filter(tile -> !isAt(scanner.site(), tile))
+                        .flatMap(tile -> anyOf(liveHolders(tile), tile))
+                        .distinct()
+                        .count())
+                .sum();
+    }
+
+    private List<Tile> leavesIn(JobPlan plan, Dataset dataset, Trixel coarse, TimeRange times) {
+        YieldPoint.offer();
+        List<Trixel> trixels = Trixel.all(plan.tiling().level()).stream()
+                .filter(coarse::contains)
+                .toList();
+        return Streams.stream(plan.baseTiles(dataset, trixels, times, _ -> true))
+                .flatMap(base -> catalog.view().tileMap().leaves(base, _ -> true).stream())
+                .toList();
+    }
+
+    private static Stream<Member> anyOf(List<Member> nodes, Tile tile) {
+        return nodes.isEmpty()
+                ? Stream.empty()
+                : Stream.of(nodes.get(Math.floorMod(tile.trixel().id(), nodes.size())));
     }
 
     private static double shareOf(List<Tile> tiles, Predicate<Tile> test) {

@@ -6,6 +6,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.compute.match.reduce.StepWindows;
 import org.trixel.job.Job;
 import org.trixel.job.group.Grouping;
 import org.trixel.job.join.Join;
@@ -31,8 +32,10 @@ import org.trixel.model.work.YieldPoint;
  * @param resultBytes the size of the finished result
  * @param haloBytes that must be fetched because a join reaches past its partner's halo
  * @param summaryBytes of all the summaries of joins by a trixel that is larger than a tile, each counted once
+ * @param stepListBytes of one list of all the driving steps, as requests for summaries may name them
  */
-public record CostEstimate(long cells, long resultBytes, long haloBytes, long summaryBytes, PartialEstimate partials) {
+public record CostEstimate(
+        long cells, long resultBytes, long haloBytes, long summaryBytes, long stepListBytes, PartialEstimate partials) {
     private static final double SPHERE_SQUARE_KM = 510e6;
 
     /** A summary's total of one layer, with its count and its time. */
@@ -40,6 +43,9 @@ public record CostEstimate(long cells, long resultBytes, long haloBytes, long su
 
     /** A summary's frame, and its tile in the request. */
     private static final int BYTES_PER_SUMMARY = 64;
+
+    /** A time in milliseconds, as a varint. */
+    private static final int BYTES_PER_STEP = 6;
 
     static CostEstimate of(JobPlan plan) {
         Job job = plan.job();
@@ -61,6 +67,7 @@ public record CostEstimate(long cells, long resultBytes, long haloBytes, long su
                 job.resultBytes(cells),
                 (long) haloBytes,
                 (long) summaryBytes,
+                summaryBytes == 0 ? 0 : stepListBytes(plan),
                 PartialEstimate.of(plan, cells, filledGroups(plan, cells)));
     }
 
@@ -87,11 +94,19 @@ public record CostEstimate(long cells, long resultBytes, long haloBytes, long su
         double steps =
                 Math.min(steps(plan, join.dataset()), 2 * steps(plan, plan.job().driver()));
         double totals = Math.min(share * cellsAnywhere(plan, join.dataset()), trixels * steps);
-        TimeRange time = plan.job().time();
-        double buckets = Math.ceil((double) (time.end() - time.start()) / tiling.bucketMillis());
         return (BYTES_PER_TOTAL * totals * Math.max(1, join.layers().length)
-                        + BYTES_PER_SUMMARY * Math.min(totals, trixels * buckets))
+                        + BYTES_PER_SUMMARY * Math.min(totals, trixels * buckets(plan)))
                 * (1 + 2.0 * plan.reach(join).millis() / tiling.bucketMillis());
+    }
+
+    private static long stepListBytes(JobPlan plan) {
+        double steps = steps(plan, plan.job().driver());
+        return steps > StepWindows.MAX_STEPS * buckets(plan) ? 0 : (long) (BYTES_PER_STEP * steps);
+    }
+
+    private static double buckets(JobPlan plan) {
+        TimeRange time = plan.job().time();
+        return Math.ceil((double) (time.end() - time.start()) / plan.tiling().bucketMillis());
     }
 
     /** In the job's time. A swath has no steps to limit its totals. */

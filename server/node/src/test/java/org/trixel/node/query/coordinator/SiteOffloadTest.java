@@ -101,6 +101,6 @@ class SiteOffloadTest {
     }
 
     private static CostEstimate estimate(long cells, long resultBytes, long haloBytes) {
-        return new CostEstimate(cells, resultBytes, haloBytes, 0, new PartialEstimate(2.0 * resultBytes, 0));
+        return new CostEstimate(cells, resultBytes, haloBytes, 0, 0, new PartialEstimate(2.0 * resultBytes, 0));
     }
 }

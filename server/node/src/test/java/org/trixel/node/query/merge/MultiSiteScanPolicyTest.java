@@ -35,6 +35,6 @@ class MultiSiteScanPolicyTest {
     }
 
     private static CostEstimate estimate(long cells, long resultBytes, long haloBytes) {
-        return new CostEstimate(cells, resultBytes, haloBytes, 0, new PartialEstimate(2.0 * resultBytes, 0));
+        return new CostEstimate(cells, resultBytes, haloBytes, 0, 0, new PartialEstimate(2.0 * resultBytes, 0));
     }
 }
