@@ -134,7 +134,7 @@ They had four clients, and B96's fix. They cover 9 scenarios, with 48 faults, 43
 All 23 planted lies were caught in the first history of seed 3301. There was no time for `link-bytes` and `long-ingest-cut-off`.
 
 - **`timeouts` passed narrowly.** Frozen nodes added 4.7 s to a timeout, of the 5 s that it allows.
-- **`start-node` took 117 s in `wiped-founders` again,** as in seed 2305, and then succeeded.
+- **`start-node` took 117 s in `wiped-founders` again,** as in seed 2305, and then succeeded. That was [B117](b117-start-node-waited-in-vain.md).
 - **Some of [B61](b61-odd-calendars-and-positions.md) is left,** as `inspect` showed apart from these runs. Latitudes in `10^-2 degrees` are refused, but those in `0.01*degrees`, `degrees/100` or `10^(-2) degrees`
   are read as plain degrees. That misplaces cells whose raw latitudes are within 90. Beyond that, a grid is refused, and a swath's points are dropped and counted.
 

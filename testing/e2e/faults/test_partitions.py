@@ -1,6 +1,7 @@
 """Sites that are slow to reach, or cut off."""
 
 import json
+import time
 
 import pytest
 
@@ -49,6 +50,20 @@ def test_a_site_that_is_cut_off_delivers_what_was_confirmed_before_and_confirms_
     assert fetched["snapshot"] == submitted["snapshot"]
     federation.verify(fetched | {"job_file": job, "output": output})
     cluster.call("submit", job, snapshot=submitted["snapshot"], node=entry, timeout="3s", json=True).failed(3)
+
+
+def test_start_node_does_not_wait_for_a_node_to_catch_up_from_sites_that_it_cannot_reach(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes_per_site=1, processors=2, round_trip_ms=10) as cluster:
+        alone, *others = cluster.sites()
+        (name,) = cluster.names(alone)
+        for other in others:
+            trixel("cluster", "partition", alone, other, dir=cluster.folder).succeeded()
+        cluster.wipe(name)
+
+        began = time.monotonic()
+        assert not trixel("cluster", "start-node", name, dir=cluster.folder, json=True).json()["ready"]
+        # It waits 20 s for an election, and 90 s more if the node could catch up.
+        assert time.monotonic() - began < 110
 
 
 def test_the_byte_counters_agree_with_the_links(federation, weather):

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -179,6 +180,15 @@ public final class LocalCluster {
 
     public void heal() {
         folder.locked(() -> EmulatorProcess.changeCuts(folder, _ -> Set.of()));
+    }
+
+    /** Whether the link between two sites is cut, in either direction. */
+    boolean isCut(String site, String other) {
+        return Files.exists(folder.cutsFile())
+                && !Collections.disjoint(
+                        ClusterFolder.read(folder.cutsFile(), EmulatorProcess.Cuts.class)
+                                .cuts(),
+                        List.of(new LinkCut(site, other), new LinkCut(other, site)));
     }
 
     public ClusterSpec spec() {

@@ -70,7 +70,7 @@ final class StartupMonitor {
             }
             // A majority of processes is not yet a quorum: some may be frozen, or have lost their disks.
             return await(node, ELECTION_TIMEOUT, client::isReady)
-                    || (isCatalogAvailable(running) && await(node, CATCH_UP_TIMEOUT, client::isReady));
+                    || (isCatalogAvailableTo(node, running) && await(node, CATCH_UP_TIMEOUT, client::isReady));
         }
     }
 
@@ -78,8 +78,12 @@ final class StartupMonitor {
         return cluster.client(List.of(node), START_TIMEOUT);
     }
 
-    private boolean isCatalogAvailable(List<LocalNode> running) {
-        try (TrixelClient client = cluster.client(running, ELECTION_TIMEOUT)) {
+    /** This process reaches all sites, but the node cannot catch up from one that it is cut off from. */
+    private boolean isCatalogAvailableTo(LocalNode node, List<LocalNode> running) {
+        List<LocalNode> reached = running.stream()
+                .filter(other -> !cluster.isCut(node.site(), other.site()))
+                .toList();
+        try (TrixelClient client = cluster.client(reached, ELECTION_TIMEOUT)) {
             return client.status().getCatalogAvailable();
         }
     }
