@@ -25,3 +25,6 @@ Each call of a job has one more virtual thread, and sends a frame a second. `Pro
 An independent tester saw the same behind jobs that do end: of six joins whose tiles took over a minute, two failed with `--timeout 5s`. `StalledMergeTest` has the expected failure.
 To count the other job's work as the waiter's progress would be a small change, but turns double without bound, so `--timeout` would again bound nothing. It was not made.
 While a job is being planned, any work on that node's cores counts as its progress.
+
+**A later attempt, dropped.** A demoted merge was allowed only the first turn's 4 s until its first partial. The waiter of the expected failure then got its memory in time.
+But a merge whose tiles take longer has no partial by then. By reading, two such merges would stop each other for ever, while both give signs of progress. That trades a clear error for a hang.

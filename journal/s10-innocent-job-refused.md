@@ -18,3 +18,6 @@
 
 **What is left.** An innocent job is still refused if, during its trials, another poison job takes two more of its nodes; or if it was the only job in a crash that something else caused, and is named in a second. Submit it again, with `--snapshot`.
 No rule on the reports can mend the first case: they are the same as for a poison job that had one companion in its first two crashes and another in the next two. A trial would have to run alone on its nodes, which was not tried.
+
+**A later attempt, dropped.** Crashes during trials were not held against a job if they all named one other job as well. That passed the expected failure and the other tests.
+But a poison job beside one long innocent job gives just those reports, and two poison jobs would excuse each other without end. So it frees some innocent jobs at the price of more nodes, and `submit --snapshot` is a safer remedy.
