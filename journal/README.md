@@ -195,6 +195,9 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b79-witnesses-not-synced](b79-witnesses-not-synced.md) | A witness could forget an entry in a loss of power. |
 | [b83-long-ingest-cut-off](b83-long-ingest-cut-off.md) | A long ingest did not fail over when its site was cut off. |
 | [b84-result-at-a-cut-off-site](b84-result-at-a-cut-off-site.md) | `result` stayed at a cut-off site that lacked a tile. |
+| [b115-split-and-alter-at-a-cut-off-site](b115-split-and-alter-at-a-cut-off-site.md) | `split` and `dataset alter` stayed at a node that was cut off. |
+| [b116-slow-resets-never-timed-out](b116-slow-resets-never-timed-out.md) | A command whose every try was reset after some seconds never ended. |
+| [b117-start-node-waited-in-vain](b117-start-node-waited-in-vain.md) | `cluster start-node` waited 90 s for a node that could not catch up. |
 | [b74-restored-lone-voter](b74-restored-lone-voter.md) | A restored lone voter led, though a member without a seat had later ingests. |
 | [b85-two-recoveries-one-backup](b85-two-recoveries-one-backup.md) | Two recoveries from one backup gave the same versions. |
 | [b64-late-member-changes](b64-late-member-changes.md) | A late `member drain`, `resume` or `weight` undid a newer one. |

@@ -11,6 +11,9 @@ Besides, after any call of over a minute at the first node listed, the client fa
 **Fix.** A long attempt that ends in `TOO_FEW_COPIES` or `CATALOG_UNAVAILABLE` is followed by one at another site, even after the timeout; twice at most (`StreamedIngest`).
 The minute before failing back now starts at the failure (`FailoverNodes`).
 
+At first an attempt was long only if it outlasted the timeout by 5 s. But a second attempt uses up the timeout sooner, since sending the same cells again is no progress. So the client gave up if that one was cut off in its first 32 s.
+That was found by reading. An attempt that has sent cells for 5 s is now long too.
+
 **Tests.** `IngestAttemptsTest` and `FailoverNodesTest`.
 
-**Cost.** A long ingest that no site can take ends some seconds after its timeout. If each attempt fails only at its end, the cells are sent three times.
+**Cost.** A long ingest that no site can take ends some seconds after its timeout. If each attempt fails only at its end, the cells are sent twice more after the timeout.

@@ -32,9 +32,9 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Committed;
-import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.RetainRequest;
 
 /**
  * Client-side failover over the nodes listed in {@code TRIXEL_URL}; every request of a {@link TrixelClient} goes
@@ -62,6 +62,9 @@ final class FailoverNodes implements AutoCloseable {
      * Quicker failures count against the timeout, or they could go on for ever.
      */
     private static final Duration SLOW_FAILURE = Duration.ofSeconds(2);
+
+    /** So could slow ones. Without progress in between, one is forgiven for each listed node, or this many if more. */
+    private static final int MIN_SLOW_FAILURES_FORGIVEN = 3;
 
     private final List<URI> urls;
     private final Dialer dialer;
@@ -195,6 +198,7 @@ final class FailoverNodes implements AutoCloseable {
     /** @param givesUpAfter asked after each such failure, in place of whether the timeout is over */
     void withFailover(IdleTimeout idleTimeout, Predicate<ErrorCode> givesUpAfter, Consumer<NodeConnection> attempt) {
         TrixelException mostTelling = null;
+        int forgiven = 0;
         while (true) {
             int node = -1;
             Stopwatch tried = new Stopwatch();
@@ -213,9 +217,13 @@ final class FailoverNodes implements AutoCloseable {
                 }
                 mostTelling =
                         mostTelling == null || isMoreInformative(e, mostTelling, tried.elapsed()) ? e : mostTelling;
+                if (hasProgressedDuring(tried, idleTimeout)) {
+                    forgiven = 0;
+                }
                 if (node >= 0
                         && e.code() == ErrorCode.NODE_UNREACHABLE
-                        && tried.elapsed().compareTo(SLOW_FAILURE) > 0) {
+                        && tried.elapsed().compareTo(SLOW_FAILURE) > 0
+                        && forgiven++ < Math.max(MIN_SLOW_FAILURES_FORGIVEN, urls.size())) {
                     idleTimeout.progressed();
                 }
                 if (givesUpAfter.test(e.code())) {
@@ -225,6 +233,10 @@ final class FailoverNodes implements AutoCloseable {
                 InterruptibleWaits.sleep(RETRY_PAUSE);
             }
         }
+    }
+
+    private static boolean hasProgressedDuring(Stopwatch tried, IdleTimeout idleTimeout) {
+        return tried.elapsed().compareTo(idleTimeout.waited()) > 0;
     }
 
     /** The last try may leave the catalog only a moment to answer in. That must not hide an earlier cause. */
@@ -256,13 +268,12 @@ final class FailoverNodes implements AutoCloseable {
     }
 
     private boolean reachesCatalog(NodeConnection node) {
-        // No dataset's name sorts after this one, so the call is just a read barrier.
-        DescribeRequest barrier = DescribeRequest.newBuilder()
-                .setAfter("~")
+        // Any read that must be up to date will do, and the retention policy is the smallest.
+        RetainRequest read = RetainRequest.newBuilder()
                 .setTimeoutMillis(LocalHealth.stretch(MIN_TRY, currentStretch).toMillis())
                 .build();
         try {
-            node.stream(ClientsGrpc.getDescribeDatasetsMethod(), barrier, _ -> {});
+            node.stream(ClientsGrpc.getRetainMethod(), read, _ -> {});
             return true;
         } catch (TrixelException _) {
             return false;

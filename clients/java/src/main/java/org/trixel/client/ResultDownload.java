@@ -33,6 +33,8 @@ final class ResultDownload {
     private final ResultSink sink;
     private final ProgressListener progress;
     private final Duration timeout;
+
+    /** Only bounds the search for another node: the {@link JobTimeout} decides when a job has stalled. */
     private final IdleTimeout idleTimeout;
 
     private final Stopwatch age = new Stopwatch();
@@ -41,16 +43,15 @@ final class ResultDownload {
     private long cellsScanned;
     private Usage usage = Usage.getDefaultInstance();
     private OptionalLong snapshot = OptionalLong.empty();
-    private double farthest;
     private int tries;
     private Optional<SubmitRequest> unconfirmed = Optional.empty();
 
     ResultDownload(JobId job, ResultSink sink, ProgressListener progress, Duration timeout) {
         this.job = job;
         this.sink = sink;
-        this.progress = progress;
         this.timeout = timeout;
         this.idleTimeout = new IdleTimeout(timeout);
+        this.progress = new FurthestProgress(idleTimeout, progress);
     }
 
     /** Submits the job with the same call, which saves a round trip and lets the node begin sooner. */
@@ -68,7 +69,7 @@ final class ResultDownload {
     }
 
     private void fetch(FailoverNodes nodes, NodeConnection node, JobTimeout jobTimeout) {
-        try (CutOffWatch cutOff = new CutOffWatch(() -> nodes.isCutOff(node))) {
+        try (CutOffWatch cutOff = new CutOffWatch(nodes, node, idleTimeout)) {
             Runnable check = () -> {
                 if (jobTimeout.isOver()) {
                     throw jobTimeout.error();
@@ -80,7 +81,10 @@ final class ResultDownload {
                     request(nodes.millisForTry(idleTimeout)),
                     frame -> {
                         accept(frame, jobTimeout);
-                        cutOff.heard(frame.getProgress().getObstacle());
+                        cutOff.heard();
+                        if (frame.getProgress().getObstacle().getIsData()) {
+                            cutOff.suspect();
+                        }
                         check.run();
                     },
                     check);
@@ -108,7 +112,7 @@ final class ResultDownload {
             case LAYOUT -> begin(frame.getLayout());
             case BLOCK -> sink.accept(ResultWire.decode(frame.getBlock()));
             case DONE -> count(frame.getDone());
-            case PROGRESS -> advance(frame.getProgress().getFraction());
+            case PROGRESS -> progress.reached(frame.getProgress().getFraction());
             case CONTENT_NOT_SET -> {}
         }
         // Afterwards, since the time that the sink takes is no waiting.
@@ -116,18 +120,6 @@ final class ResultDownload {
             jobTimeout.waitsFor(frame.getProgress().getObstacle());
         } else if (!isRepeat) {
             jobTimeout.progressed();
-        }
-    }
-
-    /**
-     * Restarts the idle timeout, which only bounds the search for another node: the {@link JobTimeout} decides when a job
-     * has stalled.
-     */
-    private void advance(double fraction) {
-        if (fraction > farthest) {
-            farthest = fraction;
-            idleTimeout.progressed();
-            progress.reached(fraction);
         }
     }
 
@@ -148,6 +140,7 @@ final class ResultDownload {
 
     private void count(ChunkDone done) {
         if (doneChunks.add(done.getChunk())) {
+            idleTimeout.progressed();
             cellsScanned += done.getCellsScanned();
             done.getUnmatchedMap().forEach((alias, cells) -> unmatched.merge(alias, cells, Long::sum));
         }

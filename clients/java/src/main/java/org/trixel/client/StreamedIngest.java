@@ -25,7 +25,7 @@ import org.trixel.protocol.v1.IngestRequest;
  * the earlier attempt committed; so the ingest takes effect once.
  */
 final class StreamedIngest implements IngestAttempts.Attempt {
-    /** An attempt that outlasts the timeout by this much did not just wait: it was sending cells for a while. */
+    /** An attempt is long if it sent cells for this time, or outlasts the timeout by as much and so did not just wait. */
     private static final Duration LONG_ATTEMPT_MARGIN = Duration.ofSeconds(5);
 
     /** Counting their cells opens each file once more. */
@@ -42,14 +42,14 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     private final IdleTimeout idleTimeout;
     private final Stopwatch attemptAge = new Stopwatch();
 
+    /** The attempt's age when it last sent cells. */
+    private Duration sentFor = Duration.ZERO;
+
     /** Attempts that may still begin after the timeout: one for each other site of three. */
     private int lateAttemptsLeft = 2;
 
     /** The last attempt that was told to commit. */
     private IngestReply.Staged staged = IngestReply.Staged.getDefaultInstance();
-
-    /** Sending the same cells again is no progress, or an ingest that always fails at its end would never time out. */
-    private double furthest;
 
     StreamedIngest(
             FailoverNodes nodes,
@@ -61,8 +61,8 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         this.timeout = timeout;
         this.user = user;
         this.files = files;
-        this.progress = progress;
         this.idleTimeout = new IdleTimeout(timeout);
+        this.progress = new FurthestProgress(idleTimeout, progress);
     }
 
     /** A small ingest declares its size, so that it need not wait for others to end. */
@@ -118,6 +118,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         idleTimeout.progressed();
         nodes.withFailover(idleTimeout, this::givesUpAfter, node -> {
             attemptAge.restart();
+            sentFor = Duration.ZERO;
             try (DuplexCall<IngestRequest, IngestReply> call = node.open(ClientsGrpc.getIngestMethod())) {
                 start.setEarlierAttempt(staged.getAttempt());
                 call.send(IngestRequest.newBuilder().setStart(start).build());
@@ -135,15 +136,17 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     }
 
     /**
-     * The coordinator of a long attempt waits for the whole timeout, and may be the one that is cut off. Another site
-     * then gets a turn. If it can do no better, its young attempt fails within seconds.
+     * A long attempt uses up the timeout, by sending cells again or by its coordinator's long wait, and that node may be
+     * the one that is cut off. Another site then gets a turn. If it can do no better, its young attempt fails within
+     * seconds.
      */
     private boolean givesUpAfter(ErrorCode failure) {
         if (!idleTimeout.isOver()) {
             return false;
         }
         boolean mayBeCutOff = failure == ErrorCode.TOO_FEW_COPIES || failure == ErrorCode.CATALOG_UNAVAILABLE;
-        boolean wasLong = attemptAge.elapsed().compareTo(timeout.plus(LONG_ATTEMPT_MARGIN)) > 0;
+        boolean wasLong = sentFor.compareTo(LONG_ATTEMPT_MARGIN) > 0
+                || attemptAge.elapsed().compareTo(timeout.plus(LONG_ATTEMPT_MARGIN)) > 0;
         return !(mayBeCutOff && wasLong && lateAttemptsLeft-- > 0);
     }
 
@@ -187,11 +190,8 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     }
 
     private void reached(double fraction) {
-        if (fraction > furthest) {
-            furthest = fraction;
-            idleTimeout.progressed();
-            progress.reached(fraction);
-        }
+        sentFor = attemptAge.elapsed();
+        progress.reached(fraction);
     }
 
     private static long cellsOf(CellSource source) {

@@ -74,12 +74,12 @@ public final class TileMapClient {
                 .setTimeoutMillis(timeout.toMillis())
                 .build();
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
-        nodes.withFailover(
-                idleTimeout,
-                node -> node.stream(ClientsGrpc.getSplitTilesMethod(), request, reply -> {
-                    idleTimeout.progressed();
-                    progress.reached(reply.getFraction());
-                }));
+        FurthestProgress furthest = new FurthestProgress(idleTimeout, progress);
+        nodes.withFailover(idleTimeout, node -> {
+            try (CutOffWatch cutOff = new CutOffWatch(nodes, node, idleTimeout)) {
+                cutOff.follow(ClientsGrpc.getSplitTilesMethod(), request, furthest);
+            }
+        });
     }
 
     /** Changes the settings that are given, and returns them all. */

@@ -204,18 +204,16 @@ public final class TrixelClient implements AutoCloseable {
                 .setIngestHalo(ModelWire.encode(seen.ingestHalo()))
                 .setCancelledWidenings(seen.cancelledWidenings());
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        FurthestProgress furthest = new FurthestProgress(idleTimeout, progress);
         AtomicReference<@Nullable TrixelException> lackOfRoom = new AtomicReference<>();
         try {
             nodes.withFailover(idleTimeout, node -> {
-                try {
-                    node.stream(
+                try (CutOffWatch cutOff = new CutOffWatch(nodes, node, idleTimeout)) {
+                    cutOff.follow(
                             ClientsGrpc.getAlterDatasetMethod(),
                             request.setTimeoutMillis(nodes.millisForTry(idleTimeout))
                                     .build(),
-                            reply -> {
-                                idleTimeout.progressed();
-                                progress.reached(reply.getFraction());
-                            });
+                            furthest);
                 } catch (TrixelException e) {
                     if (e.code() == ErrorCode.DISK_FULL) {
                         lackOfRoom.set(e);

@@ -126,6 +126,26 @@ class FailoverNodesTest {
     }
 
     @Test
+    void slowFailuresAreForgivenOnlyThreeTimesSinceTheLastProgress() {
+        AtomicInteger tries = new AtomicInteger();
+        IdleTimeout idleTimeout = new IdleTimeout(Duration.ofSeconds(2));
+        Dialer dialer = (_, _) ->
+                new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
+            assertThatThrownBy(() -> nodes.withFailover(idleTimeout, _ -> {
+                        assertThat(tries.incrementAndGet()).isLessThanOrEqualTo(5);
+                        InterruptibleWaits.sleep(Duration.ofMillis(2100));
+                        if (tries.get() == 2) {
+                            idleTimeout.progressed();
+                        }
+                        throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
+                    }))
+                    .hasMessage("Connection reset");
+        }
+        assertThat(tries).hasValue(5);
+    }
+
+    @Test
     void overloadIsNotBlamedOnACatalogThatTheLastTryLeftNoTime() {
         Dialer dialer = (_, _) ->
                 new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());

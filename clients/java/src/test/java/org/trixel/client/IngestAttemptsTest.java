@@ -85,6 +85,24 @@ class IngestAttemptsTest {
         assertThatThrownBy(() -> ingestCutOff(2)).hasMessage("Cut off");
     }
 
+    @Test
+    void anAttemptThatUsesUpTheTimeoutBySendingTheSameCellsAgainIsFollowedByAnother() {
+        AtomicInteger attempts = new AtomicInteger();
+        IngestReport report = OneCellIngest.run(
+                request -> {
+                    if (request instanceof IngestRequest step && step.hasSource() && attempts.incrementAndGet() == 2) {
+                        InterruptibleWaits.sleep(Duration.ofMillis(5100));
+                    }
+                    if (request instanceof IngestRequest step && step.hasEnd() && attempts.get() <= 2) {
+                        throw new TrixelException(ErrorCode.TOO_FEW_COPIES, "Cut off");
+                    }
+                    return answer(request);
+                },
+                Duration.ofSeconds(5));
+
+        assertThat(report.version()).isEqualTo(1);
+    }
+
     /** The first attempt fails long after the timeout, and the others at once. */
     private IngestReport ingestCutOff(int failures) {
         AtomicInteger attempts = new AtomicInteger();

@@ -22,8 +22,6 @@ import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
-import org.trixel.protocol.v1.DatasetList;
-import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.LayoutProto;
@@ -31,6 +29,8 @@ import org.trixel.protocol.v1.Obstacle;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.ResultFrame;
+import org.trixel.protocol.v1.RetainRequest;
+import org.trixel.protocol.v1.RetentionStatus;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class JobTimeoutTest {
@@ -70,8 +70,8 @@ class JobTimeoutTest {
     /** Node a lacks cells, and node b has the result. */
     private static void fetchWithCatalogAt(Predicate<String> hasCatalog, Duration timeout) {
         Dialer dialer = (host, _) -> new ScriptedChannel(request -> switch (request) {
-            case DescribeRequest _ when hasCatalog.test(host) -> DatasetList.getDefaultInstance();
-            case DescribeRequest _ -> throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
+            case RetainRequest _ when hasCatalog.test(host) -> RetentionStatus.getDefaultInstance();
+            case RetainRequest _ -> throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
             case FetchRequest _ when host.equals("a") -> new ScriptedChannel.NoEnd(LACKS_CELLS);
             case FetchRequest _ ->
                 ResultFrame.newBuilder()
@@ -102,7 +102,7 @@ class JobTimeoutTest {
     private static void fetch(Supplier<Object> coordinator) {
         Dialer dialer = (_, _) -> new ScriptedChannel(request -> switch (request) {
             case Empty _ -> Pong.newBuilder().setReady(true).build();
-            case DescribeRequest _ -> DatasetList.getDefaultInstance();
+            case RetainRequest _ -> RetentionStatus.getDefaultInstance();
             default -> coordinator.get();
         });
         fetch(dialer, TIMEOUT);

@@ -1,0 +1,87 @@
+package org.trixel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.v1.AlterRequest;
+import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.Progress;
+import org.trixel.protocol.v1.RetainRequest;
+import org.trixel.protocol.v1.RetentionStatus;
+import org.trixel.protocol.v1.SplitRequest;
+
+/** At node a, a split never ends and a widening lacks holders. At node b both succeed. */
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CutOffWatchTest {
+    private static final Dataset TRACK = new Dataset("track", OneCellIngest.SCHEMA, Halo.NONE, Map.of());
+
+    private final List<String> asked = new CopyOnWriteArrayList<>();
+
+    @Test
+    void aSplitLeavesANodeThatIsCutOffMidwayEvenAfterItsTimeout() {
+        AtomicInteger reads = new AtomicInteger();
+        try (TrixelClient client =
+                client(host -> host.equals("b") || reads.incrementAndGet() == 1, Duration.ofSeconds(1))) {
+            client.tiles().split(List.of(), 1, 1, ProgressListener.NONE);
+        }
+        assertThat(asked).containsExactly("a", "b");
+    }
+
+    @Test
+    void aWideningLeavesANodeThatBlamesTheHoldersFromWhichItIsCutOff() {
+        widenWithCatalogAt("b"::equals);
+        assertThat(asked).containsExactly("a", "b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ab", ""})
+    void itsErrorStandsIfNoOtherIsBetterOff(String nodes) {
+        assertThatThrownBy(() -> widenWithCatalogAt(nodes::contains)).hasMessage("No holder");
+        assertThat(asked).containsExactly("a");
+    }
+
+    private void widenWithCatalogAt(Predicate<String> hasCatalog) {
+        try (TrixelClient client = client(hasCatalog, Duration.ofSeconds(20))) {
+            client.widenHalo("track", OptionalLong.of(1), OptionalLong.empty(), false, ProgressListener.NONE);
+        }
+    }
+
+    private TrixelClient client(Predicate<String> hasCatalog, Duration timeout) {
+        Dialer dialer = (host, _) -> new ScriptedChannel(request -> switch (request) {
+            case RetainRequest _ when hasCatalog.test(host) -> RetentionStatus.getDefaultInstance();
+            case RetainRequest _ -> throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
+            case DescribeRequest _ -> OneCellIngest.describe(TRACK);
+            case SplitRequest _, AlterRequest _ -> work(host, request);
+            default -> Pong.newBuilder().setReady(true).setSite(host).build();
+        });
+        return new TrixelClient(List.of("a:1", "b:1"), dialer, timeout);
+    }
+
+    private Object work(String host, Object request) {
+        asked.add(host);
+        if (host.equals("b")) {
+            return Progress.newBuilder().setFraction(1).build();
+        }
+        if (request instanceof AlterRequest) {
+            throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "No holder");
+        }
+        return new ScriptedChannel.NoEnd(Progress.getDefaultInstance());
+    }
+}
