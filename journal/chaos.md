@@ -292,6 +292,6 @@ At `3fc89166`, one run each, with the default seed, on a busy machine. All nine 
 ## 2027-01-06: faults that overlap
 
 `--mode overlapping` restores a site and two nodes while the others are frozen, down or cut off, and during joins, drains and removals. Its first run found [B122](b122-learner-lost-its-leader.md), and was stopped there.
-With that fix, every promise held on seed 1, with 8 faults, 5 replaced nodes, 321 acknowledged ingests and 907 answers. The simulation's `Overlaps` was clean on seeds 1 to 204.
+With that fix, every promise held on seeds 1 and 2, with 16 faults, 10 replaced nodes, 578 acknowledged ingests and 1,617 answers. The simulation's `Overlaps` was clean on seeds 1 to 204.
 
 For a few seconds after a split, `status` once said that some tiles were out of reach, with all nodes up. Most likely it counts a leaf whose piece is still to be cut from its parent's.
