@@ -124,9 +124,27 @@ final class CoordinateFinder {
                 .thenComparing(array -> array.dimensions().isEmpty());
         return hinted(role, variable).stream()
                 .findFirst()
-                .or(() -> best(role, variable, preference).map(found -> unlessIndices(role, found, variable)))
+                .or(() -> best(role, variable, preference)
+                        .map(found -> unlessRivalled(role, found, variable))
+                        .map(found -> unlessIndices(role, found, variable)))
                 .orElseThrow(() -> new UnreadableFile(
                         "it has no %s. If a variable holds that, name it with the option '%s'", role, role));
+    }
+
+    /** Better units do not show that a position which the variable does not name is its own, beside one called 'lat'. */
+    private FileArray unlessRivalled(CoordinateRole role, FileArray found, FileArray variable) {
+        List<FileArray> rivals = candidates.get(role).stream()
+                .filter(array -> !role.isDeclaredBy(array) && !array.isSameAs(variable) && liesAlong(variable, array))
+                .filter(array -> array.dimensions().containsAll(found.dimensions()))
+                .filter(array ->
+                        ArrayDirectory.sharedDepth(array, variable) >= ArrayDirectory.sharedDepth(found, variable))
+                .toList();
+        if (!isNamedBy(variable, found) && !rivals.isEmpty()) {
+            throw new UnreadableFile(
+                    "its %s could be %s or %s. Choose with the option '%s'",
+                    role, found.path(), ArrayDirectory.list(rivals), role);
+        }
+        return found;
     }
 
     /** Whole numbers that are merely called 'lat' only count the rows of any true latitudes that lie along them. */
@@ -194,6 +212,7 @@ final class CoordinateFinder {
                 .thenComparing(array -> !role.isDeclaredBy(array));
         List<FileArray> fitting = candidates.get(role).stream()
                 .filter(array -> !array.isSameAs(variable) && serves(role, array, variable))
+                .filter(array -> directory.lists(variable, array) || !hasNearerNamesake(variable, array))
                 .sorted(order)
                 .toList();
         if (fitting.size() > 1 && order.compare(fitting.get(0), fitting.get(1)) == 0) {
@@ -208,6 +227,15 @@ final class CoordinateFinder {
             return spans(variable, coordinate);
         }
         return liesAlong(variable, coordinate) && role.isDeclaredBy(coordinate);
+    }
+
+    /** Zarr and plain HDF5 cannot tell one group's dimensions from another's. */
+    private boolean hasNearerNamesake(FileArray variable, FileArray coordinate) {
+        long depth = ArrayDirectory.sharedDepth(coordinate, variable);
+        return directory.named(coordinate.name()).stream()
+                .anyMatch(own -> !own.isSameAs(variable)
+                        && own.dimensions().equals(coordinate.dimensions())
+                        && ArrayDirectory.sharedDepth(own, variable) > depth);
     }
 
     private static boolean liesAlong(FileArray variable, FileArray coordinate) {

@@ -45,15 +45,36 @@ final class TimeOffsets {
     TimeCoordinates refine(TimeCoordinates.Elapsed reference, FileArray variable, CoordinateFrame spatial) {
         if (hints.time().isEmpty()) {
             boolean isStart = CoordinateRole.standardName(reference.array()).equals("forecast_reference_time");
-            Optional<FileArray> period = forecastPeriods.stream()
-                    .filter(array -> isStart && serves(array, variable))
-                    .findFirst();
+            Optional<FileArray> period = isStart ? periodOf(variable, reference.array()) : Optional.empty();
             if (period.isPresent()) {
                 return TimeCoordinates.AfterReference.of(reference, period.get());
             }
             checkNotForecastStart(reference.array(), variable);
         }
         return spatial.hasAxes() ? reference : withCellTimes(reference, variable, spatial);
+    }
+
+    /** The one that the variable names, or else the only one, if that is no other variable's. */
+    private Optional<FileArray> periodOf(FileArray variable, FileArray start) {
+        List<FileArray> serving = forecastPeriods.stream()
+                .filter(array -> serves(array, variable))
+                .toList();
+        List<FileArray> named = serving.stream()
+                .filter(array -> directory.lists(variable, array)
+                        || (array.isAxis() && variable.dimensions().containsAll(array.dimensions())))
+                .toList();
+        List<FileArray> likely = named.isEmpty() ? serving : named;
+        boolean isOfOthers = named.isEmpty()
+                && serving.stream()
+                        .anyMatch(array -> !array.isSameAs(variable)
+                                && directory.all().stream().anyMatch(other -> directory.lists(other, array)));
+        if (likely.size() > 1 || isOfOthers) {
+            throw new UnreadableFile(
+                    "its time, %1$s, is when the forecast began, but it does not say whether its lead time is in %2$s. If so,"
+                            + " give `--time %1$s,%3$s` or the like; if it has none, `--time %1$s`",
+                    start.path(), ArrayDirectory.list(likely), likely.getFirst().path());
+        }
+        return likely.stream().findFirst();
     }
 
     /** Beside a lead time, "time" is the forecast's start to cfgrib and WeatherBench, and the valid time to others. */

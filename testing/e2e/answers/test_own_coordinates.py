@@ -1,0 +1,71 @@
+"""A variable gets its own lead time, time and positions, or is refused. It never gets another variable's."""
+
+import h5py
+import numpy as np
+import pytest
+import xarray as xr
+
+from harness.cluster import trixel
+from trixel_reference.files.formats import LIBRARY_LOCK
+
+ONES, HOURS = np.ones((2, 3)), {"units": "hours since 2020-01-01"}
+NORTH, EAST, DEGREES = ({"units": units} for units in ("degrees_north", "degrees_east", "degrees"))
+START = HOURS | {"standard_name": "forecast_reference_time"}
+LEAD = {"units": "hours", "standard_name": "forecast_period"}
+AXES = {"lat": ("lat", [49.0, 50], NORTH), "lon": ("lon", [1.0, 2, 3], EAST)}
+
+
+def write(path, variables):
+    with LIBRARY_LOCK:
+        xr.Dataset(variables).to_netcdf(path)
+    return path
+
+
+def inspect(path, **options):
+    return trixel("inspect", path, json=True, **options)
+
+
+def why_b_is_left_out(path):
+    return "".join(left["reason"] for left in inspect(path).json()["left_out"] if left["name"].endswith("b"))
+
+
+def test_a_lead_time_is_the_one_that_the_variable_lists(tmp_path):
+    def field(coordinates):
+        return ("lat", "lon"), ONES, {"coordinates": coordinates}
+
+    other = AXES | {"start": ((), 0.0, START), "early": ((), 6.0, LEAD), "a": field("start early")}
+    two = write(tmp_path / "a.nc", other | {"late": ((), 48.0, LEAD)} | dict.fromkeys("bc", field("start late")))
+    assert inspect(two).json()["first_time"] == "2020-01-03T00:00:00Z"
+    analysis = write(tmp_path / "b.nc", other | {"b": field("start")})
+    assert "`--time start`" in why_b_is_left_out(analysis)
+    assert inspect(analysis, time=["start"]).json()["first_time"] == "2020-01-01T00:00:00Z"
+
+
+def test_a_time_is_that_of_the_variable_s_own_group(tmp_path):
+    def group(names, hours, time):
+        return xr.Dataset(
+            dict.fromkeys(names, (("time", "lat", "lon"), [ONES])), AXES | {"time": ("time", [hours], time)}
+        )
+
+    groups = {"analysis": group("bc", 48.0, START), "observed": group("a", 0.0, HOURS)}
+    xr.DataTree.from_dict(groups).to_zarr(tmp_path / "a.zarr", consolidated=False)
+    assert "`--time analysis/time`" in inspect(tmp_path / "a.zarr").failed()
+    assert inspect(tmp_path / "a.zarr", time=["analysis/time"]).json()["first_time"] == "2020-01-03T00:00:00Z"
+
+
+def test_another_group_s_positions_do_not_win_by_their_units(tmp_path):
+    with LIBRARY_LOCK, h5py.File(path := tmp_path / "a.h5", "w") as file:
+        for group, name, north, east in [("S1", "a", NORTH, EAST), ("S2", "b", DEGREES, DEGREES)]:
+            for array, attributes in {"Latitude": north, "Longitude": east, name: {}}.items():
+                file.create_dataset(f"{group}/{array}", data=ONES).attrs.update(attributes)
+    assert "option 'latitude'" in why_b_is_left_out(path)
+    inspect(path, latitude="S2/Latitude", longitude="S2/Longitude").succeeded()
+
+
+@pytest.mark.parametrize("along", [("y",), ("y", "x")])
+def test_other_positions_do_not_win_by_their_units(tmp_path, along):
+    cells, others = ("y", "x"), np.ones(ONES.shape[: len(along)])
+    own = {"lat": (cells, ONES, DEGREES), "lon": (cells, ONES, DEGREES), "b": (cells, ONES)}
+    path = write(tmp_path / "a.nc", own | {"p_lat": (along, others, NORTH), "p_lon": (along, others, EAST)})
+    assert "could be p_lat or lat" in inspect(path).failed()
+    inspect(path, latitude="lat", longitude="lon").succeeded()
