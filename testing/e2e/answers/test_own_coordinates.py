@@ -69,3 +69,17 @@ def test_other_positions_do_not_win_by_their_units(tmp_path, along):
     path = write(tmp_path / "a.nc", own | {"p_lat": (along, others, NORTH), "p_lon": (along, others, EAST)})
     assert "could be p_lat or lat" in inspect(path).failed()
     inspect(path, latitude="lat", longitude="lon").succeeded()
+
+
+def test_running_totals_are_known_by_the_bounds_of_their_lead_times(tmp_path):
+    def forecast(*bounds):
+        steps = {"step": ("step", [end for _, end in bounds], LEAD | {"bounds": "ends"})}
+        steps |= {"ends": (("step", "end"), np.array(bounds)), "start": ((), 0.0, START)}
+        rain = ("step", "lat", "lon"), [ONES] * len(bounds), {"cell_methods": "time: sum", "coordinates": "start"}
+        return inspect(write(tmp_path / "a.nc", AXES | steps | {"rain": rain}))
+
+    def scalars(*bounds):
+        return forecast(*bounds).json()["variables"][0]["scalars"]
+
+    assert "running totals" in forecast((0, 6), (0, 12), (0, 18)).failed()
+    assert scalars((0, 6), (6, 12)) == scalars((12, 18)) != scalars((0, 18))

@@ -1,16 +1,20 @@
 package org.trixel.formats.read.cf;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.Calendar;
@@ -36,6 +40,10 @@ final class Accumulations {
         List<TimeRange> bounds = fileUnits.units().stream()
                 .map(unit -> ((IngestUnit.Step) unit).bounds())
                 .toList();
+        return usualLengthOf(bounds, calendar);
+    }
+
+    private static Optional<Accumulation> usualLengthOf(List<TimeRange> bounds, Calendar calendar) {
         Optional<Accumulation> usual = bounds.stream()
                 .filter(step -> step.length() > 0)
                 .collect(Collectors.groupingBy(TimeRange::length, TreeMap::new, Collectors.counting()))
@@ -52,6 +60,28 @@ final class Accumulations {
             }
         }
         return usual;
+    }
+
+    /** From the bounds of the lead times, for steps that have none of their own. Refuses unlike lengths. */
+    static Optional<Accumulation> lengthByLeadTimes(CoordinateFrame frame, ArrayDirectory directory, ChunkCache cache)
+            throws IOException {
+        if (!(frame.time().orElse(null) instanceof TimeCoordinates.AfterReference time)) {
+            return Optional.empty();
+        }
+        Optional<FileArray> bounds = directory
+                .seenFrom(time.offsets(), time.offsets().attributes().text("bounds"))
+                .filter(array -> array.dimensions().size() > 1
+                        && array.dimensions().getLast().length() == 2);
+        if (bounds.isEmpty()) {
+            return Optional.empty();
+        }
+        LayerValues ends = PlaneReader.readAll(
+                bounds.get(), ArrayPlane.oneColumn(bounds.get().dimensions()), cache);
+        List<TimeRange> steps = IntStream.range(0, ends.length() / 2)
+                .mapToDouble(step -> Math.abs(ends.value(2 * step + 1) - ends.value(2 * step)))
+                .mapToObj(length -> new TimeRange(0, Math.round(length * time.unitMillis())))
+                .toList();
+        return usualLengthOf(steps, time.calendar());
     }
 
     /** cfgrib drops the intervals, and most forecasts' accumulations are running totals from their start. */

@@ -73,6 +73,10 @@ final class ScalarCoordinates {
         if (isUnboundedSum && interval.find()) {
             scalars.add(new ScalarCoordinate("interval", shortened(interval.group(1))));
         }
+        if (isUnboundedSum && !isSwath) {
+            Accumulations.lengthByLeadTimes(frame, directory, cache)
+                    .ifPresent(length -> scalars.add(new ScalarCoordinate("accumulation", length.toString())));
+        }
         SeriesAttributes.of(variable, global, frame)
                 .forEach((name, value) -> scalars.add(new ScalarCoordinate(name, shortened(value))));
         return scalars;
