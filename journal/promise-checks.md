@@ -73,6 +73,7 @@ Counts are of faults inflicted, writes acknowledged, and answers compared bit fo
 | 23505142 | 4103 | Two trials, described below: recoveries during upkeep, and losses while slots move away and back | 45, 127, 237 | None broken. |
 | 23505142 | 4104 | A trial in which sites are drained during losses; `rolled-back-majority`, `crash-and-roll-back`, `swapped-disks` | 42, 143, 267 | None broken. |
 | 23505142 | 4105 | `restored-in-place`, `restored-without-witnesses`, `vanished-and-rotten-pieces`, `read-errors-on-last-copies`, `drains-with-a-spare-down`, `recover-from-one-survivor` | 19, 106, 193 | None broken. |
+| f4fb7eb5 | 4101 | `drain-wiped-voter` alone, with B123's fix | 1, 35, 65 | None broken. |
 
 Seeds 1101 to 1403 had four clients, and ran two at a time on 32 shared cores, at loads of up to 173. With seed 1501 they cover all 48 scenarios, with 276 faults, 2,003 acknowledged writes and
 3,601 answers. No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 1301.
@@ -140,11 +141,11 @@ All 23 planted lies were caught in the first history of seed 3301. There was no 
 
 ### Seeds 4101 to 4105
 
-They had four clients, and ran two at a time. They cover 30 scenarios and three trials, with 171 faults, 918 acknowledged writes and 1,643 answers.
-No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 4101. These runs lack the fixes after 23505142.
+They had four clients, and ran two at a time. On 23505142 they cover 30 scenarios and three trials, with 171 faults, 918 acknowledged writes and 1,643 answers.
+No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 4101. Those runs lack all later fixes.
 
 - **`member drain` exited with 3 while the federation was whole** ([B123](b123-drain-called-stuck.md)). The incoming voter had been wiped, and its new disk declined seats for a minute.
-  A script showed that in two runs of two, once the drained node had few slots left. With that voter started 30 s later, the drain took 8 s.
+  A script showed that in two runs of two, once the drained node had few slots left. With that voter started 30 s later, the drain took 8 s. On f4fb7eb5, which has the fix, the script passed once, in 16 s.
 - **The trials used the check's clients and judge, and are not among its scenarios.** For most of their time a command was allowed to fail, so they say little of P7.
   - Three times, one voter was lost and then a site and two more, while weights changed, tiles were split and batches compacted. `recover` followed, once after the survivors had lost power.
   - With two spares, a site and two nodes were wiped at random, while weights changed, and drains and widenings were begun and cancelled.
