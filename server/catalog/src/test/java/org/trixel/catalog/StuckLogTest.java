@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.catalog.TestFederation.await;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -66,32 +67,50 @@ class StuckLogTest {
             String leader = nodes.leaderKnownTo("a1");
             String victim = nodes.allBut(leader).getFirst();
             nodes.awaitSeated(victim);
-            AtomicBoolean isDone = new AtomicBoolean();
-            CompletableFuture<Void> load;
-            try (RatisHook _ = failAppends(nodes.seat(victim))) {
-                long version = nodes.ingest(leader, 0);
-                load = CompletableFuture.runAsync(
-                        () -> {
-                            while (!isDone.get()) {
-                                nodes.catalog(leader).sync(TestFederation.TIMEOUT);
-                            }
-                        },
-                        Thread::startVirtualThread);
-                await(
-                        "it fetches what Raft does not bring",
-                        () -> nodes.catalog(victim).view().version() >= version);
-            }
-            try (RatisHook _ = new RatisHook(RatisHook.APPENDING, nodes.seat(victim), _ -> {
-                throw new IllegalStateException("It hears nothing");
-            })) {
-                await("it knows no leader", () -> nodes.catalog(victim).leader().isEmpty());
-
-                assertThat(nodes.ingest(victim, 1)).isEqualTo(2);
-            } finally {
-                isDone.set(true);
-            }
-            load.join();
+            assertWritesOnceLeaderIsLost(nodes, leader, victim, victim);
         }
+    }
+
+    /** The spare follows the only voter at its site, and is not given that one's seat. */
+    @Test
+    void aNodeThatFollowsItStillWritesOnceItHearsNoLeader() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1).replacingVotersAfter(Duration.ofHours(1))) {
+            nodes.found();
+            String leader = nodes.leaderKnownTo("a1");
+            String victim = nodes.allBut(leader).getFirst();
+            nodes.awaitSeated(victim);
+            String spare = victim.charAt(0) + "2";
+            nodes.join(spare);
+            assertWritesOnceLeaderIsLost(nodes, leader, victim, spare);
+        }
+    }
+
+    private void assertWritesOnceLeaderIsLost(TestFederation nodes, String leader, String victim, String writer)
+            throws InterruptedException {
+        AtomicBoolean isDone = new AtomicBoolean();
+        CompletableFuture<Void> load;
+        try (RatisHook _ = failAppends(nodes.seat(victim))) {
+            long version = nodes.ingest(leader, 0);
+            load = CompletableFuture.runAsync(
+                    () -> {
+                        while (!isDone.get()) {
+                            nodes.catalog(leader).sync(TestFederation.TIMEOUT);
+                        }
+                    },
+                    Thread::startVirtualThread);
+            await(
+                    "it fetches what Raft does not bring",
+                    () -> nodes.catalog(victim).view().version() >= version);
+        }
+        try (RatisHook _ = new RatisHook(RatisHook.APPENDING, nodes.seat(victim), _ -> {
+            throw new IllegalStateException("It hears nothing");
+        })) {
+            await("it knows no leader", () -> nodes.catalog(victim).leader().isEmpty());
+            assertThat(nodes.ingest(writer, 1)).isEqualTo(2);
+        } finally {
+            isDone.set(true);
+        }
+        load.join();
     }
 
     private RatisHook failAppends(VoterSeat seat) {

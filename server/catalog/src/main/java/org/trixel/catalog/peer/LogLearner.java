@@ -102,12 +102,16 @@ public final class LogLearner {
     /** Returns whether the source was still sound when it was left. */
     private boolean follow(Member source) throws InterruptedException {
         long start = System.nanoTime();
+        long lastHeardNanos = start;
+        // A source that knows no leader may have news for ever, and writes need a leader.
         while (node.leader().isEmpty()
+                && System.nanoTime() - lastHeardNanos < ELECTION.toNanos()
                 && (isAtThisSite(source) || System.nanoTime() - start < MAX_TIME_ON_REMOTE_SOURCE.toNanos())) {
             Optional<LogFetcher.Fetched> fetched = fetcher.fetch(source);
             heardLeader = fetched.map(LogFetcher.Fetched::leader).orElse("");
-            if (heardLeader.isEmpty()
-                    && fetched.filter(LogFetcher.Fetched::broughtNews).isEmpty()) {
+            if (!heardLeader.isEmpty()) {
+                lastHeardNanos = System.nanoTime();
+            } else if (fetched.filter(LogFetcher.Fetched::broughtNews).isEmpty()) {
                 return false;
             }
         }
