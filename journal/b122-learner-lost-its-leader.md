@@ -12,4 +12,4 @@ Once Ratis had stopped, or heard no leader, nobody knew, so `CommandWriter` sent
 
 **Tests.** `StuckLogTest.itsNodeStillWritesOnceItHearsNoLeader`, whose write timed out before. The same run of chaos now gets past that drain.
 
-**Cost.** None.
+**Cost.** After a change of leader, a voter whose log is stuck may wait 5 s more before it fetches again.

@@ -25,13 +25,15 @@ much of the job's memory.
 
 **Fix.** Where that answer would be too large, a job gets the uncut piece as it is stored. `HaloSupplements.lazily` then cuts each block twice as it is read: to the cells that the source leaf owns, and to those in the target's halo.
 Nothing is stored, so no stored format changes, and only a job that would have failed takes this way.
+At first the piece also went to other sites, as an independent tester saw. It has cells outside the halo, so that broke promise 5, and it now stays within its site.
 
-**Tests.** `known/test_uncut_pieces.py` asserts the join, which was its expected failure. `PieceSplitterPropertiesTest` compares the cells with those that a cut piece gives.
+**Tests.** `known/test_uncut_pieces.py` asserts the join, which was its expected failure. `PieceSplitterPropertiesTest` compares the cells with those that a cut piece gives. `RepairProgressTest.anUncutPieceIsGivenWholeOnlyWithinItsSite`.
 
 **Cost.** Such a job is slow: the neighbour first finds that its answer is too large, every time. An older node takes the answer for corruption.
 
 ## What is left
 
+- Such a join still fails, with a clear error, if only another site can give the piece (`RepairProgressTest`). The halo would have to be sent in parts.
 - A widening that needs over 32 MiB from one uncut piece is refused and cancelled (`known/test_uncut_pieces.py`). A stored supplement does not say which leaf each part came from, so an uncut part needs a new stored format. `halo: exchange` gives the same answer.
 - A job may lack the memory for a supplement of over 64 MiB (`RepairProgressTest`). Uncut pieces do not help: such a supplement is already no larger than the pieces that it draws on, and a scan needs all of a tile's partners at once.
   It would have to be stored in parts, under a new kind of key, or be spilled to a disk that may be full. Neither was tried.

@@ -281,11 +281,13 @@ public final class HaloExchange {
                 .flatMap(target -> target.getSourcesList().stream()
                         .map(source -> new Extraction(ModelWire.decode(source), ModelWire.decode(target.getTile()))))
                 .toList();
+        // An uncut piece has cells outside the halo, which may not cross sites. Nor could repair store it.
+        boolean mayGiveUncut = network.isAtThisSite(caller) && !request.getJob().isEmpty();
         ReplyBatcher<Answer> answers = new ReplyBatcher<>(ready ->
                 out.accept(JobFrame.newBuilder().setHalo(Answers.newBuilder().addAllAnswers(ready))));
         work.runEach(
                 items.size(),
-                item -> tryToExtract(items.get(item), dataset, halo, tiling, request.getJob()),
+                item -> tryToExtract(items.get(item), dataset, halo, tiling, mayGiveUncut),
                 (supplement, item) -> supplement.ifPresent(bytes -> answers.add(Answer.newBuilder()
                         .addItems(item)
                         .setContent(UnsafeByteOperations.unsafeWrap(bytes))
@@ -294,9 +296,10 @@ public final class HaloExchange {
     }
 
     /** A piece that the disk cannot read is left to another holder, and does not end the answers for the others. */
-    private Optional<byte[]> tryToExtract(Extraction item, Dataset dataset, Halo halo, Tiling tiling, String job) {
+    private Optional<byte[]> tryToExtract(
+            Extraction item, Dataset dataset, Halo halo, Tiling tiling, boolean mayGiveUncut) {
         try {
-            return extractOrLeaveUncut(item, dataset, halo, tiling, job);
+            return extractOrLeaveUncut(item, dataset, halo, tiling, mayGiveUncut);
         } catch (TrixelException e) {
             if (e.code() != ErrorCode.IO_FAILURE || Thread.currentThread().isInterrupted()) {
                 throw e;
@@ -306,9 +309,9 @@ public final class HaloExchange {
         }
     }
 
-    /** If an uncut piece would give too large a part, a job gets the piece itself. Repair could not store that. */
+    /** If an uncut piece would give too large a part, the piece itself may be given instead. */
     private Optional<byte[]> extractOrLeaveUncut(
-            Extraction item, Dataset dataset, Halo halo, Tiling tiling, String job) {
+            Extraction item, Dataset dataset, Halo halo, Tiling tiling, boolean mayGiveUncut) {
         try {
             return pieces.read(
                     item.source(),
@@ -320,7 +323,7 @@ public final class HaloExchange {
                                     tiling)
                             .orElse(new byte[0]));
         } catch (TrixelException e) {
-            if (e.code() != ErrorCode.LIMIT_EXCEEDED || job.isEmpty()) {
+            if (e.code() != ErrorCode.LIMIT_EXCEEDED || !mayGiveUncut) {
                 throw e;
             }
             Optional<byte[]> stored = pieces.readCharged(item.source());

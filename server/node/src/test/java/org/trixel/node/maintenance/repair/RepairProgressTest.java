@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.trixel.node.rpc.AccessRole.PEER;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 import static org.trixel.node.rpc.FakeNetwork.A2;
+import static org.trixel.node.rpc.FakeNetwork.B1;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +35,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.PieceKey;
@@ -52,6 +55,7 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.piece.DerivedPiece;
+import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.Batch;
 import org.trixel.protocol.ModelWire;
@@ -59,6 +63,7 @@ import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.Answers;
 import org.trixel.protocol.v1.CopiedPiece;
 import org.trixel.protocol.v1.CopiedPieces;
+import org.trixel.protocol.v1.ExtractRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.testing.KnownBug;
@@ -232,6 +237,55 @@ class RepairProgressTest {
                         .run(fetch));
 
         KnownBug.breaks("S9", "a job within the halo gets it, with little memory too", failure == null);
+    }
+
+    @Test
+    void anUncutPieceIsGivenWholeOnlyWithinItsSite() {
+        ByteString uncut =
+                ByteString.copyFrom(Piece.markUncut(SamplePiece.bytes().clone()));
+
+        assertThat(answersWhenHaloIsTooLarge(uncut, A2)).containsExactly(uncut);
+        assertThat(answersWhenHaloIsTooLarge(uncut, B1)).doesNotContain(uncut);
+    }
+
+    @Test
+    void knownBugAnotherSiteGetsNoLargeHaloFromAnUncutPiece() {
+        ByteString uncut =
+                ByteString.copyFrom(Piece.markUncut(SamplePiece.bytes().clone()));
+
+        KnownBug.breaks(
+                "S9", "it gets its halo", !answersWhenHaloIsTooLarge(uncut, B1).isEmpty());
+    }
+
+    /** The first reading of the piece fails as it would if it gave over 32 MiB. */
+    private List<ByteString> answersWhenHaloIsTooLarge(ByteString piece, Member caller) {
+        AtomicBoolean wasRead = new AtomicBoolean();
+        PieceStore source = Reflection.newProxy(PieceStore.class, (_, method, _) -> {
+            if (method.getName().equals("open") && !wasRead.getAndSet(true)) {
+                throw new TrixelException(ErrorCode.LIMIT_EXCEEDED, "Too large");
+            }
+            return Optional.of(PieceBytes.of(piece.toByteArray()));
+        });
+        ExtractRequest.Builder request = ExtractRequest.newBuilder()
+                .setDataset(DATASET.id().toString())
+                .setHalo(ModelWire.encode(WIDER))
+                .setJob(UUID.randomUUID().toString());
+        request.addTargetsBuilder()
+                .setTile(ModelWire.encode(tile(128)))
+                .addSources(ModelWire.encode(new PieceKey(BATCH, firstSource())));
+        List<ByteString> answers = new ArrayList<>();
+        try {
+            new HaloExchange(network, catalog.view(), new DatasetLookup(catalog), new LocalPieces(source), work)
+                    .extract(
+                            caller,
+                            request.build(),
+                            frame -> frame.getHalo()
+                                    .getAnswersList()
+                                    .forEach(answer -> answers.add(answer.getContent())));
+        } catch (TrixelException e) {
+            assertThat(e).hasMessage("Too large");
+        }
+        return answers;
     }
 
     private ByteString letFirstSourceBeTooLarge() {
