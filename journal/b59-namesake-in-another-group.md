@@ -20,4 +20,5 @@ though groups may share their latitudes. Now every group is compared. A file nam
 had it in the root, so the schemas of files without groups are as before. `test_the_root_and_groups_of_any_name_are_compared` shows all five cases.
 
 **Its cost.** A series needs `--ignore-levels` if its groups are named for each file's time or orbit, or if it mixes a product's files with flattened subsets. So do further files for an older
-dataset whose group was not kept, since that now counts as the root.
+dataset whose group was not kept, since that now counts as the root. That includes every one that was created with `--latitude`, such as GPM's.
+If the dataset also has other levels, such as an attribute `channel`, `ingest --ignore-levels` is refused for lacking those, and the dataset must be created again.

@@ -11,6 +11,7 @@ from harness.files import write_grid
 from harness.mirror import each_of
 from trixel_reference import Archive, Refused
 from trixel_reference.files.formats import LIBRARY_LOCK
+from trixel_reference.files.grib import grib_variables
 
 
 @pytest.fixture(scope="module")
@@ -244,3 +245,18 @@ def test_unknown_units_of_a_position_are_refused_until_the_user_vouches_for_them
     with pytest.raises(Refused):
         mirror.reference.create("vouched", file)
     mirror.load("vouched", file, packing="usual")
+
+
+def test_grib_in_a_model_s_calendar_is_refused(tmp_path):
+    def file(calendar):
+        message = bytearray(grib.message(np.ones(12), forecastTime=60 * 24))
+        # Section 1 grows by identification template 0, and its calendar.
+        message[37:37] = bytes([0, 0, calendar])
+        message[8:20] = len(message).to_bytes(8) + (24).to_bytes(4)
+        return grib.write(tmp_path / f"{calendar}.grib2", message)
+
+    assert trixel("inspect", file(0), json=True).json()["first_time"] == "2016-03-01T00:00:00Z"
+    for calendar in (1, 2):
+        assert "calendar" in trixel("inspect", file(calendar)).failed()
+        with pytest.raises(Refused):
+            grib_variables(file(calendar), None)

@@ -83,3 +83,48 @@ def test_running_totals_are_known_by_the_bounds_of_their_lead_times(tmp_path):
 
     assert "running totals" in forecast((0, 6), (0, 12), (0, 18)).failed()
     assert scalars((0, 6), (6, 12)) == scalars((12, 18)) != scalars((0, 18))
+
+
+def test_a_valid_time_or_lead_time_that_is_not_the_variable_s_own_is_refused(tmp_path):
+    def field(coordinates):
+        return ("lat", "lon"), ONES, {"coordinates": coordinates}
+
+    own = AXES | {"start": ((), 0.0, START), "early": ((), 6.0, LEAD), "b": field("start late")}
+    other = {"time": ((), 6.0, HOURS | {"standard_name": "time"}), "a": field("start early time")}
+    valid = write(tmp_path / "a.nc", own | other | {"late": ((), 48.0, LEAD)})
+    assert "only other variables list" in why_b_is_left_out(valid)
+    assert inspect(valid, time=["start,late"]).json()["first_time"] == "2020-01-03T00:00:00Z"
+    bare = own | {"step": ((), 48.0, {"units": "hours"}), "b": field("start step")}
+    assert "does not say whether" in inspect(write(tmp_path / "b.nc", bare)).failed()
+
+
+def test_offsets_of_a_known_name_do_not_beat_listed_ones(tmp_path):
+    cells, hours = ("y", "x"), {"units": "hours"}
+    swath = {"lat": (cells, ONES, NORTH), "lon": (cells, ONES, EAST), "time": ((), 0.0, HOURS)}
+    swath |= {"time_offset": (cells, 0 * ONES, hours), "time_offset_b": (cells, 48 * ONES, hours)}
+    path = write(tmp_path / "a.nc", swath | {"b": (cells, ONES, {"coordinates": "lat lon time time_offset_b"})})
+    assert "`--time time,time_offset_b`" in why_b_is_left_out(path)
+    assert inspect(path, time=["time,time_offset_b"]).json()["first_time"] == "2020-01-03T00:00:00Z"
+
+
+@pytest.mark.parametrize(("prefix", "units", "listed"), [("", "decimal degrees", ""), ("cell_", "degrees", "cell_lat")])
+def test_positions_in_other_words_are_rivals_too(tmp_path, prefix, units, listed):
+    cells, (north, east) = ("y", "x"), (prefix + "lat", prefix + "lon")
+    own = dict.fromkeys((north, east), (cells, ONES, {"units": units})) | {"b": (cells, ONES, {"coordinates": listed})}
+    path = write(tmp_path / "a.nc", own | {"p_lat": (cells, ONES, NORTH), "p_lon": (cells, ONES, EAST)})
+    assert f"could be p_lat or {north}" in (why_b_is_left_out(path) if prefix else inspect(path).failed())
+    inspect(path, latitude=north, longitude=east).succeeded()
+
+
+@pytest.mark.parametrize(("valid", "over"), [(True, "time"), (False, "forecast_period")])
+def test_bounds_of_lead_times_count_beside_a_valid_time_and_by_the_calendar(tmp_path, valid, over):
+    def forecast(*days):
+        bounds = 24.0 * np.array(days)
+        steps = {"step": ("step", bounds[:, 1], LEAD | {"bounds": "ends"}), "ends": (("step", "end"), bounds)}
+        steps |= {"start": ((), 0.0, START)} | ({"time": ("step", bounds[:, 1], HOURS)} if valid else {})
+        attributes = {"cell_methods": f"{over}: sum", "coordinates": "start time" if valid else "start"}
+        rain = ("step", "lat", "lon"), [ONES] * len(days), attributes
+        return inspect(write(tmp_path / "a.nc", AXES | steps | {"rain": rain}))
+
+    assert "running totals" in forecast((0, 1), (0, 2), (0, 3)).failed()
+    assert forecast((0, 10), (10, 20), (20, 31)).json()["variables"][0]["scalars"] == ["accumulation = 10d"]

@@ -44,6 +44,7 @@ def _messages(path):
 
 def grib_variables(path, accumulation):
     messages = list(_messages(path))
+    require(all(m.get("typeOfCalendar:int", 0) not in (1, 2) for m in messages), "GRIB2 is read in the real calendar")
     periods = [_period(message) for message in messages]
     lengths = {end - start for start, end in periods}
     is_interval = bool(_statistics(messages[0]))

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,25 +64,55 @@ final class Accumulations {
     }
 
     /** From the bounds of the lead times, for steps that have none of their own. Refuses unlike lengths. */
-    static Optional<Accumulation> lengthByLeadTimes(CoordinateFrame frame, ArrayDirectory directory, ChunkCache cache)
+    static Optional<Accumulation> lengthByLeadTimes(
+            FileArray variable,
+            CoordinateFrame frame,
+            FileIngestUnits fileUnits,
+            ArrayDirectory directory,
+            ChunkCache cache)
             throws IOException {
-        if (!(frame.time().orElse(null) instanceof TimeCoordinates.AfterReference time)) {
-            return Optional.empty();
-        }
-        Optional<FileArray> bounds = directory
-                .seenFrom(time.offsets(), time.offsets().attributes().text("bounds"))
+        Optional<FileArray> lead = leadTimesOf(variable, frame, directory);
+        Optional<FileArray> bounds = lead.flatMap(
+                        array -> directory.seenFrom(array, array.attributes().text("bounds")))
                 .filter(array -> array.dimensions().size() > 1
-                        && array.dimensions().getLast().length() == 2);
+                        && array.dimensions().getLast().length() == 2)
+                .filter(array -> array.dimensions()
+                        .subList(0, array.dimensions().size() - 1)
+                        .equals(lead.get().dimensions()));
         if (bounds.isEmpty()) {
             return Optional.empty();
         }
-        LayerValues ends = PlaneReader.readAll(
-                bounds.get(), ArrayPlane.oneColumn(bounds.get().dimensions()), cache);
-        List<TimeRange> steps = IntStream.range(0, ends.length() / 2)
-                .mapToDouble(step -> Math.abs(ends.value(2 * step + 1) - ends.value(2 * step)))
-                .mapToObj(length -> new TimeRange(0, Math.round(length * time.unitMillis())))
+        TimeCoordinates time = frame.time().orElseThrow();
+        double unitMillis = time instanceof TimeCoordinates.AfterReference after
+                ? after.unitMillis()
+                : TimeCoordinates.AfterReference.of((TimeCoordinates.Elapsed) time, lead.get())
+                        .unitMillis();
+        ArrayPlane plane = ArrayPlane.inFileOrder(
+                time.dimensions(), bounds.get().dimensions().getLast());
+        LayerValues leads = PlaneReader.readAll(lead.get(), plane, cache);
+        LayerValues ends = PlaneReader.readAll(bounds.get(), plane, cache);
+        // The calendar must see where a step lies, to admit a month's last dekad.
+        IntToLongFunction timeOf = end -> ((IngestUnit.Step) fileUnits.units().get(end / 2)).time()
+                + Math.round((ends.value(end) - leads.value(end)) * unitMillis);
+        List<TimeRange> steps = IntStream.range(0, fileUnits.units().size())
+                .mapToObj(
+                        step -> FileIngestUnits.between(timeOf.applyAsLong(2 * step), timeOf.applyAsLong(2 * step + 1)))
                 .toList();
         return usualLengthOf(steps, time.calendar());
+    }
+
+    /** Those that were added to the forecast's start, or that the variable names along its valid times. */
+    private static Optional<FileArray> leadTimesOf(
+            FileArray variable, CoordinateFrame frame, ArrayDirectory directory) {
+        return frame.time().flatMap(time -> switch (time) {
+            case TimeCoordinates.AfterReference after -> Optional.of(after.offsets());
+            case TimeCoordinates.Elapsed _ ->
+                Stream.concat(directory.listedBy(variable), directory.axesOf(variable))
+                        .filter(array -> TimeOffsets.isLeadTime(array)
+                                && time.dimensions().containsAll(array.dimensions()))
+                        .findFirst();
+            default -> Optional.empty();
+        });
     }
 
     /** cfgrib drops the intervals, and most forecasts' accumulations are running totals from their start. */

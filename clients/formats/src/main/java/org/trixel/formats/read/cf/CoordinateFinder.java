@@ -30,6 +30,7 @@ final class CoordinateFinder {
     private final List<ArrayDimension> singleSteps;
     private final ListMultimap<CoordinateRole, FileArray> hinted = ArrayListMultimap.create();
     private final ListMultimap<CoordinateRole, FileArray> candidates = ArrayListMultimap.create();
+    private final ListMultimap<CoordinateRole, FileArray> merelyNamed = ArrayListMultimap.create();
 
     CoordinateFinder(ArrayDirectory directory, CoordinateHints hints, PackingChoice packing) {
         this.directory = directory;
@@ -57,6 +58,14 @@ final class CoordinateFinder {
                     role,
                     directory.all().stream()
                             .filter(array -> role.fits(array) && !directory.isBounds(array))
+                            .toList());
+        }
+        for (CoordinateRole role : List.of(CoordinateRole.LATITUDE, CoordinateRole.LONGITUDE)) {
+            merelyNamed.putAll(
+                    role,
+                    directory.all().stream()
+                            .filter(array ->
+                                    role.isInNameOf(array) && !role.isDeclaredBy(array) && !directory.isBounds(array))
                             .toList());
         }
         singleSteps = directory.all().stream()
@@ -133,8 +142,9 @@ final class CoordinateFinder {
 
     /** Better units do not show that a position which the variable does not name is its own, beside one called 'lat'. */
     private FileArray unlessRivalled(CoordinateRole role, FileArray found, FileArray variable) {
-        List<FileArray> rivals = candidates.get(role).stream()
-                .filter(array -> !role.isDeclaredBy(array) && !array.isSameAs(variable) && liesAlong(variable, array))
+        List<FileArray> rivals = merelyNamed.get(role).stream()
+                .filter(array -> (role.isNameOf(array) && !array.isAxis()) || directory.lists(variable, array))
+                .filter(array -> !array.isSameAs(variable) && liesAlong(variable, array))
                 .filter(array -> array.dimensions().containsAll(found.dimensions()))
                 .filter(array ->
                         ArrayDirectory.sharedDepth(array, variable) >= ArrayDirectory.sharedDepth(found, variable))
@@ -179,7 +189,10 @@ final class CoordinateFinder {
                         spatial.hasAxes() != Collections.disjoint(array.dimensions(), spatial.positionDimensions()))
                 .thenComparing(array -> !array.isAxis())
                 .thenComparing(array -> !CoordinateRole.isMeantAsTime(array));
-        Optional<FileArray> time = given.stream().findFirst().or(() -> best(CoordinateRole.TIME, variable, preference));
+        Optional<FileArray> time = given.stream()
+                .findFirst()
+                .or(() ->
+                        best(CoordinateRole.TIME, variable, preference).map(found -> unlessOfOthers(found, variable)));
         Optional<TimeCoordinates> timeCoordinates = time.or(() -> hdfEosTime(variable, spatial))
                 .map(array -> offsets.refine(
                         LeapSecondDetector.timeCoordinateOf(array, spatial, hints.countsLeapSeconds()),
@@ -190,6 +203,20 @@ final class CoordinateFinder {
             checkTimeless(variable);
         }
         return timeCoordinates;
+    }
+
+    /** A valid time comes before a forecast's start, but not if only other variables name it. */
+    private FileArray unlessOfOthers(FileArray found, FileArray variable) {
+        List<FileArray> own = candidates.get(CoordinateRole.TIME).stream()
+                .filter(array -> !array.isSameAs(variable) && isNamedBy(variable, array))
+                .toList();
+        if (!own.isEmpty() && !isNamedBy(variable, found) && isListed(found)) {
+            throw new UnreadableFile(
+                    "its time could be %s, which only other variables list, or %s. Choose with the option 'time', and name"
+                            + " any lead time after a comma",
+                    found.path(), ArrayDirectory.list(own));
+        }
+        return found;
     }
 
     private Optional<FileArray> hdfEosTime(FileArray variable, CoordinateFrame spatial) {

@@ -27,9 +27,18 @@ enum CoordinateRole {
         if (this == TIME) {
             return TimeUnits.resembles(given);
         }
-        boolean saysNothingElse = standardName(array).isEmpty() && given.matches("(?i)(deg(rees?)?)?");
-        return isDeclaredBy(array)
-                || (saysNothingElse && names.matcher(array.name()).matches());
+        return isDeclaredBy(array) || (isNameOf(array) && given.matches("(?i)(deg(rees?)?)?"));
+    }
+
+    /** Whatever its units are. */
+    boolean isNameOf(FileArray array) {
+        return standardName(array).isEmpty() && names.matcher(array.name()).matches();
+    }
+
+    /** As {@code cell_lat} is. */
+    boolean isInNameOf(FileArray array) {
+        return standardName(array).isEmpty()
+                && TimeWords.split(array.name()).stream().anyMatch(names.asMatchPredicate());
     }
 
     /** Whether it says so plainly enough to serve variables that do not name it. */

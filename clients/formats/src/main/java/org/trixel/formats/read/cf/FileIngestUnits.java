@@ -114,7 +114,7 @@ record FileIngestUnits(Schema.Timing timing, List<IngestUnit> units) {
         return times;
     }
 
-    private static TimeRange between(long one, long other) {
+    static TimeRange between(long one, long other) {
         return new TimeRange(Math.min(one, other), Math.max(one, other));
     }
 }

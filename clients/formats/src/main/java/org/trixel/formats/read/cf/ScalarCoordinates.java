@@ -32,6 +32,7 @@ final class ScalarCoordinates {
     private final ArrayDirectory directory;
     private final CoordinateFrame frame;
     private final boolean hasBounds;
+    private final FileIngestUnits fileUnits;
     private final boolean isSwath;
     private final ChunkCache cache;
     private final List<FileArray> candidates;
@@ -45,6 +46,7 @@ final class ScalarCoordinates {
             ChunkCache cache) {
         this.directory = directory;
         this.frame = frame;
+        this.fileUnits = fileUnits;
         this.cache = cache;
         this.global = global;
         hasBounds = fileUnits.timing() == Schema.Timing.BOUNDED;
@@ -74,7 +76,7 @@ final class ScalarCoordinates {
             scalars.add(new ScalarCoordinate("interval", shortened(interval.group(1))));
         }
         if (isUnboundedSum && !isSwath) {
-            Accumulations.lengthByLeadTimes(frame, directory, cache)
+            Accumulations.lengthByLeadTimes(variable, frame, fileUnits, directory, cache)
                     .ifPresent(length -> scalars.add(new ScalarCoordinate("accumulation", length.toString())));
         }
         SeriesAttributes.of(variable, global, frame)

@@ -64,10 +64,12 @@ final class TimeOffsets {
                         || (array.isAxis() && variable.dimensions().containsAll(array.dimensions())))
                 .toList();
         List<FileArray> likely = named.isEmpty() ? serving : named;
+        boolean listsALead = directory.listedBy(variable).anyMatch(TimeOffsets::isLeadTime);
         boolean isOfOthers = named.isEmpty()
                 && serving.stream()
                         .anyMatch(array -> !array.isSameAs(variable)
-                                && directory.all().stream().anyMatch(other -> directory.lists(other, array)));
+                                && (listsALead
+                                        || directory.all().stream().anyMatch(other -> directory.lists(other, array))));
         if (likely.size() > 1 || isOfOthers) {
             throw new UnreadableFile(
                     "its time, %1$s, is when the forecast began, but it does not say whether its lead time is in %2$s. If so,"
@@ -91,7 +93,7 @@ final class TimeOffsets {
         }
     }
 
-    private static boolean isLeadTime(FileArray array) {
+    static boolean isLeadTime(FileArray array) {
         return TimeUnits.isDuration(array.attributes().text("units"))
                 && (CoordinateRole.standardName(array).equals("forecast_period")
                         || LEAD_TIME.matcher(TimeWords.joined(array.name())).matches());
@@ -122,6 +124,9 @@ final class TimeOffsets {
         boolean isSingle = reference.array().hasOneElement();
         if (isSingle && known.size() == 1) {
             FileArray offsets = known.getFirst();
+            if (hints.time().isEmpty() && !directory.lists(variable, offsets)) {
+                checkNoneListed(finer, offsets, reference.array(), variable);
+            }
             return TimeUnits.resembles(offsets.attributes().text("units"))
                     ? LeapSecondDetector.timeCoordinateOf(offsets, spatial, hints.countsLeapSeconds())
                     : TimeCoordinates.AfterReference.of(reference, offsets);
@@ -150,6 +155,19 @@ final class TimeOffsets {
             checkNotBareReference(reference.array());
         }
         return reference;
+    }
+
+    /** Offsets that are known only by their name do not come before those that the variable lists. */
+    private void checkNoneListed(List<FileArray> finer, FileArray known, FileArray reference, FileArray variable) {
+        Optional<FileArray> own = finer.stream()
+                .filter(array -> directory.lists(variable, array)
+                        && TimeUnits.isDuration(array.attributes().text("units")))
+                .findFirst();
+        if (own.isPresent()) {
+            throw new UnreadableFile(
+                    "the offsets from its time could be %2$s or %3$s. Choose with `--time %1$s,%2$s` or the like",
+                    reference.path(), own.get().path(), known.path());
+        }
     }
 
     /** A subsetting service keeps a granule's time coordinate, but drops the offsets unless they are asked for. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.trixel.formats.read.array.FileBytes;
@@ -40,6 +41,8 @@ final class GribMessages {
     private static final Pattern BINARY = Pattern.compile("[\\x04-\\x08\\x0e-\\x1d\\xff]");
 
     private static final int EARLIER_BITMAP = 254;
+    private static final int CALENDAR_OFFSET = 23;
+    private static final Set<Integer> MODEL_CALENDARS = Set.of(1, 2);
 
     /** Sections come in order, but a message may repeat them from the second, third or fourth on. */
     private static final Pattern SECTION_ORDER = Pattern.compile("12?34567(?:(?:2?3)?4567)*+");
@@ -104,6 +107,7 @@ final class GribMessages {
     }
 
     private void readSections(int discipline, String order, List<Long> offsets) throws IOException {
+        checkCalendar(offsets.getFirst());
         var identification = new Grib2SectionIdentification(at(offsets.getFirst()));
         Grib2SectionBitMap lastBitmap = null;
         for (int product = order.indexOf('4'); product >= 0; product = order.indexOf('4', product + 1)) {
@@ -120,6 +124,19 @@ final class GribMessages {
             var values = new GribPackedValues(grid.getNumberPoints(), packing, bitmap, data);
             fields.add(new GribField(
                     discipline, identification, new GribGrid(ByteBuffer.wrap(grid.getRawBytes())), definition, values));
+        }
+    }
+
+    /** Identification templates 0 and 2 name a calendar, which netCDF-Java passes over. */
+    private void checkCalendar(long identification) throws IOException {
+        if (ByteBuffer.wrap(bytes.read(identification, 4)).getInt() <= CALENDAR_OFFSET) {
+            return;
+        }
+        var section = ByteBuffer.wrap(bytes.read(identification, CALENDAR_OFFSET + 1));
+        int template = section.getShort(CALENDAR_OFFSET - 2);
+        if ((template == 0 || template == 2) && MODEL_CALENDARS.contains((int) section.get(CALENDAR_OFFSET))) {
+            throw new UnreadableFile(
+                    "its calendar has years of 360 or 365 days. Convert it to NetCDF, with a time that names that calendar");
         }
     }
 
