@@ -202,6 +202,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b85-two-recoveries-one-backup](b85-two-recoveries-one-backup.md) | Two recoveries from one backup gave the same versions. |
 | [b64-late-member-changes](b64-late-member-changes.md) | A late `member drain`, `resume` or `weight` undid a newer one. |
 | [b108-late-settings](b108-late-settings.md) | A late `compaction` or `splitting` setting undid a newer one. |
+| [b138-count-of-settings-behind](b138-count-of-settings-behind.md) | After an upgrade, one node acknowledged a setting that the others refused. |
 | [b109-recovery-at-an-older-node](b109-recovery-at-an-older-node.md) | A node that missed an upgrade numbered versions in its own way after a recovery. |
 | [b65-tally-missed-a-dead-merger](b65-tally-missed-a-dead-merger.md) | A job's counters missed what had crossed for a merger that died. |
 | [b66-small-ingests-queued](b66-small-ingests-queued.md) | Small ingests of several files ran one at a time. |

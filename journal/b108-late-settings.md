@@ -6,7 +6,8 @@
 
 **Cause.** The catalog merged whatever settings came, whenever they came.
 
-**Fix** (`SettingsCommands`). As for the retention, the catalog counts how often the settings were set, and a change names the count that its client has just read. It is refused with `WRITE_CONFLICT` unless that is still current.
+**Fix** (`SettingsCommands`). The catalog keeps the index of the entry that last set them, and a change names the entry as of which its client has just read them. It is refused with `WRITE_CONFLICT` if they were set later.
+A first fix [counted the changes](b138-count-of-settings-behind.md) instead.
 A client that is still waiting reads again and repeats it, so two operators at once both succeed. A change that leaves the settings as they were counts too.
 
 **The operator's other writes,** by reading:
@@ -24,5 +25,5 @@ A user's `dataset create` or `alter` that was given up on may still take effect 
 
 **Tests.** `SettingsCommandsTest` and `hostile/test_late_writes.py`.
 
-**Cost.** One more call, and one more entry in the log, for each such command. Two new fields. A bare client that leaves out `changes` is neither protected nor counted, so that older logs are applied as before.
-Older code checks no count, so change no setting while an upgrade is under way.
+**Cost.** One more call, and one more entry in the log, for each such command. Two new fields. A bare client that leaves out `log_index` is neither protected nor noted, so that older logs are applied as before.
+Older code checks nothing, so change no setting while an upgrade is under way.

@@ -89,7 +89,7 @@ def test_a_setting_held_at_a_frozen_node_is_refused(cluster, bare, kind):
     }[kind]
     seen = settings_of(method(request(**wait)))
     was_on = getattr(seen, switch)
-    late = request(change={switch: not was_on, "changes": seen.changes}, **wait)
+    late = request(change={switch: not was_on, "log_index": seen.log_index}, **wait)
     cluster.freeze(frozen)
     try:
         call = method.future(late, timeout=PATIENCE_SECONDS)

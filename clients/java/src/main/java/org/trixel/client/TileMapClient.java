@@ -90,7 +90,7 @@ public final class TileMapClient {
             return change.equals(none)
                     ? seen
                     : askSplitting(
-                            change.toBuilder().setChanges(seen.getChanges()).build());
+                            change.toBuilder().setLogIndex(seen.getLogIndex()).build());
         });
     }
 

@@ -141,7 +141,7 @@ public final class TrixelClient implements AutoCloseable {
             return change.equals(none)
                     ? seen
                     : askCompaction(change.toBuilder()
-                            .setChanges(seen.getSettings().getChanges())
+                            .setLogIndex(seen.getSettings().getLogIndex())
                             .build());
         });
     }

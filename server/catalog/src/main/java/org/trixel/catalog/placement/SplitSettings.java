@@ -11,11 +11,10 @@ import org.trixel.protocol.v1.SplitSettingsProto;
  * @param floorBytes no smaller tile is split for its size
  * @param floorLoad no tile is split for its load if recent scans at one site spent less processor time on it
  * @param interval between two looks for hot tiles
- * @param changes how often they have been set
  */
-public record SplitSettings(boolean isOn, long floorBytes, Duration floorLoad, Duration interval, long changes) {
+public record SplitSettings(boolean isOn, long floorBytes, Duration floorLoad, Duration interval) {
     public static final SplitSettings DEFAULT =
-            new SplitSettings(true, 256_000_000, Duration.ofSeconds(20), Duration.ofSeconds(30), 0);
+            new SplitSettings(true, 256_000_000, Duration.ofSeconds(20), Duration.ofSeconds(30));
 
     /** Short of overflowing a count of nanoseconds. */
     private static final Duration MAX_TIME = Duration.ofDays(36_500);
@@ -27,8 +26,7 @@ public record SplitSettings(boolean isOn, long floorBytes, Duration floorLoad, D
                 all.getOn(),
                 all.getFloorBytes(),
                 Duration.ofMillis(all.getFloorLoadMillis()),
-                Duration.ofMillis(all.getIntervalMillis()),
-                all.getChanges());
+                Duration.ofMillis(all.getIntervalMillis()));
     }
 
     public static void check(SplitSettingsProto given) {
@@ -49,7 +47,6 @@ public record SplitSettings(boolean isOn, long floorBytes, Duration floorLoad, D
                 .setFloorBytes(floorBytes)
                 .setFloorLoadMillis(floorLoad.toMillis())
                 .setIntervalMillis(interval.toMillis())
-                .setChanges(changes)
                 .build();
     }
 }

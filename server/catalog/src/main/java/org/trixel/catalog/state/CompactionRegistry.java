@@ -13,6 +13,7 @@ import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.DeadSpaceIndex;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
@@ -48,9 +49,11 @@ public final class CompactionRegistry {
 
     /** The counters and the settings, with defaults for those that were never set. */
     public CompactionState state() {
-        CompactionState stored = view.head().getCompaction();
+        Head head = view.head();
+        CompactionState stored = head.getCompaction();
         return stored.toBuilder()
-                .setSettings(DEFAULTS.toBuilder().mergeFrom(stored.getSettings()))
+                .setSettings(
+                        DEFAULTS.toBuilder().mergeFrom(stored.getSettings()).setLogIndex(head.getIndex()))
                 .build();
     }
 

@@ -66,10 +66,7 @@ final class ValidCommands {
                     .put("finish widening", (it, command) -> command.setFinishWidening(it.widen()))
                     .put("confirm", ValidCommands::confirm)
                     .put("retain", ValidCommands::retain)
-                    .put(
-                            "splitting",
-                            (_, command) -> command.setSplitting(
-                                    SplitSettings.DEFAULT.encode().toBuilder().clearChanges()))
+                    .put("splitting", (_, command) -> command.setSplitting(SplitSettings.DEFAULT.encode()))
                     .put(
                             "compaction",
                             (_, command) -> command.getConfigureCompactionBuilder()

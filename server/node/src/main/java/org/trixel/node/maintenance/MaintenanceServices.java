@@ -156,7 +156,11 @@ public final class MaintenanceServices implements AutoCloseable {
         } else {
             catalog.sync(timeout);
         }
-        return catalog.view().splitting().encode();
+        // Read first, so that the settings are at least as new.
+        long index = catalog.view().index();
+        return catalog.view().splitting().encode().toBuilder()
+                .setLogIndex(index)
+                .build();
     }
 
     public RepairService repair() {

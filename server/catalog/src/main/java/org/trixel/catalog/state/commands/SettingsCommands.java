@@ -9,8 +9,9 @@ import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.SplitSettingsProto;
 
 /**
- * Applies changes to the settings of compaction and of splitting, by compare-and-set: a change names how often they had
- * been set, so that one which comes late cannot undo a newer one. One that names no count is neither checked nor counted.
+ * Applies changes to the settings of compaction and of splitting, by optimistic concurrency control: a change names the
+ * entry of the log as of which its client saw them, so that one which comes late cannot undo a newer one. One that names
+ * no entry is neither checked nor noted.
  */
 final class SettingsCommands {
     private static final Duration MAX_QUIET = Duration.ofDays(365);
@@ -26,32 +27,32 @@ final class SettingsCommands {
         }
         CompactionSettings.Builder settings =
                 transition.head().getCompactionBuilder().getSettingsBuilder();
-        long changes = settings.getChanges();
+        long lastSet = settings.getLogIndex();
         settings.mergeFrom(change);
-        if (change.hasChanges()) {
-            settings.setChanges(count("compaction", changes, change.getChanges()));
+        if (change.hasLogIndex()) {
+            checkNotLate("compaction", change.getLogIndex(), lastSet);
+            settings.setLogIndex(transition.head().getIndex());
         }
         return transition.head().getVersion();
     }
 
     static long setSplitting(StateTransition transition, SplitSettingsProto change) {
         SplitSettingsProto.Builder settings = transition.head().getSplittingBuilder();
-        long changes = settings.getChanges();
+        long lastSet = settings.getLogIndex();
         SplitSettings.check(settings.mergeFrom(change).build());
-        if (change.hasChanges()) {
-            settings.setChanges(count("splitting", changes, change.getChanges()));
+        if (change.hasLogIndex()) {
+            checkNotLate("splitting", change.getLogIndex(), lastSet);
+            settings.setLogIndex(transition.head().getIndex());
         }
         return 0;
     }
 
-    /** A replica that missed a count, under code that kept none, agrees with the others again after the next change. */
-    private static long count(String subject, long changes, long seen) {
-        if (seen < changes) {
+    private static void checkNotLate(String subject, long seen, long lastSet) {
+        if (seen < lastSet) {
             throw new TrixelException(
                     ErrorCode.WRITE_CONFLICT,
                     "The settings were changed meanwhile. See 'trixel %s', and repeat the command if need be.",
                     subject);
         }
-        return seen + 1;
     }
 }

@@ -52,17 +52,34 @@ class SettingsCommandsTest {
         assertThat(log.view.splitting().isOn()).isFalse();
     }
 
+    /** Older code drops the field. The clients of such a replica must still name what the others accept (B138). */
+    @Test
+    void aReplicaThatTookAChangeUnderOlderCodeAgreesOnTheNext(@TempDir Path folder) {
+        try (TestLog older = new TestLog(folder)) {
+            Command.Builder first = compaction(true);
+            log.append(first);
+            first.getConfigureCompactionBuilder().clearLogIndex();
+            older.append(first);
+            Command.Builder next = compaction(false);
+            next.getConfigureCompactionBuilder().setLogIndex(older.view.index());
+
+            log.append(next);
+            older.append(next);
+
+            assertThat(older.replica.head().getCompaction())
+                    .isEqualTo(log.replica.head().getCompaction());
+        }
+    }
+
     private Command.Builder compaction(boolean isOn) {
-        long seen = log.replica.head().getCompaction().getSettings().getChanges();
         return Command.newBuilder()
                 .setConfigureCompaction(
-                        CompactionSettings.newBuilder().setEnabled(isOn).setChanges(seen));
+                        CompactionSettings.newBuilder().setEnabled(isOn).setLogIndex(log.view.index()));
     }
 
     private Command.Builder splitting(boolean isOn) {
-        long seen = log.view.splitting().encode().getChanges();
         return Command.newBuilder()
-                .setSplitting(SplitSettingsProto.newBuilder().setOn(isOn).setChanges(seen));
+                .setSplitting(SplitSettingsProto.newBuilder().setOn(isOn).setLogIndex(log.view.index()));
     }
 
     private void assertConflicts(Command.Builder command) {
