@@ -220,6 +220,8 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b133-more-coordinates-of-others](b133-more-coordinates-of-others.md) | A variable still got another's valid time, offsets or positions. |
 | [b134-more-bounds-on-lead-times](b134-more-bounds-on-lead-times.md) | Running totals passed beside a valid time, and sound dekads were refused. |
 | [b135-grib-calendars](b135-grib-calendars.md) | GRIB2 in a model's calendar was dated as Gregorian. |
+| [b136-last-oddities-of-readers](b136-last-oddities-of-readers.md) | Positions of an odd name, absent or in `°W`, and unwritten text, were misread. |
+| [b137-sums-without-bounds](b137-sums-without-bounds.md) | Open: running totals without any bounds pass for sums over each step. |
 | [b62-entry-named-as-a-dimension](b62-entry-named-as-a-dimension.md) | An entry called `region_name_length` broke the names of regions. |
 | [b95-unused-name-awaited](b95-unused-name-awaited.md) | Rebooted voters waited for a name that a repeated `member join` had left unused. |
 | [b96-fork-stops-sound-nodes](b96-fork-stops-sound-nodes.md) | A restored machine that led alone stopped the nodes with the true history. |

@@ -15,3 +15,4 @@ And since [B106's fix](b106-coordinates-of-another-variable.md), a nearer `lat` 
 **Cost.** Such files need `--time`, or `--latitude` and `--longitude`, even where the guess was right. None of our real files is affected.
 
 **Not changed.** If nothing lists a variable's own positions, and they have neither CF's units nor the plain names, the file's declared ones serve. So they do if it lists positions that the file lacks.
+[B136](b136-last-oddities-of-readers.md) later narrowed both.

@@ -97,3 +97,22 @@ def test_text_of_a_named_type_is_read(mirror, tmp_path, kind):
     mirror.load(kind, first)
     assert "r2" in mirror.cluster.call("ingest", kind, file("member", b"r2", [b"oak", b"ash"])).failed()
     assert "ash" in mirror.cluster.call("ingest", kind, file("labels", b"r1", [b"ash", b"oak"])).failed()
+
+
+@pytest.mark.parametrize("kind", ["fixed", "varying"])
+@pytest.mark.parametrize("chunks", [None, (1,)])
+def test_text_that_was_never_written_is_its_fill_value(tmp_path, kind, chunks):
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        text = h5py.string_dtype() if kind == "varying" else np.dtype("S8")
+        assert file.create_dataset("member", (1,), text, chunks=chunks, fillvalue=b"r2")[0] == b"r2"
+        file["lat"], file["lon"], file["x"] = [1.0, 2], [3.0, 4, 5], np.ones((2, 3))
+        file["lat"].attrs["units"], file["lon"].attrs["units"] = "degrees_north", "degrees_east"
+        file["x"].attrs["coordinates"] = "lat lon member"
+    assert trixel("inspect", path, json=True).json()["variables"][0]["scalars"] == ["member = r2"]
+
+
+def test_unwritten_netcdf_text_without_a_fill_value_of_its_own_is_read(tmp_path):
+    with netCDF4.Dataset(path := grid(tmp_path), "a") as file:
+        file.createVariable("member", str, ())
+        file["x"].coordinates = "member"
+    trixel("inspect", path).succeeded()

@@ -112,7 +112,7 @@ def test_positions_in_other_words_are_rivals_too(tmp_path, prefix, units, listed
     cells, (north, east) = ("y", "x"), (prefix + "lat", prefix + "lon")
     own = dict.fromkeys((north, east), (cells, ONES, {"units": units})) | {"b": (cells, ONES, {"coordinates": listed})}
     path = write(tmp_path / "a.nc", own | {"p_lat": (cells, ONES, NORTH), "p_lon": (cells, ONES, EAST)})
-    assert f"could be p_lat or {north}" in (why_b_is_left_out(path) if prefix else inspect(path).failed())
+    assert f"could be p_lat or {north}" in inspect(path).failed()
     inspect(path, latitude=north, longitude=east).succeeded()
 
 
@@ -128,3 +128,26 @@ def test_bounds_of_lead_times_count_beside_a_valid_time_and_by_the_calendar(tmp_
 
     assert "running totals" in forecast((0, 1), (0, 2), (0, 3)).failed()
     assert forecast((0, 10), (10, 20), (20, 31)).json()["variables"][0]["scalars"] == ["accumulation = 10d"]
+
+
+def write_swath(path, listed="", **own):
+    cells = ("y", "x")
+    declared = {"p_lat": (cells, ONES, NORTH), "p_lon": (cells, ONES, EAST)}
+    others = {name: (cells, 2 * ONES, attributes) for name, attributes in own.items()}
+    return write(path, declared | others | {"b": (cells, ONES, {"coordinates": listed})})
+
+
+def test_unlisted_positions_of_an_odd_name_are_rivals_if_they_are_in_degrees(tmp_path):
+    path = write_swath(tmp_path / "a.nc", lat_fov=DEGREES, lon_fov=DEGREES)
+    assert "could be p_lat or lat_fov" in inspect(path).failed()
+    inspect(path, latitude="lat_fov", longitude="lon_fov").succeeded()
+    inspect(
+        write_swath(tmp_path / "b.nc", lat_flag={}, long_wave={"units": "W m-2"}, long_t={"units": "degC"})
+    ).succeeded()
+
+
+def test_other_positions_do_not_stand_in_for_listed_ones_that_are_absent(tmp_path):
+    path = write_swath(tmp_path / "a.nc", "XLONG XLAT")
+    assert "lists XLAT, which the file lacks" in inspect(path).failed()
+    inspect(path, latitude="p_lat", longitude="p_lon").succeeded()
+    inspect(write_swath(tmp_path / "b.nc", "platform P_LAT P_LON")).succeeded()

@@ -46,3 +46,22 @@ def test_a_level_in_a_global_attribute_of_an_unknown_name_is_compared(federation
     load(cluster, "air", tmp_path / "1000.nc")
     answer = cluster.call("ingest", "air", tmp_path / "100.nc")
     promise(answer.status == 2, answer)
+
+
+@known_bug("B136")
+def test_unlisted_positions_of_an_unknown_name_are_noticed(tmp_path):
+    units = {"p_lat": "degrees_north", "p_lon": "degrees_east", "phi": "degrees", "lambda": "degrees", "t": "K"}
+    with netCDF4.Dataset(file := tmp_path / "a.nc", "w") as opened:
+        cells = opened.createDimension("y", 2), opened.createDimension("x", 3)
+        for value, name in enumerate(units):
+            opened.createVariable(name, "f4", cells)[:] = value
+            opened[name].units = units[name]
+    answer = trixel("inspect", file)
+    promise("option 'latitude'" in answer.stderr, answer.stdout)
+
+
+@known_bug("B137")
+def test_running_totals_without_any_bounds_are_refused(tmp_path):
+    totals = Stored(np.ones((3, 2, 2)).cumsum(axis=0), {"units": "mm", "cell_methods": "time: sum"})
+    answer = trixel("inspect", write_grid(tmp_path / "a.nc", [1, 2], [3, 4], [6, 12, 18], {"rain": totals}))
+    promise("running totals" in answer.stderr, answer.stdout)

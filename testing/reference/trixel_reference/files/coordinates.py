@@ -16,6 +16,8 @@ _PLAINLY_WRONG = (
     r"|.*(ten|hundred|thousand|million)th.*deg.*|(?=.*deg)(?=.*\d).*([*^]|[/x] *10).*"
     r"|(?!1(\.0*)? *deg|0-90 *deg)[\d.]+([-+]\d\d?|e[-+]?\d+)? *deg.*"
     r"|deg(rees?)?[_ ]?(w|west|south|[_ ]s|(?-i:(?<=[a-z])S))"
+    r"|(?!.*(east|north|neg|minus|<|e\(s\)|(?<![a-z])(-(?!\s*\d)|[en](?![a-z]))))"
+    r".*(west|south|(?<![a-z])[ws](?![a-z])).*"
 )
 
 

@@ -60,8 +60,16 @@ final class ArrayDirectory {
 
     /** Those that a variable names in its {@code coordinates} attribute. */
     Stream<FileArray> listedBy(FileArray variable) {
-        return Arrays.stream(variable.attributes().text("coordinates").split("[\\s,]+"))
-                .flatMap(name -> seenFrom(variable, name).stream());
+        return namesListedBy(variable).flatMap(name -> seenFrom(variable, name).stream());
+    }
+
+    /** The names in a variable's {@code coordinates} attribute that mean no array. */
+    Stream<String> absentFromListOf(FileArray variable) {
+        return namesListedBy(variable).filter(name -> seenFrom(variable, name).isEmpty());
+    }
+
+    private static Stream<String> namesListedBy(FileArray variable) {
+        return Arrays.stream(variable.attributes().text("coordinates").split("[\\s,]+"));
     }
 
     boolean lists(FileArray variable, FileArray coordinate) {

@@ -135,6 +135,7 @@ final class CoordinateFinder {
                 .findFirst()
                 .or(() -> best(role, variable, preference)
                         .map(found -> unlessRivalled(role, found, variable))
+                        .map(found -> unlessOwnIsAbsent(role, found, variable))
                         .map(found -> unlessIndices(role, found, variable)))
                 .orElseThrow(() -> new UnreadableFile(
                         "it has no %s. If a variable holds that, name it with the option '%s'", role, role));
@@ -143,7 +144,7 @@ final class CoordinateFinder {
     /** Better units do not show that a position which the variable does not name is its own, beside one called 'lat'. */
     private FileArray unlessRivalled(CoordinateRole role, FileArray found, FileArray variable) {
         List<FileArray> rivals = merelyNamed.get(role).stream()
-                .filter(array -> (role.isNameOf(array) && !array.isAxis()) || directory.lists(variable, array))
+                .filter(array -> (role.mayBe(array) && !array.isAxis()) || directory.lists(variable, array))
                 .filter(array -> !array.isSameAs(variable) && liesAlong(variable, array))
                 .filter(array -> array.dimensions().containsAll(found.dimensions()))
                 .filter(array ->
@@ -153,6 +154,20 @@ final class CoordinateFinder {
             throw new UnreadableFile(
                     "its %s could be %s or %s. Choose with the option '%s'",
                     role, found.path(), ArrayDirectory.list(rivals), role);
+        }
+        return found;
+    }
+
+    /** A subset of a file may have lost the positions that a variable lists, and kept those of others. */
+    private FileArray unlessOwnIsAbsent(CoordinateRole role, FileArray found, FileArray variable) {
+        Optional<String> absent = directory
+                .absentFromListOf(variable)
+                .filter(name -> role.mayBeCalled(name) && !name.equalsIgnoreCase(found.name()))
+                .findFirst();
+        if (absent.isPresent() && !isNamedBy(variable, found)) {
+            throw new UnreadableFile(
+                    "it lists %s, which the file lacks. Add that; or if %s is its %s, name that with the option '%s'",
+                    absent.get(), found.path(), role, role);
         }
         return found;
     }

@@ -13,6 +13,8 @@ enum CoordinateRole {
     LONGITUDE("degrees?[_ ]?e(ast)?", "lon|long|longitude"),
     TIME("", "");
 
+    private static final Pattern DEGREES = Pattern.compile("\\bdeg(ree)?s?\\b(?! (c|k|f|celsius|kelvin)\\b)");
+
     private final Pattern units;
     private final Pattern names;
 
@@ -39,6 +41,18 @@ enum CoordinateRole {
     boolean isInNameOf(FileArray array) {
         return standardName(array).isEmpty()
                 && TimeWords.split(array.name()).stream().anyMatch(names.asMatchPredicate());
+    }
+
+    /** By its very name, or by a word of it and its units, as {@code lat_fov} in degrees may. */
+    boolean mayBe(FileArray array) {
+        return isNameOf(array)
+                || (isInNameOf(array)
+                        && TimeWords.say(array.attributes().text("units").replace("°", " deg "), DEGREES));
+    }
+
+    /** As {@code nav_lat} and {@code XLAT} may, but not {@code platform}. */
+    boolean mayBeCalled(String name) {
+        return TimeWords.say(name, TimeWords.anyOf("(?!along)\\w*(" + names.pattern() + ")s?"));
     }
 
     /** Whether it says so plainly enough to serve variables that do not name it. */

@@ -4,7 +4,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
@@ -73,9 +72,7 @@ final class PositionCheck {
     }
 
     private boolean listsAbsentLatitude(FileArray variable) {
-        return Stream.of(variable.attributes().text("coordinates").split("[\\s,]+"))
-                .anyMatch(name -> name.matches("(?i).*lat.*")
-                        && directory.seenFrom(variable, name).isEmpty());
+        return directory.absentFromListOf(variable).anyMatch(name -> name.matches("(?i).*lat.*"));
     }
 
     private void checkGreenwich(FileArray variable) {

@@ -20,8 +20,10 @@ final class PositionUnits {
                     + "|(?=.*deg)(?=.*\\d).*([*^]|[/x] *10).*"
                     + "|(?!1(\\.0*)? *deg|0-90 *deg)[\\d.]+([-+]\\d\\d?|e[-+]?\\d+)? *deg.*");
 
-    private static final Pattern BACKWARDS =
-            Pattern.compile("(?i)deg(rees?)?[_ ]?(w|west|south|[_ ]s|(?-i:(?<=[a-z])S))");
+    /** Any mention of west or south, but not beside the opposite or a sign, as in "degrees (west is negative)". */
+    private static final Pattern BACKWARDS = Pattern.compile("(?is)deg(rees?)?[_ ]?(w|(?-i:(?<=[a-z])S))"
+            + "|(?!.*(east|north|neg|minus|<|e\\(s\\)|(?<![a-z])(-(?!\\s*\\d)|[en](?![a-z]))))"
+            + ".*(west|south|(?<![a-z])[ws](?![a-z])).*");
 
     /** Not as in "from 90 degrees south", which is a place. But "0 to 360 degrees west" is a direction. */
     private static final Pattern BACKWARDS_IN_TITLE = Pattern.compile(

@@ -17,7 +17,12 @@ record Hdf5Fill(DatasetBase dataset, ArrayAttributes attributes, NumberType type
 
     /** Within its extent, the library gives the header's fill value or else zero, unless filling was turned off. */
     byte[] ofUnwritten() {
-        return isFilled() ? declared().orElse(new byte[type.bytes()]) : ofAbsent();
+        return isFilled(dataset) ? declared(dataset, type.bytes()).orElse(new byte[type.bytes()]) : ofAbsent();
+    }
+
+    /** The same for a string, which is empty if filling was turned off. */
+    static byte[] ofUnwrittenText(DatasetBase dataset, int bytes) {
+        return declared(dataset, bytes).filter(_ -> isFilled(dataset)).orElse(new byte[bytes]);
     }
 
     /** Where the dataset has no number at all, as in the records beyond its extent. */
@@ -32,19 +37,19 @@ record Hdf5Fill(DatasetBase dataset, ArrayAttributes attributes, NumberType type
                                 || mark.doubleValue() < Math.scalb(1.0, 8 * type.bytes())))
                 .map(mark -> type.encode(mark.longValue(), order))
                 .findFirst()
-                .or(() -> declared().filter(_ -> isFilled()))
+                .or(() -> declared(dataset, type.bytes()).filter(_ -> isFilled(dataset)))
                 .orElseThrow(() -> new UnreadableFile(
                         "part of %s was never written, and it has no number that means missing. Give it a"
                                 + " missing_value, or leave it out with --variables",
                         dataset.getPath()));
     }
 
-    private boolean isFilled() {
+    private static boolean isFilled(DatasetBase dataset) {
         return dataset.getHeader().getMessagesOfType(FillValueMessage.class).stream()
                 .noneMatch(fill -> fill.getFillValueWriteTime() == NEVER_FILLED);
     }
 
-    private Optional<byte[]> declared() {
+    private static Optional<byte[]> declared(DatasetBase dataset, int bytes) {
         ObjectHeader header = dataset.getHeader();
         return Stream.concat(
                         header.getMessagesOfType(FillValueMessage.class).stream()
@@ -53,7 +58,7 @@ record Hdf5Fill(DatasetBase dataset, ArrayAttributes attributes, NumberType type
                         header.getMessagesOfType(FillValueOldMessage.class).stream()
                                 .map(FillValueOldMessage::getFillValue))
                 .map(Hdf5Storage::bytesOf)
-                .filter(fill -> fill.length == type.bytes())
+                .filter(fill -> fill.length == bytes)
                 .findFirst();
     }
 }

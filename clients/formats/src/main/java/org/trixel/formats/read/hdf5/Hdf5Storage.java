@@ -107,7 +107,8 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         ByteBuffer stored = switch (dataset) {
             case ChunkedDatasetBase chunked -> wholeOf(chunked, type.getSize());
             case ContiguousDataset flat
-            when flat.getDataAddress() == Constants.UNDEFINED_ADDRESS -> ByteBuffer.allocate(count * type.getSize());
+            when flat.getDataAddress() == Constants.UNDEFINED_ADDRESS ->
+                unwritten((DatasetBase) dataset, type.getSize(), count);
             case ContiguousDataset flat ->
                 structure.readBufferFromAddress(flat.getDataAddress(), count * type.getSize());
             default -> ((DatasetBase) dataset).getDataBuffer();
@@ -115,9 +116,18 @@ record Hdf5Storage(HdfBackingStorage structure, FileBytes bytes) {
         return (String[]) DatasetReader.readDataset(type, stored.order(ByteOrder.LITTLE_ENDIAN), count, structure);
     }
 
+    private static ByteBuffer unwritten(DatasetBase dataset, int stringBytes, int count) {
+        byte[] fill = Hdf5Fill.ofUnwrittenText(dataset, stringBytes);
+        ByteBuffer all = ByteBuffer.allocate(count * stringBytes);
+        while (all.hasRemaining()) {
+            all.put(fill);
+        }
+        return all.flip();
+    }
+
     private ByteBuffer wholeOf(ChunkedDatasetBase dataset, int stringBytes) {
         int[] extent = dataset.getDimensions();
-        var chunks = new Hdf5Chunks(this, dataset, () -> new byte[stringBytes]);
+        var chunks = new Hdf5Chunks(this, dataset, () -> Hdf5Fill.ofUnwrittenText(dataset, stringBytes));
         var all = StridedView.rowMajor(new byte[Math.toIntExact(dataset.getSize() * stringBytes)], extent, stringBytes);
         int[] across = new int[extent.length];
         Arrays.setAll(across, axis -> Math.ceilDiv(extent[axis], chunks.shape()[axis]));

@@ -29,14 +29,24 @@ class PositionUnitsTest {
     void otherUnitsAreRefusedUntilTheUserVouchesForThem() {
         String either = "cdeg|µdeg|udeg|degrees/60|degrees e-2|degrees E7|degrees (scaled by 100)|100ths of a degree"
                 + "|0.01|1e-6|0.01°|%|minutes|DDMM.MM|degrees minutes|dms|gon|grad|semicircles|mrad|-degrees|Grad Nord";
-        assertDoubted(LATITUDE, either + "|degrees_east|°S|deg. S|degrees southward|degrees from the pole|deg 0-180");
-        assertDoubted(LONGITUDE, either + "|degrees_north|°W|west|degrees (west)|degrees west of Greenwich|hours");
+        assertDoubted(LATITUDE, either + "|degrees_east|degrees N/S|degree(s)|degrees from the pole|deg 0-180");
+        assertDoubted(LONGITUDE, either + "|degrees_north|degrees (west is negative)|deg, W -ve|hours");
     }
 
     @Test
     void nobodyCanVouchForUnitsThatArePlainlyWrong() {
         for (String units : List.of("radians", "0.01 degrees", "degrees/100", "arcsec", "degrees_west")) {
             assertThatThrownBy(() -> check(LONGITUDE, units, USUAL), units).hasMessageNotContaining("--packing");
+        }
+    }
+
+    @Test
+    void nobodyCanVouchForAPlainMentionOfWestOrSouth() {
+        String spellings = "°W|W|west|degW|degrees (west)|degrees west of Greenwich|degrees-west|degrees west (0-360)"
+                + "|°S|degS|degrees_S|deg. S|degrees southward|decimal degrees South";
+        for (String units : spellings.split("\\|", -1)) {
+            CoordinateRole role = units.matches(".*[Ww]($|est).*") ? LONGITUDE : LATITUDE;
+            assertThatThrownBy(() -> check(role, units, USUAL), units).hasMessageContaining("Change its sign");
         }
     }
 
