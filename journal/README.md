@@ -227,6 +227,8 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b96-fork-stops-sound-nodes](b96-fork-stops-sound-nodes.md) | A restored machine that led alone stopped the nodes with the true history. |
 | [b122-learner-lost-its-leader](b122-learner-lost-its-leader.md) | B122: a node could not write while the catalog was busy, and its drain never ended. |
 | [b130-source-without-a-leader](b130-source-without-a-leader.md) | B130: nor could the nodes that followed it. |
+| [b142-estimate-refused-a-job-that-fits](b142-estimate-refused-a-job-that-fits.md) | B142: a join's estimate took every bucket to have equally many steps. |
+| [b143-failed-nodes-counted-as-progress](b143-failed-nodes-counted-as-progress.md) | B143: `dataset alter` counted failed nodes as progress. |
 | [b123-drain-called-stuck](b123-drain-called-stuck.md) | B123: a drain was called stuck, since a new disk was blamed for its old one. |
 | [s5-granules-of-one-name](s5-granules-of-one-name.md) | S5: the remedy for two granules of one name lost the first |
 | [s6-small-faults](s6-small-faults.md) | Four small faults of the commands. |

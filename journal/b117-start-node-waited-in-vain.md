@@ -8,6 +8,9 @@
 
 **Fix.** It asks only the nodes of sites that the node's own is not cut off from (`StartupMonitor`). The 20 s stay.
 
+An independent tester found that it still took 117 s if the node's site was cut off from the leader's alone: the third site has the catalog, but that does not let the node catch up.
+So it does not wait either if `status` names a leader at a site that the node's is cut off from.
+
 **Tests.** `faults/test_partitions.py`.
 
-**Cost.** None.
+**Cost.** If the leader changes or the cut is healed after those 20 s, the node becomes ready after the command has said that it is not.

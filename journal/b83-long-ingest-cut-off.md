@@ -16,4 +16,5 @@ That was found by reading. An attempt that has sent cells for 5 s is now long to
 
 **Tests.** `IngestAttemptsTest` and `FailoverNodesTest`.
 
-**Cost.** A long ingest that no site can take ends some seconds after its timeout. If each attempt fails only at its end, the cells are sent twice more after the timeout.
+**Cost.** A long ingest that no site can take may end long after its timeout, since two more attempts begin, and each may send all the cells and then wait.
+An independent tester cut all sites apart during an ingest of 25 s, with `--timeout 10s`. It exited with 3 about 105 s after the cut, having sent its cells three times.

@@ -39,3 +39,21 @@ def test_the_estimate_includes_the_lists_of_a_grids_steps(tmp_path):
         foreseen = cluster.json("explain", mirror.write(job))["bytes"]["cross_site"]
         counted = sum(mirror.run(job)["bytes"]["cross_site"].values())
         assert foreseen / 3 < counted < 3 * foreseen, f"{foreseen} bytes were foreseen, and {counted} crossed"
+
+
+def test_the_estimate_weighs_each_bucket_by_its_own_steps(tmp_path):
+    random, cells = np.random.default_rng(0), 100
+    places = random.uniform(-80, 80, cells), random.uniform(-180, 180, cells)
+    track = write_swath(tmp_path / "track.nc", *places, np.linspace(240, 263, cells), {"v": random.random(cells)})
+    hours = np.r_[np.arange(24 * 60) / 60, 240, 246, 252, 258]
+    with Cluster(tmp_path / "cluster", sites=4, nodes_per_site=1, processors=2) as cluster:
+        mirror = Mirror(cluster, tmp_path)
+        load(cluster, "track", track)
+        load(cluster, "rain", write_globe(tmp_path / "rain.nc", 30, hours))
+        cluster.await_full_replication()
+        join = {"track": {"match": "trixel", "level": 0, "within": "1h", "reduce": "max"}}
+        job = total_of("track", "2016-03-01") | {"from": "rain", "join": join}
+
+        foreseen = cluster.json("explain", mirror.write(job))["bytes"]["cross_site"]
+        counted = sum(mirror.run(job)["bytes"]["cross_site"].values())
+        assert foreseen < 3 * counted, f"{foreseen} bytes were foreseen, and only {counted} crossed"

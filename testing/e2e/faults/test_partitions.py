@@ -66,6 +66,18 @@ def test_start_node_does_not_wait_for_a_node_to_catch_up_from_sites_that_it_cann
         assert time.monotonic() - began < 110
 
 
+def test_start_node_does_not_wait_for_a_node_that_is_cut_off_from_the_leader(tmp_path):
+    with Cluster(tmp_path / "cluster", nodes_per_site=1, processors=2, round_trip_ms=10) as cluster:
+        cluster.await_full_replication()
+        leader, other, _ = sorted(cluster.status()["nodes"], key=lambda node: not node["leader"])
+        cluster.wipe(other["name"])
+        trixel("cluster", "partition", leader["site"], other["site"], dir=cluster.folder).succeeded()
+
+        began = time.monotonic()
+        trixel("cluster", "start-node", other["name"], dir=cluster.folder).succeeded()
+        assert time.monotonic() - began < 110
+
+
 def test_the_byte_counters_agree_with_the_links(federation, weather):
     cluster = federation.cluster
     here, there, _ = cluster.sites()

@@ -15,6 +15,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.FederationStatus;
 
 /**
  * Waits until nodes of a local cluster that were just started are ready: first until they answer, and then until they
@@ -78,13 +79,16 @@ final class StartupMonitor {
         return cluster.client(List.of(node), START_TIMEOUT);
     }
 
-    /** This process reaches all sites, but the node cannot catch up from one that it is cut off from. */
+    /** This process reaches all sites, but the node must reach the leader's to catch up. */
     private boolean isCatalogAvailableTo(LocalNode node, List<LocalNode> running) {
         List<LocalNode> reached = running.stream()
                 .filter(other -> !cluster.isCut(node.site(), other.site()))
                 .toList();
         try (TrixelClient client = cluster.client(reached, ELECTION_TIMEOUT)) {
-            return client.status().getCatalogAvailable();
+            FederationStatus status = client.status();
+            return status.getCatalogAvailable()
+                    && status.getNodesList().stream()
+                            .noneMatch(other -> other.getLeader() && cluster.isCut(node.site(), other.getSite()));
         }
     }
 

@@ -76,6 +76,9 @@ public interface StoredBatch {
     /** As {@link #mayShowCells}, but a step counts if its bounds overlap the times. */
     boolean mayShowBounds(Tile tile, TimeRange times, long snapshot);
 
+    /** The times, among these, of its steps that are visible at a snapshot. It reads the whole record again. */
+    List<Long> stepsIn(TimeRange times, long snapshot);
+
     /**
      * The nodes that keep the piece of a tile, or of a tile around it, as a hinted copy. One may have handed it off
      * since.

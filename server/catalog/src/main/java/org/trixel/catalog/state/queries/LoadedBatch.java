@@ -173,6 +173,15 @@ public final class LoadedBatch implements StoredBatch {
                 .anyMatch(place -> wanted.overlaps(extentOf(record, place).times()));
     }
 
+    @Override
+    public List<Long> stepsIn(TimeRange wanted, long snapshot) {
+        BatchRecord record = view.findRecord(serial, id.number()).orElse(BatchRecord.getDefaultInstance());
+        return IntStream.range(0, record.getStepsCount())
+                .filter(place -> wanted.contains(record.getSteps(place)) && isVisible(units[place], snapshot))
+                .mapToObj(record::getSteps)
+                .toList();
+    }
+
     /** The places, among the batch's units, of the visible ones that may have cells in a tile or its halo. */
     private IntStream visiblePlaces(BatchRecord record, Tile tile, long snapshot) {
         Tile base = view.tileMap().tiling().baseOf(tile);

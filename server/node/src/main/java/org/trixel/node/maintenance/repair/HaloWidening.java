@@ -194,8 +194,10 @@ public final class HaloWidening {
                     failed.add(member);
                 }
                 synchronized (done) {
+                    // A failure is no progress, or a node that is cut off would leave none for the next try to make.
+                    int finished = done.addAndGet(failed.contains(member) ? 0 : 1);
                     replies.accept(Progress.newBuilder()
-                            .setFraction((double) done.incrementAndGet() / members.size() / SupplementDonors.ROUNDS)
+                            .setFraction((double) finished / members.size() / SupplementDonors.ROUNDS)
                             .build());
                 }
             });

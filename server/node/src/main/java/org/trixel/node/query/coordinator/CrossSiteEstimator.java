@@ -3,6 +3,7 @@ package org.trixel.node.query.coordinator;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -11,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.match.reduce.StepWindows;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
@@ -36,7 +38,10 @@ final class CrossSiteEstimator {
     private static final int TILES_SAMPLED = 256;
 
     /** Each takes look-ups in the catalog. */
-    private static final int COARSE_TILES_SAMPLED = 16;
+    private static final int BUCKETS_SAMPLED = 16;
+
+    /** Of one bucket, to count its steps. Each takes a read of its record. */
+    private static final int BATCHES_SAMPLED = 32;
 
     private final PeerNetwork network;
     private final Catalog catalog;
@@ -146,41 +151,73 @@ final class CrossSiteEstimator {
                 .sum();
     }
 
-    /** Every request for summaries of a swath lists the driving grid's steps in its bucket. */
+    /**
+     * Every request for summaries of a swath lists the driving grid's steps in its bucket. A bucket outside the sample
+     * counts as the median one, since a few may have nearly all the steps or partners.
+     */
     private double stepListBytes(JobPlan plan, List<Tile> sample) {
-        long ofOneList = plan.estimate().stepListBytes();
-        double lists = 0;
+        if (plan.estimate().stepListBytes() == 0 || sample.isEmpty()) {
+            return 0;
+        }
+        double[] sampled = sample.stream()
+                .map(tile -> plan.tiling().baseOf(tile).period())
+                .distinct()
+                .limit(BUCKETS_SAMPLED)
+                .mapToDouble(bucket ->
+                        stepListBytes(plan, bucket.intersection(plan.job().time())))
+                .sorted()
+                .toArray();
+        double median = sampled[(sampled.length - 1) / 2];
+        return Arrays.stream(sampled).sum() + median * Math.max(0, drivingBuckets(plan) - sampled.length);
+    }
+
+    /** @param times in one bucket */
+    private double stepListBytes(JobPlan plan, TimeRange times) {
+        long requests = 0;
         for (Join join : plan.job().joins()) {
-            if (ofOneList > 0
-                    && StepWindows.suit(join)
+            if (StepWindows.suit(join)
                     && join.match() instanceof Match.InTrixel match
                     && match.level() < plan.tiling().level()) {
-                List<Tile> coarse = sample.stream()
-                        .map(tile -> new Tile(
-                                tile.trixel().ancestor(match.level()),
-                                plan.tiling().baseOf(tile).period()))
-                        .distinct()
-                        .toList();
-                lists += coarse.stream().map(Tile::trixel).distinct().count()
-                        * coarse.stream()
-                                .limit(COARSE_TILES_SAMPLED)
-                                .mapToLong(tile -> requestsBetweenSites(plan, join, tile))
-                                .average()
-                                .orElse(0);
+                Map<Trixel, List<Tile>> driving =
+                        leavesByTrixel(plan, plan.job().driver(), match.level(), times);
+                TimeRange reached = times.widenedBy(plan.reach(join).millis());
+                requests += leavesByTrixel(plan, join.dataset(), match.level(), reached).entrySet().stream()
+                        .mapToLong(partners -> requestsBetweenSites(
+                                plan, driving.getOrDefault(partners.getKey(), List.of()), partners.getValue()))
+                        .sum();
             }
         }
-        return lists * ofOneList;
+        return requests == 0 ? 0 : requests * listedSteps(plan, times) * CostEstimate.BYTES_PER_STEP;
+    }
+
+    private static long drivingBuckets(JobPlan plan) {
+        long buckets = 0;
+        TimeRange last = TimeRange.ALWAYS;
+        for (Tile tile : plan.tiles()) {
+            TimeRange bucket = plan.tiling().baseOf(tile).period();
+            buckets += bucket.equals(last) ? 0 : 1;
+            last = bucket;
+        }
+        return buckets;
+    }
+
+    /** The catalog's statistics would not do, since they spread a batch's steps evenly over all its buckets. */
+    private static double listedSteps(JobPlan plan, TimeRange times) {
+        List<StoredBatch> batches = plan.batches(plan.job().driver(), times);
+        long sampled = batches.stream()
+                .limit(BATCHES_SAMPLED)
+                .flatMap(batch -> batch.stepsIn(times, plan.snapshot()).stream())
+                .distinct()
+                .limit(StepWindows.MAX_STEPS + 1)
+                .count();
+        double steps = sampled * Math.max(1, (double) batches.size() / BATCHES_SAMPLED);
+        return steps > StepWindows.MAX_STEPS ? 0 : steps;
     }
 
     /** Each node that scans in a join's trixel asks once each node that it picks for the tiles that its site lacks. */
-    private long requestsBetweenSites(JobPlan plan, Join join, Tile coarse) {
-        TimeRange times = coarse.period().intersection(plan.job().time());
-        List<Tile> partners = leavesIn(
-                plan,
-                join.dataset(),
-                coarse.trixel(),
-                times.widenedBy(plan.reach(join).millis()));
-        return leavesIn(plan, plan.job().driver(), coarse.trixel(), times).stream()
+    private long requestsBetweenSites(JobPlan plan, List<Tile> driving, List<Tile> partners) {
+        YieldPoint.offer();
+        return driving.stream()
                 .filter(tile -> TrixelCover.mayTouch(tile.trixel(), plan.job().region()))
                 .flatMap(tile -> anyOf(workers(tile), tile))
                 .distinct()
@@ -192,14 +229,11 @@ final class CrossSiteEstimator {
                 .sum();
     }
 
-    private List<Tile> leavesIn(JobPlan plan, Dataset dataset, Trixel coarse, TimeRange times) {
+    private Map<Trixel, List<Tile>> leavesByTrixel(JobPlan plan, Dataset dataset, int level, TimeRange times) {
         YieldPoint.offer();
-        List<Trixel> trixels = Trixel.all(plan.tiling().level()).stream()
-                .filter(coarse::contains)
-                .toList();
-        return Streams.stream(plan.baseTiles(dataset, trixels, times, _ -> true))
+        return Streams.stream(plan.baseTiles(dataset, Trixel.all(plan.tiling().level()), times, _ -> true))
                 .flatMap(base -> catalog.view().tileMap().leaves(base, _ -> true).stream())
-                .toList();
+                .collect(Collectors.groupingBy(tile -> tile.trixel().ancestor(level)));
     }
 
     private static Stream<Member> anyOf(List<Member> nodes, Tile tile) {

@@ -45,7 +45,7 @@ public record CostEstimate(
     private static final int BYTES_PER_SUMMARY = 64;
 
     /** A time in milliseconds, as a varint. */
-    private static final int BYTES_PER_STEP = 6;
+    public static final int BYTES_PER_STEP = 6;
 
     static CostEstimate of(JobPlan plan) {
         Job job = plan.job();

@@ -233,6 +233,23 @@ class HaloWideningTest implements PeerNetwork {
         assertHalos(haloOf(5), haloOf(5));
     }
 
+    @Test
+    void aNodeThatFailsIsNoProgress(@TempDir Path folder) {
+        catalog.close();
+        start(folder, new Federation(List.of(self(), new Member("a2", "a", "a2", 3, 4)), Tiling.DEFAULT));
+        wereFull = Map.of(self(), false);
+        List<Double> fractions = new ArrayList<>();
+
+        widening.widen(
+                kilometres(5)
+                        .setDataset("rain")
+                        .setTimeoutMillis(WAIT.toMillis())
+                        .build(),
+                progress -> fractions.add(progress.getFraction()));
+
+        assertThat(fractions).endsWith(0.5);
+    }
+
     private static AlterRequest.Builder kilometres(long kilometres) {
         return AlterRequest.newBuilder().setHaloMillimetres(kilometres * KM);
     }
