@@ -7,6 +7,7 @@
 **Cause.** The mean requests of a bucket were multiplied by all the job's steps, as if each bucket had equally many.
 
 **Fix.** `CrossSiteEstimator` samples up to 16 buckets, and multiplies each one's requests by its own steps, which it reads from the batches' records. Every other bucket counts as the median of those, so that one with many steps cannot inflate the rest.
+For nine of the tester's joins, what crossed is now 0.8 to 2.5 times the estimate. A tenth, with no partner in its time, sent 3 kB where next to nothing was foreseen.
 
 **Test.** `faults/test_estimates.py`: `test_the_estimate_weighs_each_bucket_by_its_own_steps`.
 

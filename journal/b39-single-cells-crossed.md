@@ -58,14 +58,15 @@ It is still an estimate, which leaves out hedged requests and lists of tiles. Th
 ### The lists of steps
 
 **Fix.** For a sample of the join's trixels, `CrossSiteEstimator` counts the requests for summaries that go between sites, from the tiles in which each dataset has pieces. Each lists its bucket's steps, at 6 bytes apiece.
-For eight joins, on 4 x 1 and on 4 x 3, what crossed is now 0.5 to 2.9 times the estimate. Nothing was fitted to them.
+For eight joins, on 4 x 1 and on 4 x 3, what crossed was then 0.5 to 2.9 times the estimate. Nothing was fitted to them.
 
 **Tests.** `faults/test_estimates.py`, with what was the expected failure.
 
 **Cost.** Such a join may be refused though it would just have fitted. A job whose estimate is worked out makes up to 32 more look-ups in the catalog for each such join.
 
-An independent tester found that it takes every bucket to have equally many steps. With 1,440 steps in one bucket, and 4 in the only one that the track is in, it gave 259 kB where 24 kB crossed, so a limit of 150 kB refused the job.
+An independent tester found that it took every bucket to have equally many steps. With 1,440 steps in one bucket, and 4 in the only one that the track is in, it gave 259 kB where 24 kB crossed, so a limit of 150 kB refused the job.
 With its `time` narrowed to the track's day, the job ran. An hourly grid of 60 days, joined with a track of one day, sent 3.3 times its estimate.
+[B142](b142-estimate-refused-a-job-that-fits.md) mended both, and has the present method, figures and cost.
 
 **What is left.** A quantile's passes depend on its values, which the catalog does not know. Over two tracks with the same 400,000 places and times, one of noise and one constant, the same job sent 1.2 and 0.05 times one and the same estimate.
 So a higher estimate would refuse more jobs that fit. A quantile of few groups sends 3 to 90 times its estimate, though only 5 to 12 kB, since each pass has its own requests. `known/test_four_sites.py` has the expected failure.
