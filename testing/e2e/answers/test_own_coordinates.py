@@ -151,3 +151,21 @@ def test_other_positions_do_not_stand_in_for_listed_ones_that_are_absent(tmp_pat
     assert "lists XLAT, which the file lacks" in inspect(path).failed()
     inspect(path, latitude="p_lat", longitude="p_lon").succeeded()
     inspect(write_swath(tmp_path / "b.nc", "platform P_LAT P_LON")).succeeded()
+    inspect(write_swath(tmp_path / "flattened.nc", "/PRODUCT/p_lat /PRODUCT/p_lon")).succeeded()
+
+
+@pytest.mark.parametrize("methods", ["time: sum forecast_period: mean", "forecast_period: point"])
+def test_a_method_over_lead_times_does_not_hide_running_totals(tmp_path, methods):
+    ends = [[0.0, 6], [0, 12], [0, 18]]
+    steps = {"time": ("time", [6.0, 12, 18], HOURS | {"bounds": "ends"}), "ends": (("time", "end"), ends)}
+    rain = ("time", "lat", "lon"), [ONES] * 3, {"cell_methods": methods}
+    assert "running totals" in inspect(write(tmp_path / "a.nc", AXES | steps | {"rainfall_amount": rain})).failed()
+
+
+@pytest.mark.parametrize(("listed", "over"), [("step leadtime", "time"), ("", "time"), ("leadtime", "leadtime")])
+def test_running_totals_are_known_by_any_lead_time_that_may_be_theirs(tmp_path, listed, over):
+    hours, ends = [6.0, 12, 18], [[0.0, 6], [0, 12], [0, 18]]
+    steps = {"time": ("time", hours, HOURS | {"standard_name": "time"}), "step": ("time", hours, {"units": "hours"})}
+    steps |= {"leadtime": ("time", hours, LEAD | {"bounds": "ends"}), "ends": (("time", "end"), ends)}
+    rain = ("time", "lat", "lon"), [ONES] * 3, {"cell_methods": f"{over}: sum", "coordinates": listed}
+    assert "running totals" in inspect(write(tmp_path / "a.nc", AXES | steps | {"rain": rain})).failed()

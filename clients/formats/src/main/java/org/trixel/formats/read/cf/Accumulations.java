@@ -1,5 +1,6 @@
 package org.trixel.formats.read.cf;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,10 @@ import org.trixel.model.time.TimeRange;
 final class Accumulations {
     private static final Pattern AMOUNT =
             Pattern.compile("(?i)(precipitation|rainfall|snowfall)_amount|_wrt_time|accumulat");
+
+    /** Other methods over lead times, such as a lagged ensemble's mean, say nothing of a step. */
+    private static final Pattern SUM_OVER_LEAD_TIMES =
+            Pattern.compile("\\b(forecast_period|lead(_?time)?|step):\\s*(sum|acc)");
 
     private Accumulations() {}
 
@@ -101,18 +106,25 @@ final class Accumulations {
         return usualLengthOf(steps, time.calendar());
     }
 
-    /** Those that were added to the forecast's start, or that the variable names along its valid times. */
+    /** Those that were added to the forecast's start, or that have bounds along the valid times and are no other's. */
     private static Optional<FileArray> leadTimesOf(
             FileArray variable, CoordinateFrame frame, ArrayDirectory directory) {
         return frame.time().flatMap(time -> switch (time) {
             case TimeCoordinates.AfterReference after -> Optional.of(after.offsets());
             case TimeCoordinates.Elapsed _ ->
-                Stream.concat(directory.listedBy(variable), directory.axesOf(variable))
+                Streams.concat(directory.listedBy(variable), directory.axesOf(variable), unlistedLeadTimes(directory))
                         .filter(array -> TimeOffsets.isLeadTime(array)
+                                && array.attributes().has("bounds")
                                 && time.dimensions().containsAll(array.dimensions()))
                         .findFirst();
             default -> Optional.empty();
         });
+    }
+
+    private static Stream<FileArray> unlistedLeadTimes(ArrayDirectory directory) {
+        return directory.all().stream()
+                .filter(array ->
+                        TimeOffsets.isLeadTime(array) && !array.dimensions().isEmpty() && !directory.isListed(array));
     }
 
     /** cfgrib drops the intervals, and most forecasts' accumulations are running totals from their start. */
@@ -139,8 +151,10 @@ final class Accumulations {
         }
         return CellMethods.lastInTime(variable, frame)
                 .map(method -> method.equals("sum") || method.startsWith("acc"))
-                .orElseGet(
-                        () -> Stream.of(variable.name(), attributes.text("standard_name"), attributes.text("long_name"))
+                .orElseGet(() -> SUM_OVER_LEAD_TIMES
+                                .matcher(attributes.text("cell_methods"))
+                                .find()
+                        || Stream.of(variable.name(), attributes.text("standard_name"), attributes.text("long_name"))
                                 .anyMatch(name -> AMOUNT.matcher(name).find()));
     }
 }

@@ -72,6 +72,11 @@ final class ArrayDirectory {
         return Arrays.stream(variable.attributes().text("coordinates").split("[\\s,]+"));
     }
 
+    /** Whether any variable {@link #lists} it. */
+    boolean isListed(FileArray coordinate) {
+        return all().stream().anyMatch(variable -> lists(variable, coordinate));
+    }
+
     boolean lists(FileArray variable, FileArray coordinate) {
         return listedBy(variable).anyMatch(coordinate::isSameAs);
     }

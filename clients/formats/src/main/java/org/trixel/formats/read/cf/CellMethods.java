@@ -33,7 +33,7 @@ final class CellMethods {
 
     private static Stream<MatchResult> entriesInTime(FileArray variable, CoordinateFrame frame) {
         List<String> times = Stream.concat(
-                        Stream.of("time", "forecast_period", frame.timeNames()),
+                        Stream.of("time", frame.timeNames()),
                         frame.timeDimensions().stream().map(ArrayDimension::name))
                 .toList();
         return ENTRY.matcher(variable.attributes().text("cell_methods"))

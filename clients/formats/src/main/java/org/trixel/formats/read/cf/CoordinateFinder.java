@@ -82,7 +82,7 @@ final class CoordinateFinder {
                 || isPosition(CoordinateRole.LATITUDE, array)
                 || isPosition(CoordinateRole.LONGITUDE, array)
                 || CoordinateRole.isMeantAsTime(array)
-                || (array.dimensions().isEmpty() && isListed(array))
+                || (array.dimensions().isEmpty() && directory.isListed(array))
                 || hinted.values().stream().anyMatch(array::isSameAs);
     }
 
@@ -91,16 +91,12 @@ final class CoordinateFinder {
         return (CoordinateRole.LATITUDE.isDeclaredBy(array) || CoordinateRole.LONGITUDE.isDeclaredBy(array))
                 && !array.isAxis()
                 && !directory.isBounds(array)
-                && !isListed(array);
+                && !directory.isListed(array);
     }
 
     /** A name like 'long' is not enough, unless some variable lists it among its coordinates. */
     private boolean isPosition(CoordinateRole role, FileArray array) {
-        return role.isDeclaredBy(array) || (role.fits(array) && isListed(array));
-    }
-
-    private boolean isListed(FileArray array) {
-        return directory.all().stream().anyMatch(variable -> directory.lists(variable, array));
+        return role.isDeclaredBy(array) || (role.fits(array) && directory.isListed(array));
     }
 
     /** Throws {@link UnreadableFile} with the reason if the variable's cells cannot be placed. */
@@ -163,6 +159,8 @@ final class CoordinateFinder {
         Optional<String> absent = directory
                 .absentFromListOf(variable)
                 .filter(name -> role.mayBeCalled(name) && !name.equalsIgnoreCase(found.name()))
+                // A file that was flattened still lists the old paths.
+                .filter(name -> !name.endsWith("/" + found.path()))
                 .findFirst();
         if (absent.isPresent() && !isNamedBy(variable, found)) {
             throw new UnreadableFile(
@@ -225,7 +223,7 @@ final class CoordinateFinder {
         List<FileArray> own = candidates.get(CoordinateRole.TIME).stream()
                 .filter(array -> !array.isSameAs(variable) && isNamedBy(variable, array))
                 .toList();
-        if (!own.isEmpty() && !isNamedBy(variable, found) && isListed(found)) {
+        if (!own.isEmpty() && !isNamedBy(variable, found) && directory.isListed(found)) {
             throw new UnreadableFile(
                     "its time could be %s, which only other variables list, or %s. Choose with the option 'time', and name"
                             + " any lead time after a comma",

@@ -149,10 +149,7 @@ final class RivalTimes {
             // A measured time, such as that of the day's highest wind, unless the cells have only a reference.
             return !frame.hasAxes() && chosen.isEmpty();
         }
-        boolean isOfOthers = !isListed
-                && !array.isAxis()
-                && directory.all().stream().anyMatch(other -> directory.lists(other, array))
-                && isDeclared(first);
+        boolean isOfOthers = !isListed && !array.isAxis() && directory.isListed(array) && isDeclared(first);
         if (isOfOthers && chosen.containsAll(own) && !isStart()) {
             return false;
         }

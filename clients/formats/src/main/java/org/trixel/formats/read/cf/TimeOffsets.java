@@ -67,9 +67,7 @@ final class TimeOffsets {
         boolean listsALead = directory.listedBy(variable).anyMatch(TimeOffsets::isLeadTime);
         boolean isOfOthers = named.isEmpty()
                 && serving.stream()
-                        .anyMatch(array -> !array.isSameAs(variable)
-                                && (listsALead
-                                        || directory.all().stream().anyMatch(other -> directory.lists(other, array))));
+                        .anyMatch(array -> !array.isSameAs(variable) && (listsALead || directory.isListed(array)));
         if (likely.size() > 1 || isOfOthers) {
             throw new UnreadableFile(
                     "its time, %1$s, is when the forecast began, but it does not say whether its lead time is in %2$s. If so,"

@@ -31,6 +31,7 @@ class PositionUnitsTest {
                 + "|0.01|1e-6|0.01°|%|minutes|DDMM.MM|degrees minutes|dms|gon|grad|semicircles|mrad|-degrees|Grad Nord";
         assertDoubted(LATITUDE, either + "|degrees_east|degrees N/S|degree(s)|degrees from the pole|deg 0-180");
         assertDoubted(LONGITUDE, either + "|degrees_north|degrees (west is negative)|deg, W -ve|hours");
+        assertDoubted(LONGITUDE, "degrees (-180 W to 180)|degrees [-180 west, +180]|degree (s)");
     }
 
     @Test
