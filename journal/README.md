@@ -219,6 +219,7 @@ One page for each bug: how it showed, what caused it, how it was fixed and which
 | [b107-bounds-on-lead-times](b107-bounds-on-lead-times.md) | Running totals were taken if their bounds were on the lead times. |
 | [b133-more-coordinates-of-others](b133-more-coordinates-of-others.md) | A variable still got another's valid time, offsets or positions. |
 | [b134-more-bounds-on-lead-times](b134-more-bounds-on-lead-times.md) | Running totals passed beside a valid time, and sound dekads were refused. |
+| [b145-quantile-outlasted-its-timeout](b145-quantile-outlasted-its-timeout.md) | A quantile that lacked a tile outlasted its timeout, once. |
 | [b144-method-over-lead-times](b144-method-over-lead-times.md) | A method over lead times hid running totals. |
 | [b135-grib-calendars](b135-grib-calendars.md) | GRIB2 in a model's calendar was dated as Gregorian. |
 | [b136-last-oddities-of-readers](b136-last-oddities-of-readers.md) | Positions of an odd name, absent or in `°W`, and unwritten text, were misread. |

@@ -7,8 +7,13 @@ As before, they also passed if the lead time with the bounds was unlisted, or th
 
 **Cause.** That fix took any method over `forecast_period` for one over time, and the last method decides. The bounds were sought only on the first lead time that the variable names.
 
-**Fix.** Only a sum over lead times counts, and only where no method over time is given. The bounds are those of any lead time along the valid times that the variable names, or that no variable does.
-Two refusals of sound files, which B136's fix had brought, are gone too: of a flattened file that lists `/PRODUCT/latitude`, and of units such as `degrees (-180 W to 180)` with `--packing usual`.
+**Fix.** Of the methods over lead times, only a sum counts. The bounds are those of any lead time along the valid times that the variable names, or that no variable does.
+`--packing usual` admits units such as `degrees (-180 W to 180)` again, which B136's fix had refused.
+
+**A second tester** broke the first form of this fix in three ways, which the tests now have. It let a flattened file list `/PRODUCT/latitude`, and so gave one band another's positions: such a file needs `--latitude` and `--longitude` after all.
+It admitted `degrees_west (-180 to 180)`, and missed a sum over lead times beside another method.
+
+**What is left.** Bounds on a lead time that only other variables list are not taken for this one's, so its running totals pass as [those without bounds](b137-sums-without-bounds.md) do.
 
 **Tests.** `test_a_method_over_lead_times_does_not_hide_running_totals`, `test_running_totals_are_known_by_any_lead_time_that_may_be_theirs` and `test_other_positions_do_not_stand_in_for_listed_ones_that_are_absent`,
 in `answers/test_own_coordinates.py`; `PositionUnitsTest`.

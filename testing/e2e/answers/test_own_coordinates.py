@@ -151,10 +151,12 @@ def test_other_positions_do_not_stand_in_for_listed_ones_that_are_absent(tmp_pat
     assert "lists XLAT, which the file lacks" in inspect(path).failed()
     inspect(path, latitude="p_lat", longitude="p_lon").succeeded()
     inspect(write_swath(tmp_path / "b.nc", "platform P_LAT P_LON")).succeeded()
-    inspect(write_swath(tmp_path / "flattened.nc", "/PRODUCT/p_lat /PRODUCT/p_lon")).succeeded()
+    assert "which the file lacks" in inspect(write_swath(tmp_path / "c.nc", "/BAND2/p_lat /BAND2/p_lon")).failed()
 
 
-@pytest.mark.parametrize("methods", ["time: sum forecast_period: mean", "forecast_period: point"])
+@pytest.mark.parametrize(
+    "methods", ["time: sum forecast_period: mean", "forecast_period: point", "time: point step: realization: sum"]
+)
 def test_a_method_over_lead_times_does_not_hide_running_totals(tmp_path, methods):
     ends = [[0.0, 6], [0, 12], [0, 18]]
     steps = {"time": ("time", [6.0, 12, 18], HOURS | {"bounds": "ends"}), "ends": (("time", "end"), ends)}

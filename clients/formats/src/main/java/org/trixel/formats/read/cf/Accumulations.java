@@ -33,7 +33,7 @@ final class Accumulations {
 
     /** Other methods over lead times, such as a lagged ensemble's mean, say nothing of a step. */
     private static final Pattern SUM_OVER_LEAD_TIMES =
-            Pattern.compile("\\b(forecast_period|lead(_?time)?|step):\\s*(sum|acc)");
+            Pattern.compile("\\b(forecast_period|lead(_?time)?|step):\\s*(\\w+:\\s*)*(sum|acc)");
 
     private Accumulations() {}
 
@@ -146,15 +146,14 @@ final class Accumulations {
     static boolean isSum(FileArray variable, CoordinateFrame frame) {
         ArrayAttributes attributes = variable.attributes();
         if (attributes.has("Grib_Statistical_Interval_Type")
-                || attributes.text("GRIB_stepType").equals("accum")) {
+                || attributes.text("GRIB_stepType").equals("accum")
+                || SUM_OVER_LEAD_TIMES.matcher(attributes.text("cell_methods")).find()) {
             return true;
         }
         return CellMethods.lastInTime(variable, frame)
                 .map(method -> method.equals("sum") || method.startsWith("acc"))
-                .orElseGet(() -> SUM_OVER_LEAD_TIMES
-                                .matcher(attributes.text("cell_methods"))
-                                .find()
-                        || Stream.of(variable.name(), attributes.text("standard_name"), attributes.text("long_name"))
+                .orElseGet(
+                        () -> Stream.of(variable.name(), attributes.text("standard_name"), attributes.text("long_name"))
                                 .anyMatch(name -> AMOUNT.matcher(name).find()));
     }
 }

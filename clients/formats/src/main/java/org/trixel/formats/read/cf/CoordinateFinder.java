@@ -159,8 +159,6 @@ final class CoordinateFinder {
         Optional<String> absent = directory
                 .absentFromListOf(variable)
                 .filter(name -> role.mayBeCalled(name) && !name.equalsIgnoreCase(found.name()))
-                // A file that was flattened still lists the old paths.
-                .filter(name -> !name.endsWith("/" + found.path()))
                 .findFirst();
         if (absent.isPresent() && !isNamedBy(variable, found)) {
             throw new UnreadableFile(

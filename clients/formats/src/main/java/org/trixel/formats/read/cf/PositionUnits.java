@@ -22,7 +22,7 @@ final class PositionUnits {
 
     /** Any mention of west or south, but not beside the opposite or a sign, as in "degrees (west is negative)". */
     private static final Pattern BACKWARDS = Pattern.compile("(?is)deg(rees?)?[_ ]?(w|(?-i:(?<=[a-z])S))"
-            + "|(?!.*(east|north|neg|minus|<|e ?\\(s\\)|(?<![\\d\\s])\\s*-(90|180)|(?<![a-z])(-(?!\\s*\\d)|[en](?![a-z]))))"
+            + "|(?!.*(east|north|neg|minus|<|e ?\\(s\\)|(?<![\\d\\s])\\s*-(90|180) ?[ws]|(?<![a-z])(-(?!\\s*\\d)|[en](?![a-z]))))"
             + ".*(west|south|(?<![a-z])[ws](?![a-z])).*");
 
     /** Not as in "from 90 degrees south", which is a place. But "0 to 360 degrees west" is a direction. */

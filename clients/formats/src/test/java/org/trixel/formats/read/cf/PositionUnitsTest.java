@@ -44,7 +44,7 @@ class PositionUnitsTest {
     @Test
     void nobodyCanVouchForAPlainMentionOfWestOrSouth() {
         String spellings = "°W|W|west|degW|degrees (west)|degrees west of Greenwich|degrees-west|degrees west (0-360)"
-                + "|°S|degS|degrees_S|deg. S|degrees southward|decimal degrees South";
+                + "|degrees_west (-180 to 180)|°S|degS|degrees_S|deg. S|degrees southward|decimal degrees South";
         for (String units : spellings.split("\\|", -1)) {
             CoordinateRole role = units.matches(".*[Ww]($|est).*") ? LONGITUDE : LATITUDE;
             assertThatThrownBy(() -> check(role, units, USUAL), units).hasMessageContaining("Change its sign");
