@@ -74,6 +74,16 @@ Counts are of faults inflicted, writes acknowledged, and answers compared bit fo
 | 23505142 | 4104 | A trial in which sites are drained during losses; `rolled-back-majority`, `crash-and-roll-back`, `swapped-disks` | 42, 143, 267 | None broken. |
 | 23505142 | 4105 | `restored-in-place`, `restored-without-witnesses`, `vanished-and-rotten-pieces`, `read-errors-on-last-copies`, `drains-with-a-spare-down`, `recover-from-one-survivor` | 19, 106, 193 | None broken. |
 | f4fb7eb5 | 4101 | `drain-wiped-voter` alone, with B123's fix | 1, 35, 65 | None broken. |
+| 6af923d2 | 138 | `recover-then-old-seats` | not kept | None broken, as the independent tester who ran it reported. |
+| 8102b08e | 4201 | `spare-takes-the-seat`, `drain-wiped-voter`, `stutter`, `during-drain`, `drains-with-a-spare-down`, `frozen-leader`, `flapping` | 20, 238, 455 | None broken. |
+| 8102b08e | 4202 | `timeouts`, `during-split`, `during-widening`, `result-at-lost-site`, `long-ingest-cut-off` | 14, 149, 307 | None broken. |
+| 8102b08e | 4203 | Two trials, described below: elections with spares, and drains of a lagging voter; `tangle` | 27, 423, 533 | None broken. |
+| 8102b08e | 4204 | With a spare at each site: `covered-loss`, `rolled-back-voters`, `flapping`, `stutter` | 14, 112, 212 | None broken. |
+| 8102b08e | 4205 | `seats-change-unseen`, `crash-while-seating`, `strike-when-whole`, `wiped-founders`, `quantile-at-wiped-site`, `during-repair`, `swapped-disks` | 19, 135, 226 | None broken. |
+| 8102b08e | 4206 | `join-during-drain`, `new-voter-crashes`, `restored-first-node`, `submitted-job-fails-over` | 6, 144, 246 | None broken. |
+| 5caa80de | 4301 | `covered-loss`, `rolled-back-majority`, `crash-and-roll-back`, `tangle`, `havoc`, `during-widening`, `during-compaction`, `wiped-founders`, `replaced-batch`, `link-bytes`, `calm`, `ordinary-token`, `job-texts`, `results-onto-a-full-disk`, `timeouts`, `during-split`, `spare-takes-the-seat` | 68, 309, 649 | **P38**, once, in `replaced-batch`, as in seed 2101. See below. |
+| 5caa80de | 4302 | `recover-then-loss`, `hung-leader-disk`, `long-ingest-loses-holders`, `long-ingest-outlives-map`, `expiry`, `submitted-job-fails-over` | 20, 297, 570 | None broken. |
+| 5caa80de | 4303 | `hung-disk`, `dead-disk`, `full-disks`, `restored-volumes`, `restored-machines`, `recover-then-old-seats`, `blackout`, `lost-voter-then-site`, `lost-voter-then-restored`, `recover-from-one-survivor`, `restored-in-place` | 42, 394, 682 | None broken. |
 
 Seeds 1101 to 1403 had four clients, and ran two at a time on 32 shared cores, at loads of up to 173. With seed 1501 they cover all 48 scenarios, with 276 faults, 2,003 acknowledged writes and
 3,601 answers. No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 1301.
@@ -150,3 +160,26 @@ No answer was wrong, and no acknowledged write was lost. All 23 planted lies wer
   - Three times, one voter was lost and then a site and two more, while weights changed, tiles were split and batches compacted. `recover` followed, once after the survivors had lost power.
   - With two spares, a site and two nodes were wiped at random, while weights changed, and drains and widenings were begun and cancelled.
   - A fourth site joined 3 sites of 3. Two sites were drained in turn, while another and one node were wiped at random.
+
+### Seeds 4201 to 4206
+
+They had four clients, and ran three at a time, at loads of up to 92. They cover 26 scenarios and two trials, with 100 faults, 1,201 acknowledged writes and 1,979 answers.
+No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the first history of seed 4202.
+
+- **The trials aimed at the fixes of [B122](b122-learner-lost-its-leader.md) and B130,** and are not among the check's scenarios. Each site had a spare, and further clients wrote through one spare each, with the default timeout.
+  They were not run without those fixes, so they may not reach those bugs.
+  - Two leaders were killed in turn, and one was frozen. Then the leader's site was cut off, and then a leader's site was slowed.
+  - Twice, a voter was killed as its drain began, and came back behind. The leader was then killed, while a client wrote through that voter alone.
+- **`timeouts` passed narrowly again.** Frozen nodes added 4.5 s, of the 5 s that it allows.
+
+### Seeds 4301 to 4303
+
+They had four clients, and ran three at a time, at loads of up to 259. They cover 34 of the 57 scenarios, with 130 faults, 1,000 acknowledged writes and 1,901 answers.
+No answer was wrong, and no acknowledged write was lost. All 23 planted lies were caught in the history of seed 4301. These runs lack the changes after 5caa80de, among them B144's fix.
+
+- **A quantile with `halo: exchange` over a lost tile overran its timeout of 15 s (P38). This is not fixed.** At a load of about 220 it showed 3% from 37 s on, and ended after 77 s, with exit 3 and the trixels named.
+  That is 40 s after its last visible progress, where the judge allows 25. The cause was not found: the judge cannot see progress of less than 1%, so there may have been some. It was not run again.
+- **18 scenarios ran on 8102b08e, but not on 5caa80de:** `drain-wiped-voter`, `stutter`, `during-drain`, `drains-with-a-spare-down`, `frozen-leader`, `flapping`, `result-at-lost-site`, `long-ingest-cut-off`, `rolled-back-voters`,
+  `seats-change-unseen`, `crash-while-seating`, `strike-when-whole`, `quantile-at-wiped-site`, `during-repair`, `swapped-disks`, `join-during-drain`, `new-voter-crashes` and `restored-first-node`.
+- **Five ran on neither,** and last on 23505142: `rolling-restart`, `repair-frozen-sources`, `restored-without-witnesses`, `vanished-and-rotten-pieces` and `read-errors-on-last-copies`.
+- **`--doctor` can miss its lie for P13.** An independent tester saw that in a history where no acknowledged write held the version before the last; the judge reported P3 instead. It did not show in the two histories here.
