@@ -6,7 +6,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeTransform;
 
 /// Gives the Java 5 classes of one jar the stack maps and version of Java 6. The JVM leaves older ones out of its AOT
-/// cache, and with them every class of ours that implements their interfaces (journal/short-commands.md).
+/// cache, and with them every class of ours that implements their interfaces (journal/measurements/short-commands.md).
 void main(String[] arguments) throws IOException {
     try (FileSystem jar = FileSystems.newFileSystem(Path.of(arguments[0]));
             Stream<Path> files = Files.walk(jar.getPath("/"))) {

@@ -74,7 +74,7 @@ compile() {
     remove_old_builds
 }
 
-# Does once what every JVM would do as it starts (journal/short-commands.md).
+# Does once what every JVM would do as it starts (journal/measurements/short-commands.md).
 prepare_libraries() {
     local jar
     # Leaves out Bouncy Castle's signatures. Only a JCE provider needs them, and we use none.

@@ -1,4 +1,4 @@
-"""Checks a history against journal/promises.md. It reads nothing but the history.
+"""Checks a history against journal/measurements/promises.md. It reads nothing but the history.
 
 A command's `expect` says what the recorder knew in advance:
   "refused Pn"   it is invalid, by promise n           "no replica"  every holder of one of its tiles is out

@@ -6,7 +6,7 @@ from functools import cache
 from harness.cluster import REPOSITORY
 
 FOLDERS = ["core", "server", "clients", "tools", "testing"]
-JOURNAL = sorted(REPOSITORY.glob("journal/*.md"))
+JOURNAL = sorted(REPOSITORY.glob("journal/**/*.md"))
 GUIDES = sorted([*REPOSITORY.glob("*.md"), *REPOSITORY.glob("docs/*.md"), *REPOSITORY.glob("testing/**/README.md")])
 
 
@@ -50,6 +50,9 @@ def test_every_class_that_a_guide_names_exists():
     assert [f"{page.name}: {name}" for page, name in named if name not in words] == []
 
 
-def test_the_journal_lists_every_page():
-    index = prose_of(REPOSITORY / "journal" / "README.md")
-    assert [page.name for page in JOURNAL if page.name != "README.md" and f"]({page.name})" not in index] == []
+def test_every_page_of_the_journal_can_be_indexed():
+    """scripts/journal_index.py lists the pages of three folders, by their first lines."""
+    pages = [page for page in JOURNAL if page.name != "README.md"]
+    assert pages
+    assert [page.name for page in pages if page.parent.name not in ("decisions", "measurements", "bugs")] == []
+    assert [page.name for page in pages if not page.read_text().startswith("# ")] == []

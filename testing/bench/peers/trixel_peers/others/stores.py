@@ -1,4 +1,4 @@
-"""The data as Zarr, in the chunks and codecs that were fastest (journal/peers.md)."""
+"""The data as Zarr, in the chunks and codecs that were fastest (journal/measurements/peers.md)."""
 
 import numcodecs
 import numpy as np

@@ -40,7 +40,7 @@ import org.trixel.protocol.security.TokenHashes;
  *     decides
  * @param allowSmall whether the node may start in a federation that cannot survive the loss of a site and two more
  *     nodes. That saves machines; there is no gain to measure. Off so that nobody gets less than is promised unawares.
- *     Set it for trials, or for data that can be ingested again (journal/copy-rule.md).
+ *     Set it for trials, or for data that can be ingested again (journal/decisions/copy-rule.md).
  */
 public record NodeConfig(
         String name,

@@ -23,7 +23,7 @@ import org.trixel.synthetic.SyntheticProduct;
  * The part of the {@link TrainingRun} that takes the nodes through the rest of their work, on synthetic data: ingests,
  * the common kinds of join, compaction, a halo widening, a tile split and a
  * drain. Without it, every node would load and link that code itself, and first run it with profiling counters (see
- * {@code journal/node-warm-up.md}).
+ * {@code journal/measurements/node-warm-up.md}).
  */
 final class NodeTrainingRun {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);

@@ -19,10 +19,10 @@ import java.util.function.Supplier;
  * they never do. {@link #use} tells how far that has come in this process.
  *
  * <p>The property {@code trixel.vectors} may say {@code never} or {@code always} instead. Tests say {@code either},
- * which alternates between the two kinds all the time. All three are off by default (journal/vector-module.md):
+ * which alternates between the two kinds all the time. All three are off by default (journal/decisions/vector-module.md):
  *
  * <ul>
- *   <li>{@code never} makes a run repeatable, as the simulation needs (journal/simulation-determinism.md), and avoids a
+ *   <li>{@code never} makes a run repeatable, as the simulation needs (journal/bugs/simulation-determinism.md), and avoids a
  *       suspect loop. It gives up the vector loops' speed.
  *   <li>{@code always} and {@code either} let a short test reach the vector loops. They gain no speed, since cold loops
  *       are that much slower, so they are for tests alone.

@@ -8,7 +8,7 @@ import jdk.incubator.vector.IntVector;
  *
  * <p>This is the project's only call into a JDK internal, {@code jdk.internal.module.Modules}. The supported way,
  * {@code --add-modules}, keeps linked classes out of the AOT cache, and so slows every start of a node; {@code
- * journal/vector-module.md} has the measurements. If a later JDK drops the internal, the scalar fallbacks serve, and
+ * journal/decisions/vector-module.md} has the measurements. If a later JDK drops the internal, the scalar fallbacks serve, and
  * the log and {@code status} say so.
  */
 public final class VectorModule {

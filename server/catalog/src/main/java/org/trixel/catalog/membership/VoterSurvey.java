@@ -20,7 +20,7 @@ import org.trixel.catalog.v1.VoterState;
  * disks that answer meet every quorum. It also has if every seat answers, since fewer than a quorum are ever lost or
  * rolled back. Otherwise the silent seats may have what nobody else has, and must be waited for. One of them may
  * also still lead, so they are waited for until a leader answers, too. The argument is in
- * journal/b01-restored-disk-votes.md. It only computes.
+ * journal/bugs/b01-restored-disk-votes.md. It only computes.
  *
  * @param answers by node, the asker's own included; all from the same bootstrap
  */

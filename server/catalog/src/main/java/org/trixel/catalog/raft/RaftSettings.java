@@ -147,7 +147,7 @@ public record RaftSettings(
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
         // By default each append is chained to the one before, so one failure fails all later ones.
         // SerialRpcInterceptor keeps them in order instead. The chain would let appends overlap; that gain was not
-        // measured. Turn it on only with a Ratis that then passes RacingAppendsTest (journal/catalog.md).
+        // measured. Turn it on only with a Ratis that then passes RacingAppendsTest (journal/decisions/catalog.md).
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.setSegmentCacheNumMax(properties, 2);
         Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf(32 << 20));
@@ -160,7 +160,7 @@ public record RaftSettings(
         Log.setPurgeGap(properties, 1);
         // The leader only tells a voter that it is too far behind. The state then comes from a peer at its own site.
         // On, Ratis would send it, perhaps between sites; no gain was measured. That would need the state to be in
-        // Ratis's own snapshots, which are only marks (journal/catalog.md).
+        // Ratis's own snapshots, which are only marks (journal/decisions/catalog.md).
         Log.Appender.setInstallSnapshotEnabled(properties, false);
     }
 

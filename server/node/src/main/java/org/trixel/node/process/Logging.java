@@ -18,7 +18,7 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
 public final class Logging {
     /**
      * Bounds a node's log to 64 MiB; its cost was not measured. Unset by default, since a supervisor collects standard
-     * error. Set it where nothing rotates that (journal/stored-state.md has the problem).
+     * error. Set it where nothing rotates that (journal/decisions/stored-state.md has the problem).
      */
     public static final String FILE_VARIABLE = "TRIXEL_LOG_FILE";
 

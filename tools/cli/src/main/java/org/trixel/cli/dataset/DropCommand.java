@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 final class DropCommand extends NamedDatasetCommand {
     /**
      * Lets the drop happen, which frees the dataset's name and space; there is no gain to measure. Off because nothing
-     * undoes it. Give it once no version is needed any more (journal/collection.md).
+     * undoes it. Give it once no version is needed any more (journal/decisions/collection.md).
      */
     @Option(names = "--yes", description = "Needed, since this cannot be undone.")
     boolean isSure;

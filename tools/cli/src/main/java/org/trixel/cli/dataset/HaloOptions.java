@@ -29,7 +29,7 @@ final class HaloOptions {
     /**
      * Lets joins reach far with no exchange between nodes; the time saved was not measured. Off because a mistyped
      * 5,000 km stores each cell 30 times, for good. Give it once the refusal's estimate is what was meant, and the
-     * disks have room (journal/halo-limits.md).
+     * disks have room (journal/decisions/halo-limits.md).
      */
     @Option(names = "--force", description = "Accept a halo that stores each cell more than eight times over.")
     boolean force;

@@ -27,7 +27,7 @@ final class ReaderOptions {
     /**
      * Admits a mask whose title or source has a date; there is no gain to measure. Off because dated files would then
      * match in every year, and replace each other. Give it only for cells that do hold at every time
-     * (journal/b21-dated-file-timeless.md).
+     * (journal/bugs/b21-dated-file-timeless.md).
      */
     @Option(names = "--timeless", description = "The cells hold at every time, whatever date the file gives.")
     boolean timeless;
@@ -35,7 +35,7 @@ final class ReaderOptions {
     /**
      * Admits granules with one time each, whose positions differ from file to file; there is no gain to measure. Off
      * because projected composites look the same, and need steps and replacement by time. Give it for a swath that does
-     * not call itself one (journal/times-of-observation.md).
+     * not call itself one (journal/decisions/times-of-observation.md).
      */
     @Option(names = "--swath", description = "Each file is a granule of a swath, even if it gives only one time.")
     boolean swath;
@@ -62,7 +62,7 @@ final class ReaderOptions {
     /**
      * Admits files that differ in something that only looks like a level; there is no gain to measure. Off because 1000
      * hPa and 100 hPa would then join one series. Give it after a refusal that names something harmless
-     * (journal/b23-levels-mixed.md).
+     * (journal/bugs/b23-levels-mixed.md).
      */
     @Option(
             names = "--ignore-levels",

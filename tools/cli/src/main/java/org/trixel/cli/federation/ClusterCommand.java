@@ -80,7 +80,7 @@ public final class ClusterCommand {
         /**
          * Saves the rewriting, 139 s for a year of hourly ingests, and keeps batches as they were cut. Off since such a
          * year then scans 7.2 times as slowly as one that was loaded in bulk. Give it for tests and measurements that
-         * count pieces (journal/compaction.md).
+         * count pieces (journal/decisions/compaction.md).
          */
         @Option(names = "--no-compaction", description = "Leaves small ingests as they are.")
         boolean noCompaction;

@@ -27,7 +27,7 @@ public final class ClusterOptions {
     /**
      * This and {@code --wan-mbit} turn the link emulator on, which shows what distance costs; it gains no speed. Off
      * since it slows every call between sites, and is one more process. Give them to time or test a federation as if
-     * its sites were apart (journal/local-cluster.md).
+     * its sites were apart (journal/decisions/local-cluster.md).
      */
     @Option(
             names = "--round-trip-ms",
@@ -41,7 +41,7 @@ public final class ClusterOptions {
 
     /**
      * Shows how bulk traffic delays heartbeats behind a plain router; it gains no speed. Off because it is the harsher
-     * of two models. Give it to test the pacing of links (journal/link-priority.md).
+     * of two models. Give it to test the pacing of links (journal/decisions/link-priority.md).
      */
     @Option(
             names = "--wan-queue-ms",

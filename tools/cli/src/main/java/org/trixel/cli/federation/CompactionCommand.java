@@ -28,7 +28,7 @@ public final class CompactionCommand extends ClientCommand {
     /**
      * Saves the rewriting, 139 s for a year of hourly ingests. Not the default, since such a year then scans 7.2 times
      * as slowly as one that was loaded in bulk, and takes twice the space. Give it for a measurement, or while a bulk
-     * load needs the disks (journal/compaction.md).
+     * load needs the disks (journal/decisions/compaction.md).
      */
     @Option(names = "--off", description = "Stops that, and the rewriting of partly replaced ones.")
     boolean off;

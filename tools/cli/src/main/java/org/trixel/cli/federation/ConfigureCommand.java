@@ -59,7 +59,7 @@ public final class ConfigureCommand extends AnsweringCommand {
     /**
      * Lets a federation have fewer than 15 machines, and sets {@code allow_small} for its nodes; there is no gain to
      * measure. Off because such a one does not survive a site and two nodes. Give it for trials, or for data that can
-     * be ingested again (journal/copy-rule.md).
+     * be ingested again (journal/decisions/copy-rule.md).
      */
     @Option(names = "--allow-small", description = "Accepts fewer than three sites of five nodes.")
     boolean allowSmall;

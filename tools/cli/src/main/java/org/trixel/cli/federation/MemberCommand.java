@@ -108,7 +108,7 @@ public final class MemberCommand {
 
         /**
          * Frees the terminal, and makes the drain no quicker. Off because exit status 0 then does not mean that the
-         * node holds nothing. Give it in a script that watches {@code status} itself (journal/rebalancing.md).
+         * node holds nothing. Give it in a script that watches {@code status} itself (journal/decisions/rebalancing.md).
          */
         @Option(names = "--no-wait", description = "Returns once the drain has begun.")
         boolean returnsAtOnce;

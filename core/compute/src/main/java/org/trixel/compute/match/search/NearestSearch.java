@@ -15,7 +15,7 @@ import org.trixel.mesh.Distance;
  * distances and the rule for ties settle the rest.
  */
 public final class NearestSearch extends TreeSearch {
-    /** In buckets. Chosen by measurement, as the next is; see journal/nearest.md. */
+    /** In buckets. Chosen by measurement, as the next is; see journal/decisions/nearest.md. */
     private static final double FIRST_HALF_SIDE = 0.75;
 
     /** A square with more cells and rows than this costs more than the tree. */

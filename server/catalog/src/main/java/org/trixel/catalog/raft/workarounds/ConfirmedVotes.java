@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * A second round in each election, since a voter may be restored from a backup while a candidate holds its vote. Once a
  * majority has voted, the candidate asks just those voters whether they still remember, and counts only these answers.
  * So there was a moment at which the whole majority had the term on its disks, and the survey of any voter that forgets
- * later finds it. The argument is in journal/b01a-frozen-leader.md. This is the candidate's side, a proxy for Ratis's
+ * later finds it. The argument is in journal/bugs/b01a-frozen-leader.md. This is the candidate's side, a proxy for Ratis's
  * transport. Thread-safe.
  */
 public final class ConfirmedVotes implements InvocationHandler {

@@ -3,7 +3,7 @@
  * installs in front of Ratis's server. Read {@link SerialRpcInterceptor} first. They rest on behaviour that Ratis does
  * not promise, so at every upgrade go through the lists below. If a test passes without its workaround, and Ratis's
  * source shows the fault mended, remove the workaround and keep the test. The stories are in
- * {@code journal/catalog.md}, {@code ratis-log.md}, {@code deaf-voters.md} and {@code starved-catalog.md}.
+ * {@code journal/decisions/catalog.md}, {@code ratis-log.md}, {@code deaf-voters.md} and {@code starved-catalog.md}.
  *
  * <h2>Safety</h2>
  *

@@ -20,7 +20,7 @@ final class SplitPolicy {
 
     // Costs are in shares of the tile's bytes, as growth is.
     private static final double COST_PER_CHILD = 0.002;
-    /** Slivers of patches take more bytes and more time a cell: see journal/hot-tiles.md. */
+    /** Slivers of patches take more bytes and more time a cell: see journal/decisions/hot-tiles.md. */
     private static final double COST_PER_SLICE = 0.2;
     /** A child that is still too large will be copied again, and is a job's slowest part until then. */
     private static final double COST_PER_DOUBLING = 0.3;

@@ -6,7 +6,7 @@ import org.trixel.job.expression.Aggregate;
 
 /**
  * The bytes that a job's mergers and scans are expected to send each other. The sizes were measured on noise: see
- * {@code journal/b39-single-cells-crossed.md}.
+ * {@code journal/bugs/b39-single-cells-crossed.md}.
  *
  * @param partialBytes of the partials of all tiles, in all passes
  * @param queryBytes of the later passes' requests for quantiles, to a node that scans for every chunk

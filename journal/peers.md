@@ -1,92 +1,0 @@
-# Making the peers fast
-
-## The problem
-
-The speed targets are ratios to other software, so a slow peer would meet them for us. Earlier trials had hand-tuned
-Dask at 129 million cells/s a core. We tried to beat that before comparing anything with it.
-
-The trials below are in millions of cells for each second of processor time, on one day of the data, the best of two to
-five runs. The machine was shared and overloaded (load 60 to 160 on 32 cores): the same case moved by up to 40%.
-[docs/performance.md](../docs/performance.md) has the figures from a quiet one.
-
-## Dask and numba
-
-**The kernel.** A plain loop with precomputed index maps does 544. Summing each column on its own, and expanding a
-mask row once for the rows that share it, makes the inner loop vector code: 1,304 from memory, and 2,006 in cache.
-
-**The codec**, decoding alone, in chunks of 24 x 10 x 3600:
-
-| | rain | dense | cloud |
-|---|---|---|---|
-| Blosc lz4 | 2,118 (8.5x) | 2,969 (1.00x) | 1,545 (3.2x) |
-| Blosc lz4hc | **2,547** (8.9x) | 822 (1.02x) | **3,038** (5.5x) |
-| shuffle, lz4 | 986 (7.8x) | 723 (1.78x) | 1,575 (3.2x) |
-| shuffle, lz4hc | 1,138 (9.0x) | **901** (1.88x) | 2,732 (4.6x) |
-| bit shuffle, lz4 | 388 (4.5x) | 503 (1.80x) | 1,523 (4.7x) |
-| zstd 1 | 729 (9.9x) | 300 (1.30x) | 888 (5.9x) |
-| shuffle, zstd 1 | 281 (9.1x) | 286 (1.85x) | 604 (5.8x) |
-
-The bold ones are used. A codec that does not shrink the data is covered by the uncompressed peer.
-
-**The reading**, for the whole main job: 261 through the Zarr library (230 in chunks of 30 rows instead of 90), 440
-when the task decodes the chunk files itself into one buffer, and 1,003 from uncompressed mapped files. Chunks of 4 or
-12 hours, which fit the core's cache, were no faster than those of 24 (505 and 518, against 537 to 645). All three
-ways stay in the table, since which of them is "the best peer" depends on whether the archive may be stored raw.
-
-## The direct reader's idle cores
-
-On the quiet machine the direct reader (as of `5c5f993`) kept three to five of eight cores busy, while the mapped peer,
-with the same Dask graph and kernel, had no such trouble. The trials here ran at a load of about 300.
-
-**Decoding does not hold Python's global lock.** With forced switches turned off, a second thread ran 2,750 times during
-300 decodes, and never during a control that holds the lock. But the reader went back to Python for every chunk, to
-open a file, read it into new memory, decode and reduce, and each of those gives up the lock and must get it again.
-
-So a task is now one compiled call, as the mapped peer's is. The store is sharded Zarr 3, mapped beforehand, and numba
-calls Blosc through ctypes, into one buffer. With no cost for each chunk, chunks can be one hour of 10 rows (144 kB).
-Four runs of each whole job, old and new side by side:
-
-| | main: before | after | dense: before | after | mapped, either job |
-|---|---|---|---|---|---|
-| processor seconds | 1.03 to 1.11 | **0.64 to 0.67** | 1.97 to 2.06 | **1.04 to 1.08** | 0.55 to 0.73 |
-| of those, in the system | 0.09 to 0.13 | 0.00 to 0.02 | 0.32 to 0.34 | 0.01 to 0.03 | 0.00 to 0.03 |
-| times that a thread slept | 622 to 999 | 329 to 470 | 995 to 1,558 | 261 to 349 | 290 to 422 |
-| threads running or ready | 6.6 to 6.9 | 6.7 to 7.3 | 6.8 to 7.2 | 7.3 to 7.5 | 6.4 to 7.6 |
-
-**We did not reproduce the idle cores,** as the last row shows: on an overloaded machine, waiting for a core hides any
-other wait. The extra sleeps and system time are the likely cause, and are gone, but only a quiet run can confirm it.
-Worker processes were not tried, since no lock is left inside a task for them to avoid.
-
-Nothing else helped. On a sample of chunks, the best of nine runs or more, in millions of cells a processor second:
-
-| decoding, and with the kernel | rain | dense (shuffled) |
-|---|---|---|
-| **lz4hc, 1 hour** | 2,771 and 1,171 | 991 and 670 |
-| lz4hc, 4 hours | 2,841 and 1,263 | 977 and 682 |
-| lz4hc, 24 hours | 2,339 and 1,243 | 840 and 652 |
-| lz4, 1 hour | 2,070 and 1,009 | 706 and 530 |
-| blosclz, 1 hour | 1,560 and 872 | 567 and 434 |
-
-The chunk's length is within the noise here; we kept the one that fits a small cache too. Another build of Blosc,
-NetCDF's, decoded as fast (2,940 and 1,149, against 2,962 and 1,107). A kernel that adds the two or three rows under
-one mask row in a single pass was slower: 1,893 against 2,195.
-
-## xarray
-
-`coarsen` over all three axes does 25, 29, 43 and 42 in chunks of 10, 30, 90 and 180 rows. Reducing time first is
-faster: 52 by `coarsen`, 57 by flox an axis at a time, and 64 by `resample`, which is kept as the flox row. On the quiet
-machine it used less processor time than `coarsen`, but took longer. One flox call over all three axes failed with an
-error from Dask about dimensions.
-
-## DuckDB and Spark
-
-Both get their keys precomputed. DuckDB does 37 with a semi-join and 42 with an inner one, 45 with a join for each hour,
-and 50 when `perfect_ht_threshold` also lets it group in an array. With no join at all it does 132. Spark got a
-broadcast join, lz4 and as many partitions as cores; we compared no alternatives for it.
-
-## Wrong guesses
-
-- **That 129 was near Dask's limit.** It is near the limit of reading through the Zarr library.
-- **That processor time was guide enough.** On the quiet machine the direct reader kept only three of eight cores busy
-  on the main job, which the overloaded one had hidden. See above.
-- **That decoding held Python's global lock.** It does not.

@@ -1,23 +1,0 @@
-# S10: an innocent job was refused for good
-
-**How it showed.** A confirmed job was being fetched at two nodes as a poison job exhausted their heaps. From then on every node refused it, though a confirmed job can be fetched for a day.
-
-**Found by** the independent search for bugs at `1cf62f64`.
-
-**Cause.** [A crash names every job that the node had in hand](poison-jobs.md), and `CrashGuard` refused any job that two crashes named.
-
-**Fix.** The reports cannot tell the two jobs apart, and neither can the memory that they were charged, since a poison job is one whose charges are wrong. But what takes node after node is the retries at every level, and those can be told from a user who asks again.
-
-- The second report still stops the job everywhere. A fetch says how long ago its user asked, and one that is older than the report is refused.
-- A new `result` gets a *trial*, 10 s after the report, by when the nodes' own retries have ended. One further crash stops it.
-- A job is refused for the day only if a crash names it alone, or if two crashes came during its trials. A trial is marked in the table of active jobs, so all nodes count alike.
-
-**Tests.** `CrashGuardTest`, and `faults/test_poison_jobs.py`, where the innocent job's answer is right, and the poison job's one trial is its last.
-
-**Cost.** A poison job that never ran alone can stop two more nodes, one for each time that its user asks again. Submitting it anew could always do that. `FetchRequest` has a new field. Speed was not measured.
-
-**What is left.** An innocent job is still refused if, during its trials, another poison job takes two more of its nodes; or if it was the only job in a crash that something else caused, and is named in a second. Submit it again, with `--snapshot`.
-No rule on the reports can mend the first case: they are the same as for a poison job that had one companion in its first two crashes and another in the next two. A trial would have to run alone on its nodes, which was not tried.
-
-**A later attempt, dropped.** Crashes during trials were not held against a job if they all named one other job as well. That passed the expected failure and the other tests.
-But a poison job beside one long innocent job gives just those reports, and two poison jobs would excuse each other without end. So it frees some innocent jobs at the price of more nodes, and `submit --snapshot` is a safer remedy.
