@@ -1,0 +1,131 @@
+package org.trixel.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.v1.AlterRequest;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.CreateRequest;
+import org.trixel.protocol.v1.DatasetList;
+import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.DropRequest;
+
+/** Creates, alters, describes and drops datasets. {@link TrixelClient} documents the calls. */
+final class DatasetClient {
+    private final FailoverNodes nodes;
+    private final Duration timeout;
+
+    DatasetClient(FailoverNodes nodes, Duration timeout) {
+        this.nodes = nodes;
+        this.timeout = timeout;
+    }
+
+    void createDataset(Dataset dataset, boolean force) {
+        CreateRequest.Builder request = CreateRequest.newBuilder()
+                .setId(UUID.randomUUID().toString())
+                .setDataset(DatasetWire.encode(dataset))
+                .setForce(force);
+        nodes.call(
+                ClientsGrpc.getCreateDatasetMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
+    }
+
+    void widenHalo(
+            String dataset, OptionalLong millimetres, OptionalLong millis, boolean force, ProgressListener progress) {
+        AlterRequest.Builder request =
+                AlterRequest.newBuilder().setDataset(dataset).setForce(force);
+        millimetres.ifPresent(request::setHaloMillimetres);
+        millis.ifPresent(request::setHaloMillis);
+        alter(request, progress);
+    }
+
+    void cancelWidening(String dataset) {
+        alter(AlterRequest.newBuilder().setDataset(dataset).setCancel(true), ProgressListener.NONE);
+    }
+
+    private void alter(AlterRequest.Builder request, ProgressListener progress) {
+        Dataset seen = dataset(request.getDataset()).dataset();
+        request.getSeenBuilder()
+                .setIngestHalo(ModelWire.encode(seen.ingestHalo()))
+                .setCancelledWidenings(seen.cancelledWidenings());
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        FurthestProgress furthest = new FurthestProgress(idleTimeout, progress);
+        AtomicReference<@Nullable TrixelException> lackOfRoom = new AtomicReference<>();
+        try {
+            nodes.withFailover(idleTimeout, node -> {
+                try (CutOffWatch cutOff = new CutOffWatch(nodes, node, idleTimeout)) {
+                    cutOff.follow(
+                            ClientsGrpc.getAlterDatasetMethod(),
+                            request.setTimeoutMillis(nodes.millisForTry(idleTimeout))
+                                    .build(),
+                            furthest);
+                } catch (TrixelException e) {
+                    if (e.code() == ErrorCode.DISK_FULL) {
+                        lackOfRoom.set(e);
+                    }
+                    throw e;
+                }
+            });
+        } catch (TrixelException e) {
+            // A node cancels a widening that does not fit, and the next try learns only that it was cancelled.
+            throw e.code() == ErrorCode.WIDENING_CANCELLED ? Objects.requireNonNullElse(lackOfRoom.get(), e) : e;
+        }
+    }
+
+    long dropDataset(String dataset) {
+        DropRequest.Builder request =
+                DropRequest.newBuilder().setId(UUID.randomUUID().toString()).setDataset(dataset);
+        return nodes.write(
+                        ClientsGrpc.getDropDatasetMethod(),
+                        (millis, seen) -> request.setTimeoutMillis(millis)
+                                .setSeenVersion(seen)
+                                .build(),
+                        timeout)
+                .getVersion();
+    }
+
+    List<DatasetInfo> datasets() {
+        List<DatasetInfo> all = new ArrayList<>();
+        DescribeRequest.Builder request = DescribeRequest.newBuilder();
+        while (true) {
+            DatasetList page = describe(request);
+            page.getDatasetsList().stream().map(DatasetInfo::of).forEach(all::add);
+            if (!page.getHasMore()) {
+                return all;
+            }
+            request.setAfter(all.getLast().dataset().name());
+        }
+    }
+
+    DatasetInfo dataset(String name) {
+        return DatasetInfo.of(describeOne(name, /* mayBeStale= */ false).getDatasets(0));
+    }
+
+    DatasetList describeOne(String dataset, boolean mayBeStale) {
+        if (dataset.isEmpty()) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "The dataset's name is empty.");
+        }
+        return describe(DescribeRequest.newBuilder().setDataset(dataset).setMayBeStale(mayBeStale));
+    }
+
+    private DatasetList describe(DescribeRequest.Builder request) {
+        DatasetList list = nodes.call(
+                ClientsGrpc.getDescribeDatasetsMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
+        nodes.noteVersion(list.getVersion());
+        return list;
+    }
+}

@@ -1,0 +1,98 @@
+package org.trixel.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.trixel.model.time.RetentionPolicy;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.CompactionRequest;
+import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.CompactionState;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.FederationStatus;
+import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.RecoverReply;
+import org.trixel.protocol.v1.RecoverRequest;
+import org.trixel.protocol.v1.RetainRequest;
+import org.trixel.protocol.v1.RetentionStatus;
+
+/** Asks how the federation is, and changes the settings that hold for all of it. {@link TrixelClient} documents the calls. */
+final class FederationClient {
+    private final FailoverNodes nodes;
+    private final Duration timeout;
+
+    FederationClient(FailoverNodes nodes, Duration timeout) {
+        this.nodes = nodes;
+        this.timeout = timeout;
+    }
+
+    boolean answers() {
+        return allPongs(_ -> true);
+    }
+
+    boolean isReady() {
+        return allPongs(Pong::getReady);
+    }
+
+    private boolean allPongs(Predicate<Pong> test) {
+        return nodes.pingAll().stream()
+                .allMatch(ping -> InterruptibleWaits.join(ping.handle((pong, _) -> pong != null && test.test(pong))));
+    }
+
+    FederationStatus status() {
+        return nodes.call(ClientsGrpc.getStatusMethod(), _ -> Empty.getDefaultInstance(), timeout);
+    }
+
+    RecoverReply recover(List<String> lost) {
+        RecoverRequest request = RecoverRequest.newBuilder()
+                .setId(UUID.randomUUID().toString())
+                .addAllLost(lost)
+                .setTimeoutMillis(timeout.toMillis())
+                .build();
+        return nodes.call(ClientsGrpc.getRecoverMethod(), _ -> request, timeout);
+    }
+
+    CompactionState compaction(CompactionSettings change) {
+        CompactionSettings none = CompactionSettings.getDefaultInstance();
+        return FailoverNodes.untilNoConflict(timeout, () -> {
+            CompactionState seen = askCompaction(none);
+            return change.equals(none)
+                    ? seen
+                    : askCompaction(change.toBuilder()
+                            .setLogIndex(seen.getSettings().getLogIndex())
+                            .build());
+        });
+    }
+
+    private CompactionState askCompaction(CompactionSettings change) {
+        CompactionRequest.Builder request = CompactionRequest.newBuilder().setChange(change);
+        return nodes.call(
+                ClientsGrpc.getCompactionMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
+    }
+
+    RetentionStatus retention() {
+        return retain(RetainRequest.newBuilder());
+    }
+
+    RetentionStatus retain(UnaryOperator<RetentionPolicy> change) {
+        RetentionStatus seen = retention();
+        RetentionPolicy wanted = change.apply(new RetentionPolicy(
+                Duration.ofMillis(seen.getVersionsMillis()), Duration.ofMillis(seen.getJobsMillis())));
+        return retain(RetainRequest.newBuilder()
+                .setWanted(seen.toBuilder()
+                        .setVersionsMillis(wanted.versions().toMillis())
+                        .setJobsMillis(wanted.jobs().toMillis())));
+    }
+
+    private RetentionStatus retain(RetainRequest.Builder request) {
+        return nodes.call(
+                ClientsGrpc.getRetainMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
+    }
+}

@@ -1,0 +1,89 @@
+package org.trixel.node.query.coordinator;
+
+import static org.trixel.node.rpc.AccessRole.CLIENT;
+import static org.trixel.node.rpc.AccessRole.PEER;
+
+import java.time.Duration;
+import org.trixel.catalog.Catalog;
+import org.trixel.node.crash.CrashGuard;
+import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.query.plan.PlanMemory;
+import org.trixel.node.rpc.JobTrafficLedger;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.node.scheduler.JobQueue;
+import org.trixel.node.scheduler.memory.JobMemory;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.SubmitRequest;
+
+/** Builds the node's role as the coordinator of jobs, which clients talk to, and registers its RPCs. */
+public final class CoordinatorRole implements AutoCloseable {
+    private final JobTrafficLedger ledger;
+    private final JobLeaseRenewer leases;
+    private final JobAdmission admission;
+    private final JobCoordinator coordinator;
+
+    public CoordinatorRole(
+            PeerNetwork network,
+            Catalog catalog,
+            CpuScheduler cpu,
+            JobMemory memory,
+            JobPlanner plans,
+            PlanMemory planMemory,
+            JobLimits limits) {
+        ledger = network.jobTraffic();
+        ledger.enforce(limits.among(() -> catalog.view().federation().members()));
+        leases = new JobLeaseRenewer(catalog.retention());
+        admission = new JobAdmission(network, catalog, plans, planMemory, limits);
+        SiteOffload siteOffload = new SiteOffload(
+                network,
+                () -> catalog.view().federation().members(),
+                cpu::largeJobsWaiting,
+                limits,
+                task -> Thread.startVirtualThread(task));
+        coordinator = new JobCoordinator(
+                network,
+                catalog.view(),
+                admission,
+                limits,
+                leases,
+                new JobQueue(cpu.cores()),
+                siteOffload,
+                memory.relays());
+    }
+
+    public void route(RpcRoutes routes, CrashGuard guard) {
+        // A job that is only explained has no id. Neither it nor one that is being submitted gets a trial.
+        routes.stream(
+                ClientsGrpc.getExplainMethod(),
+                CLIENT,
+                guard.guard(
+                        SubmitRequest::getText,
+                        _ -> CrashGuard.MAX_CRASH_AGE,
+                        (_, request, replies) -> replies.accept(admission.explain(request))));
+        routes.stream(
+                ClientsGrpc.getSubmitMethod(),
+                CLIENT,
+                guard.guard(
+                        SubmitRequest::getId,
+                        _ -> CrashGuard.MAX_CRASH_AGE,
+                        (_, request, replies) -> replies.accept(coordinator.submit(request))));
+        routes.stream(
+                ClientsGrpc.getFetchMethod(),
+                CLIENT,
+                guard.guard(
+                        request -> request.hasSubmission()
+                                ? request.getSubmission().getId()
+                                : request.getJob(),
+                        request -> Duration.ofMillis(request.getAgeMillis()),
+                        (_, request, replies) -> coordinator.fetch(request, replies)));
+        routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);
+    }
+
+    @Override
+    public void close() {
+        leases.close();
+    }
+}

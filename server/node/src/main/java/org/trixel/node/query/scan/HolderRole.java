@@ -1,0 +1,56 @@
+package org.trixel.node.query.scan;
+
+import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.rpc.RpcRoutes.forPeers;
+
+import org.trixel.catalog.Catalog;
+import org.trixel.node.crash.CrashGuard;
+import org.trixel.node.data.DataServices;
+import org.trixel.node.maintenance.split.ScanLoadTracker;
+import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.node.scheduler.memory.JobMemory;
+import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/** Builds the node's role as a holder, which scans its tiles for jobs, and registers its RPCs. */
+public final class HolderRole {
+    private final ScanService scans;
+    private final TrixelSummaryService summaries;
+
+    public HolderRole(
+            PeerNetwork network,
+            Catalog catalog,
+            CpuScheduler cpu,
+            JobMemory memory,
+            JobPlanner plans,
+            ParentBudget heap,
+            DataServices data,
+            ScanLoadTracker scanLoad) {
+        summaries = new TrixelSummaryService(network, catalog.view(), plans, data.pieces(), cpu, memory);
+        scans = new ScanService(
+                network,
+                catalog.view(),
+                plans,
+                data.pieces(),
+                data.haloExchange(),
+                summaries,
+                cpu,
+                scanLoad,
+                memory.scans(),
+                new ScanListMemory(heap));
+    }
+
+    public void route(RpcRoutes routes, CrashGuard guard) {
+        routes.stream(
+                PeersGrpc.getScanMethod(),
+                PEER,
+                guard.guard(request -> request.getJob().getId(), forPeers(scans::scan)));
+        routes.stream(
+                PeersGrpc.getSummariseMethod(),
+                PEER,
+                guard.guard(request -> request.getJob().getId(), forPeers(summaries::summarise)));
+    }
+}
