@@ -10,6 +10,9 @@ package org.trixel.model.dataset;
 public record TimeSampling(String method, String period) {
     public static final TimeSampling UNKNOWN = new TimeSampling("", "");
 
+    /** Each step holds the total since some earlier start, and so includes the steps before it. */
+    public static final TimeSampling RUNNING_TOTAL = new TimeSampling("running total", "");
+
     /**
      * A part that only one of the two states is no contradiction, since files of one series often differ in giving it.
      */

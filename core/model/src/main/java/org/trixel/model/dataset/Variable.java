@@ -79,6 +79,11 @@ public record Variable(
         }
     }
 
+    /** Whether its dataset's reading declares that each step includes the ones before it. */
+    public boolean holdsRunningTotals() {
+        return sampling.equals(TimeSampling.RUNNING_TOTAL);
+    }
+
     /** Its scalar coordinates, without the unexplained ones. */
     public List<ScalarCoordinate> certainScalars() {
         return scalars.stream().filter(scalar -> scalar.doubt().isEmpty()).toList();
