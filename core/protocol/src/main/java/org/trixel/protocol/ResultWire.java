@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
@@ -96,18 +97,25 @@ public final class ResultWire {
 
     private static void encode(ResultAxis axis, LayoutProto.Axis.Builder message) {
         switch (axis) {
-            case ResultAxis.Time time ->
+            case ResultAxis.Time time -> {
                 message.getTimeBuilder().setCalendar(time.calendar().name()).addAllStarts(Longs.asList(time.starts()));
+                time.end().ifPresent(message.getTimeBuilder()::setEnd);
+            }
             case ResultAxis.Cycle cycle ->
                 message.getCycleBuilder()
                         .setName(cycle.name())
                         .setFirst(cycle.first())
                         .setLength(cycle.length());
             case ResultAxis.Latitude latitude ->
-                message.getLatitudeBuilder().addAllValues(Doubles.asList(latitude.degrees()));
+                message.getLatitudeBuilder()
+                        .addAllValues(Doubles.asList(latitude.degrees()))
+                        .setWidth(latitude.width());
             case ResultAxis.Longitude longitude ->
-                message.getLongitudeBuilder().addAllValues(Doubles.asList(longitude.degrees()));
-            case ResultAxis.Regions regions -> message.getRegionsBuilder().addAllNames(regions.names());
+                message.getLongitudeBuilder()
+                        .addAllValues(Doubles.asList(longitude.degrees()))
+                        .setWidth(longitude.width());
+            case ResultAxis.Regions regions ->
+                message.getRegionsBuilder().addAllNames(regions.names()).setSha256(regions.sha256());
             case ResultAxis.Trixels trixels -> message.setTrixelLevel(trixels.level());
         }
     }
@@ -117,17 +125,25 @@ public final class ResultWire {
             case TIME ->
                 new ResultAxis.Time(
                         Calendar.valueOf(axis.getTime().getCalendar()),
-                        Longs.toArray(axis.getTime().getStartsList()));
+                        Longs.toArray(axis.getTime().getStartsList()),
+                        axis.getTime().hasEnd() ? OptionalLong.of(axis.getTime().getEnd()) : OptionalLong.empty());
             case CYCLE ->
                 new ResultAxis.Cycle(
                         axis.getCycle().getName(),
                         axis.getCycle().getFirst(),
                         axis.getCycle().getLength());
             case LATITUDE ->
-                new ResultAxis.Latitude(Doubles.toArray(axis.getLatitude().getValuesList()));
+                new ResultAxis.Latitude(
+                        Doubles.toArray(axis.getLatitude().getValuesList()),
+                        axis.getLatitude().getWidth());
             case LONGITUDE ->
-                new ResultAxis.Longitude(Doubles.toArray(axis.getLongitude().getValuesList()));
-            case REGIONS -> new ResultAxis.Regions(List.copyOf(axis.getRegions().getNamesList()));
+                new ResultAxis.Longitude(
+                        Doubles.toArray(axis.getLongitude().getValuesList()),
+                        axis.getLongitude().getWidth());
+            case REGIONS ->
+                new ResultAxis.Regions(
+                        List.copyOf(axis.getRegions().getNamesList()),
+                        axis.getRegions().getSha256());
             case TRIXEL_LEVEL -> new ResultAxis.Trixels(axis.getTrixelLevel());
             case KIND_NOT_SET -> throw new IllegalArgumentException("The result has an axis of an unknown kind");
         };

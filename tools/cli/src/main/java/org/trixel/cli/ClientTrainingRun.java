@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.trixel.client.TrixelClient;
@@ -79,10 +80,10 @@ final class ClientTrainingRun {
         String job = JOB.replace("DATASET", dataset);
         Files.writeString(folder.resolve("job.yaml"), job);
         List<ResultAxis> axes = List.of(
-                new ResultAxis.Time(Calendar.STANDARD, new long[] {0, Calendar.DAY_MILLIS}),
-                new ResultAxis.Latitude(new double[] {-10, 10}),
+                new ResultAxis.Time(Calendar.STANDARD, new long[] {0, Calendar.DAY_MILLIS}, OptionalLong.empty()),
+                new ResultAxis.Latitude(new double[] {-10, 10}, 20_000_000),
                 new ResultAxis.Longitude(
-                        IntStream.range(0, COLUMNS).asDoubleStream().toArray()));
+                        IntStream.range(0, COLUMNS).asDoubleStream().toArray(), 1_000_000));
         double[] rates = IntStream.range(0, 4 * COLUMNS)
                 .mapToDouble(cell -> cell % 7 / 3f)
                 .toArray();

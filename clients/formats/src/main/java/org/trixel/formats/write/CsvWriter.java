@@ -9,8 +9,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.trixel.model.result.ResultDimension;
 import org.trixel.model.result.ResultLayout;
+import org.trixel.model.result.ResultTable;
 
 /**
  * Writes a result as CSV: a header, then a line for each group with its coordinates and its values. Numbers have the
@@ -22,6 +25,10 @@ final class CsvWriter implements TableWriter {
 
     private static final int TASKS_AT_ONCE = 64;
     private static final int MAX_CACHED_AXIS = 1 << 16;
+
+    /** How a formula may begin, with the full-width signs that East Asian spreadsheets take too. */
+    private static final Pattern FORMULA =
+            Pattern.compile("[\\t\\r\\n]|[\\p{Z}\\p{C}]*+[-=+@\\uFF0D\\uFF1D\\uFF0B\\uFF20]");
 
     private final OutputStream file;
     private final List<ResultLayout.Entry> entries;
@@ -113,7 +120,8 @@ final class CsvWriter implements TableWriter {
         return text.toString().getBytes(StandardCharsets.UTF_8);
     }
 
+    /** Quotes do not stop a spreadsheet from computing a field, but an apostrophe before it does. */
     private static String quoted(String text) {
-        return '"' + text.replace("\"", "\"\"") + '"';
+        return (FORMULA.matcher(text).lookingAt() ? "\"'" : "\"") + text.replace("\"", "\"\"") + '"';
     }
 }

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.trixel.model.result.ResultBlock;
+import org.trixel.model.result.ResultDimension;
 import org.trixel.model.result.ResultLayout;
+import org.trixel.model.result.ResultTable;
 
 /**
  * A reorder buffer for a result whose axes are all known in advance, which is any result not grouped by trixel. A block

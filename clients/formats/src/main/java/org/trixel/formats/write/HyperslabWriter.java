@@ -2,7 +2,9 @@ package org.trixel.formats.write;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.trixel.model.result.ResultDimension;
 
 /**
  * Buffers a row-major stream of values into <i>slabs</i>: n-dimensional boxes of one shape, which are the units in
@@ -48,16 +50,21 @@ final class HyperslabWriter {
 
     /** Gives the coordinate values of a dimension to a target, in slabs. */
     static void writeCoordinate(ResultDimension dimension, Target target) throws IOException {
-        HyperslabWriter slabs = new HyperslabWriter(new int[] {dimension.length()}, 1, target);
-        for (long first = 0; first < dimension.length(); first += MAX_SLAB) {
-            int end = (int) Math.min(first + MAX_SLAB, dimension.length());
-            slabs.append(
-                    new double[][] {
-                        IntStream.range((int) first, end)
-                                .mapToDouble(dimension.values())
-                                .toArray()
-                    },
-                    0);
+        writeArray(new int[] {dimension.length()}, dimension.values(), target);
+    }
+
+    /** Likewise for its bounds, which it must have. */
+    static void writeBounds(ResultDimension dimension, Target target) throws IOException {
+        writeArray(new int[] {dimension.length(), 2}, dimension.bounds().orElseThrow()::at, target);
+    }
+
+    private static void writeArray(int[] shape, IntToDoubleFunction values, Target target) throws IOException {
+        HyperslabWriter slabs = new HyperslabWriter(shape, 1, target);
+        for (long first = 0; first < size(shape); first += MAX_SLAB) {
+            int end = (int) Math.min(first + MAX_SLAB, size(shape));
+            double[] slab =
+                    IntStream.range((int) first, end).mapToDouble(values).toArray();
+            slabs.append(new double[][] {slab}, 0);
         }
     }
 

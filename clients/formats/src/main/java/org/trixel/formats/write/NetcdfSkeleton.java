@@ -1,14 +1,19 @@
 package org.trixel.formats.write;
 
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.trixel.model.result.ResultDimension;
 import org.trixel.model.result.ResultLayout;
+import org.trixel.model.result.ResultTable;
 import ucar.ma2.Array;
 import ucar.ma2.DataType;
 import ucar.ma2.InvalidRangeException;
@@ -34,9 +39,9 @@ final class NetcdfSkeleton {
                 .write(table, hasRecords);
     }
 
-    /** The bytes that one value of a coordinate takes. */
+    /** The bytes that one value of a coordinate takes, with its bounds. */
     static int bytesOf(ResultDimension dimension) {
-        return typeOf(dimension).getSize();
+        return typeOf(dimension).getSize() * (dimension.bounds().isPresent() ? 3 : 1);
     }
 
     private static DataType typeOf(ResultDimension dimension) {
@@ -54,13 +59,15 @@ final class NetcdfSkeleton {
                     hasRecords && dimensions.isEmpty()
                             ? file.addUnlimitedDimension(dimension.name())
                             : file.addDimension(null, dimension.name(), dimension.length()));
-            coordinates.add(
-                    define(dimension.name(), typeOf(dimension), List.of(dimensions.getLast()), dimension.attributes()));
+            coordinates.add(define(
+                    dimension.name(), typeOf(dimension), List.of(dimensions.getLast()), table.attributes(dimension)));
         }
+        Map<ResultDimension, Variable> bounds = defineBounds(table, dimensions);
+        Optional<Variable> crs = table.crsName().map(name -> define(name, DataType.INT, List.of(), ResultTable.CRS));
         Optional<Array> names = table.regionNames().map(NetcdfSkeleton::characters);
         Optional<Variable> namesVariable = names.map(array -> defineNames(table, dimensions.getLast(), array));
         for (ResultLayout.Entry entry : table.entries()) {
-            Map<String, Object> attributes = ResultTable.attributes(entry);
+            Map<String, Object> attributes = table.attributes(entry);
             attributes.put("_FillValue", Double.NaN);
             names.ifPresent(_ -> attributes.put("coordinates", ResultDimension.REGION_NAME));
             define(entry.name(), DataType.DOUBLE, dimensions, attributes);
@@ -73,6 +80,13 @@ final class NetcdfSkeleton {
                         table.dimensions().get(i),
                         (origin, extent, values) -> write(coordinate, origin, extent, values[0]));
             }
+            for (Map.Entry<ResultDimension, Variable> each : bounds.entrySet()) {
+                HyperslabWriter.writeBounds(
+                        each.getKey(), (origin, extent, values) -> write(each.getValue(), origin, extent, values[0]));
+            }
+            if (crs.isPresent()) {
+                write(crs.get(), new int[0], Array.factory(DataType.INT, new int[0]));
+            }
             if (names.isPresent()) {
                 write(namesVariable.orElseThrow(), new int[2], names.get());
             }
@@ -81,12 +95,22 @@ final class NetcdfSkeleton {
         }
     }
 
+    private Map<ResultDimension, Variable> defineBounds(ResultTable table, List<ucar.nc2.Dimension> dimensions) {
+        Supplier<ucar.nc2.Dimension> ends = Suppliers.memoize(() -> file.addDimension(null, table.endsName(), 2));
+        Map<ResultDimension, Variable> bounds = new LinkedHashMap<>();
+        for (int i = 0; i < dimensions.size(); i++) {
+            ResultDimension dimension = table.dimensions().get(i);
+            if (dimension.bounds().isPresent()) {
+                List<ucar.nc2.Dimension> shape = List.of(dimensions.get(i), ends.get());
+                bounds.put(dimension, define(table.boundsName(dimension), typeOf(dimension), shape, Map.of()));
+            }
+        }
+        return bounds;
+    }
+
     private Variable defineNames(ResultTable table, ucar.nc2.Dimension regions, Array characters) {
         // Readers would take an entry of the same name for this dimension's coordinate.
-        String name = "region_name_length";
-        while (table.hasEntry(name)) {
-            name += "_";
-        }
+        String name = table.unusedName("region_name_length");
         ucar.nc2.Dimension length = file.addDimension(null, name, characters.getShape()[1]);
         return define(
                 ResultDimension.REGION_NAME, DataType.CHAR, List.of(regions, length), Map.of("_Encoding", "utf-8"));

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.ResultTable;
 
 /**
  * Writes a result as NetCDF-3 with 64-bit offsets, the one kind of NetCDF that needs no C library. netCDF-Java copies
@@ -18,8 +19,8 @@ import org.trixel.model.error.TrixelException;
  * straight into the room that it leaves.
  *
  * <p>That room is the end of the file, with one entry after another. But a variable may not pass 4 GiB, so a large
- * result is stored as records: for each index along the first dimension, its coordinate and then its part of each
- * entry.
+ * result is stored as records: for each index along the first dimension, its coordinate, its bounds, and then its
+ * part of each entry.
  */
 final class NetcdfWriter implements TableWriter {
     /** Not every reader takes the 4 GiB that the format allows. */

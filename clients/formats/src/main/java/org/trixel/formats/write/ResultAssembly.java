@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import org.trixel.model.result.ResultBlock;
+import org.trixel.model.result.ResultDimension;
 
 /**
  * Puts the blocks of a job's result into the row-major order that a {@link TableWriter} needs. Blocks arrive in any

@@ -12,6 +12,7 @@ import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
+import org.trixel.model.result.ResultTable;
 
 /**
  * The {@link ResultSink} that saves a job's result as NetCDF, Zarr or CSV. The client hands it blocks as they arrive
@@ -41,6 +42,10 @@ public final class ResultFile implements ResultSink, AutoCloseable {
     @Override
     public void begin(ResultLayout layout) {
         checkState(assembly == null, "The result has already begun");
+        if (format == ResultFormat.ZARR) {
+            // A result by trixel is opened only at its end, which is too late to refuse it.
+            ZarrWriter.checkNames(layout);
+        }
         ResultAssembly.Opener opener = dimensions -> format.open(staging.output(), new ResultTable(layout, dimensions));
         attempt(() -> assembly = layout.axes().stream().anyMatch(ResultAxis.Trixels.class::isInstance)
                 ? new SparseAssembly(layout, staging.scratch(), opener)

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Locale;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.ResultTable;
 
 /**
  * The formats in which a result can be saved, chosen by the ending of the file's name. Each opens its own

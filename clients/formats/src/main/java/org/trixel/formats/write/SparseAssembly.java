@@ -18,7 +18,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
+import org.trixel.model.result.ResultDimension;
 import org.trixel.model.result.ResultLayout;
+import org.trixel.model.result.ResultTable;
 
 /**
  * An external merge sort for a result grouped by trixel, whose axis of trixel ids is known only when all blocks have

@@ -2,6 +2,7 @@ package org.trixel.formats.write;
 
 import java.io.Closeable;
 import java.io.IOException;
+import org.trixel.model.result.ResultTable;
 
 /**
  * Encodes the values of a {@link ResultTable} in one file format. The caller supplies each group exactly once, in

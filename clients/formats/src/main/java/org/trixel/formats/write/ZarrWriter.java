@@ -26,7 +26,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -34,7 +33,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.ResultDimension;
 import org.trixel.model.result.ResultLayout;
+import org.trixel.model.result.ResultTable;
 
 /**
  * Writes a result as a Zarr version 3 store, with one zstd-compressed chunk for each slab of the {@link HyperslabWriter}. A
@@ -82,6 +85,21 @@ final class ZarrWriter implements TableWriter {
                 table.shape(), table.entries().size(), (origin, _, values) -> writeSlab(origin, values));
     }
 
+    static void checkNames(ResultLayout layout) {
+        for (ResultLayout.Entry entry : layout.entries()) {
+            checkName(entry.name());
+        }
+    }
+
+    private static void checkName(String name) {
+        if (name.startsWith("__")) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Zarr reserves names that begin with two underscores. Rename '%s' in the job, or write .nc or .csv.",
+                    name);
+        }
+    }
+
     static ZarrWriter open(Path path, ResultTable table) throws IOException {
         try {
             ZarrWriter writer = new ZarrWriter(path, table);
@@ -111,39 +129,50 @@ final class ZarrWriter implements TableWriter {
 
     private void start(ResultTable table) throws IOException, ZarrException {
         for (ResultDimension dimension : table.dimensions()) {
-            Map<String, Object> attributes = new LinkedHashMap<>(dimension.attributes());
+            Map<String, Object> attributes = table.attributes(dimension);
             if (dimension.name().equals(ResultDimension.REGION)) {
                 table.regionNames().ifPresent(names -> attributes.put("names", names));
             }
             DataType type = dimension.type() == ResultDimension.Type.DOUBLE ? DataType.FLOAT64 : DataType.INT64;
-            Array array = define(dimension.name(), type, List.of(dimension), 1, attributes);
+            Array array = define(
+                    dimension.name(), type, List.of(dimension.name()), new int[] {dimension.length()}, 1, attributes);
             HyperslabWriter.writeCoordinate(dimension, (origin, _, values) -> write(array, origin, values[0]));
+            if (dimension.bounds().isPresent()) {
+                List<String> names = List.of(dimension.name(), table.endsName());
+                int[] shape = {dimension.length(), 2};
+                Array bounds = define(table.boundsName(dimension), type, names, shape, 1, Map.of());
+                HyperslabWriter.writeBounds(dimension, (origin, _, values) -> write(bounds, origin, values[0]));
+            }
+        }
+        if (table.crsName().isPresent()) {
+            define(table.crsName().get(), DataType.INT64, List.of(), new int[0], 1, ResultTable.CRS);
         }
         for (ResultLayout.Entry entry : table.entries()) {
             entries.add(define(
                     entry.name(),
                     DataType.FLOAT64,
-                    table.dimensions(),
+                    table.dimensions().stream().map(ResultDimension::name).toList(),
+                    table.shape(),
                     table.entries().size(),
-                    ResultTable.attributes(entry)));
+                    table.attributes(entry)));
         }
     }
 
     private Array define(
             String name,
             DataType type,
-            List<ResultDimension> dimensions,
+            List<String> dimensions,
+            int[] shape,
             int arraysInSlab,
             Map<String, Object> attributes)
             throws IOException, ZarrException {
-        int[] shape = dimensions.stream().mapToInt(ResultDimension::length).toArray();
+        checkName(name);
         return group.createArray(
                 name,
                 Array.metadataBuilder()
                         .withShape(Arrays.stream(shape).asLongStream().toArray())
                         .withChunkShape(HyperslabWriter.slabShape(shape, arraysInSlab))
-                        .withDimensionNames(
-                                dimensions.stream().map(ResultDimension::name).toArray(String[]::new))
+                        .withDimensionNames(dimensions.toArray(String[]::new))
                         .withDataType(type)
                         .withFillValue(type == DataType.FLOAT64 ? "NaN" : 0)
                         .withCodecs(codecs -> codecs.withZstd(ZSTD_LEVEL))

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,7 +29,9 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
+import org.trixel.model.result.ResultDimension;
 import org.trixel.model.result.ResultLayout;
+import org.trixel.model.result.ResultTable;
 import org.trixel.model.time.Calendar;
 import ucar.nc2.NetcdfFile;
 
@@ -36,8 +39,10 @@ class ResultFileTest {
     private static final List<ResultLayout.Entry> ENTRIES = List.of(
             new ResultLayout.Entry("mean", "mean(x.y)", "K", false, Double.NaN),
             new ResultLayout.Entry("n", "count(x.y)", "", true, 0));
-    private static final ResultAxis DAYS =
-            new ResultAxis.Time(Calendar.DAY_360, new long[] {-Calendar.DAY_MILLIS, 0, 59 * Calendar.DAY_MILLIS});
+    private static final ResultAxis DAYS = new ResultAxis.Time(
+            Calendar.DAY_360,
+            new long[] {-Calendar.DAY_MILLIS, 0, 59 * Calendar.DAY_MILLIS},
+            OptionalLong.of(60 * Calendar.DAY_MILLIS));
 
     private static final String PRLIMIT = "/usr/bin/prlimit";
 
@@ -61,7 +66,10 @@ class ResultFileTest {
 
         Path path = write(
                 name,
-                List.of(DAYS, new ResultAxis.Latitude(new double[701]), new ResultAxis.Longitude(new double[800])),
+                List.of(
+                        DAYS,
+                        new ResultAxis.Latitude(new double[701], 1),
+                        new ResultAxis.Longitude(new double[800], 0)),
                 blocks);
 
         assertThat(Arrays.mismatch(read(path, "mean"), values[0])).isEqualTo(-1);
@@ -140,7 +148,7 @@ class ResultFileTest {
             ResultFileTest test = new ResultFileTest();
             test.folder = Path.of(arguments[0]);
             String name = arguments[1];
-            List<ResultAxis> axes = List.of(DAYS, new ResultAxis.Latitude(new double[400]));
+            List<ResultAxis> axes = List.of(DAYS, new ResultAxis.Latitude(new double[400], 1));
             double[][] values = randomValues(1200);
             Path path = test.write(name, axes, List.of(block(values, 0, 1200)));
             int failures = 0;
@@ -191,8 +199,8 @@ class ResultFileTest {
 
     @Test
     void aLargeNetcdfIsStoredAsRecords() throws Exception {
-        for (ResultAxis first : List.of(DAYS, new ResultAxis.Latitude(new double[] {-24, 0, 1416}))) {
-            List<ResultAxis> axes = List.of(first, new ResultAxis.Regions(List.of("Zürich", "", "x")));
+        for (ResultAxis first : List.of(DAYS, new ResultAxis.Latitude(new double[] {-24, 0, 1416}, 1))) {
+            List<ResultAxis> axes = List.of(first, new ResultAxis.Regions(List.of("Zürich", "", "x"), "00"));
             ResultTable table = new ResultTable(
                     new ResultLayout(axes, ENTRIES, "", 1),
                     axes.stream().map(ResultDimension::of).toList());
@@ -206,6 +214,9 @@ class ResultFileTest {
             assertThat(Arrays.mismatch(read(path, "mean"), values[0])).isEqualTo(-1);
             assertThat(read(path, "n")).isEqualTo(values[1]);
             assertThat(read(path, table.dimensions().getFirst().name())).containsExactly(-24, 0, 1416);
+            if (first.equals(DAYS)) {
+                assertThat(read(path, "time_bnds")).containsExactly(-24, 0, 0, 1416, 1416, 1440);
+            }
         }
     }
 
@@ -247,7 +258,7 @@ class ResultFileTest {
                 .toList();
         Path path = folder.resolve("out.nc");
         try (ResultFile file = ResultFile.create(path)) {
-            file.begin(new ResultLayout(List.of(new ResultAxis.Regions(List.of("ab", "c"))), entries, "", 1));
+            file.begin(new ResultLayout(List.of(new ResultAxis.Regions(List.of("ab", "c"), "00")), entries, "", 1));
             file.accept(new ResultBlock.Dense(0, new double[][] {{1, 2}, {3, 4}}));
             file.finish();
         }
@@ -263,7 +274,7 @@ class ResultFileTest {
     void csvSpellsOutTimesAndRegions() throws Exception {
         Path path = write(
                 "out.csv",
-                List.of(DAYS, new ResultAxis.Regions(List.of("a, \"b\""))),
+                List.of(DAYS, new ResultAxis.Regions(List.of("a, \"b\""), "00")),
                 List.of(new ResultBlock.Dense(0, new double[][] {{0.5, Double.NaN, 1e-7}, {2, 0, 1}})));
         assertThat(path).hasContent("""
                 time,region,region_name,mean,n

@@ -2,6 +2,7 @@ package org.trixel.job.group;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
@@ -54,7 +55,7 @@ public final class CalendarPeriods implements TimeGroups {
     public Optional<ResultAxis> axis() {
         long[] starts = new long[count];
         Arrays.setAll(starts, this::startOf);
-        return Optional.of(new ResultAxis.Time(calendar, starts));
+        return Optional.of(new ResultAxis.Time(calendar, starts, OptionalLong.of(startOf(count))));
     }
 
     CalendarStep step() {

@@ -1,5 +1,8 @@
 package org.trixel.job.group;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -123,7 +126,10 @@ public final class GroupReader {
             case "trixel" -> new SpaceGroups.Trixels(field.wholeNumber(0, Trixel.MAX_LEVEL));
             default -> {
                 RegionFile file = RegionFile.read(field.text(), regionsGeoJson);
-                yield new SpaceGroups.Regions(file.names(), file.index());
+                yield new SpaceGroups.Regions(
+                        file.names(),
+                        file.index(),
+                        Hashing.sha256().hashString(regionsGeoJson, UTF_8).toString());
             }
         };
     }

@@ -96,7 +96,8 @@ public sealed interface SpaceGroups
         @Override
         public List<ResultAxis> axes() {
             return List.of(
-                    new ResultAxis.Latitude(latitudes.centres()), new ResultAxis.Longitude(longitudes.centres()));
+                    new ResultAxis.Latitude(latitudes.centres(), microdegrees()),
+                    new ResultAxis.Longitude(longitudes.centres(), microdegrees()));
         }
     }
 
@@ -119,7 +120,7 @@ public sealed interface SpaceGroups
     }
 
     /** The features of a GeoJSON file. A cell may lie in any number of them. Every chunk holds them all. */
-    record Regions(List<String> names, RegionIndex index) implements SpaceGroups {
+    record Regions(List<String> names, RegionIndex index, String sha256) implements SpaceGroups {
         /** Gives each region that holds the position, once. */
         public void forEachAt(int latitude, int longitude, IntConsumer region) {
             index.forEachAt(latitude, longitude, region);
@@ -145,7 +146,7 @@ public sealed interface SpaceGroups
 
         @Override
         public List<ResultAxis> axes() {
-            return List.of(new ResultAxis.Regions(names));
+            return List.of(new ResultAxis.Regions(names, sha256));
         }
     }
 }

@@ -1,23 +1,34 @@
 package org.trixel.model.result;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.trixel.model.time.Calendar;
 
 /** A dimension of a result, with its coordinate values. */
 public sealed interface ResultAxis {
 
-    /** The start of each period. */
-    record Time(Calendar calendar, long[] starts) implements ResultAxis {}
+    /**
+     * The start of each period, which lasts until the next.
+     *
+     * @param end that of the last period; empty if the times are instants
+     */
+    record Time(Calendar calendar, long[] starts, OptionalLong end) implements ResultAxis {}
 
     /** {@code hour_of_day}, {@code day_of_year} or {@code month_of_year}: whole numbers from {@code first} on. */
     record Cycle(String name, int first, int length) implements ResultAxis {}
 
-    record Latitude(double[] degrees) implements ResultAxis {}
+    /** @param width of each row, in microdegrees, but the pole cuts the last short; 0 if they have no common one */
+    record Latitude(double[] degrees, int width) implements ResultAxis {}
 
-    record Longitude(double[] degrees) implements ResultAxis {}
+    /** @param width as for {@link Latitude}; the antimeridian cuts the column west of it short */
+    record Longitude(double[] degrees, int width) implements ResultAxis {}
 
-    /** The name of each feature, or an empty string if it has none. */
-    record Regions(List<String> names) implements ResultAxis {}
+    /**
+     * The name of each feature, or an empty string if it has none.
+     *
+     * @param sha256 of the regions' file, in hexadecimal
+     */
+    record Regions(List<String> names, String sha256) implements ResultAxis {}
 
     /** Its values are known only at the end: the ids that any {@link ResultBlock.Sparse} block names, ascending. */
     record Trixels(int level) implements ResultAxis {}

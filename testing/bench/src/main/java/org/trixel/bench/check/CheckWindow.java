@@ -46,20 +46,20 @@ final class CheckWindow {
         Box box = query.region();
         for (ResultAxis axis : layout.axes()) {
             switch (axis) {
-                case ResultAxis.Time(Calendar calendar, long[] starts) -> {
+                case ResultAxis.Time(Calendar calendar, long[] starts, var _) -> {
                     int period = (int) Arrays.stream(starts)
                                     .filter(start -> start <= query.time().start())
                                     .count()
                             - 1;
                     cross("time", starts.length, i -> i == period, i -> calendar.format(starts[i]));
                 }
-                case ResultAxis.Latitude(double[] degrees) ->
+                case ResultAxis.Latitude(double[] degrees, var _) ->
                     cross(
                             "lat",
                             degrees.length,
                             i -> box.containsLatitude(Microdegrees.round(degrees[i])),
                             i -> degrees[i]);
-                case ResultAxis.Longitude(double[] degrees) ->
+                case ResultAxis.Longitude(double[] degrees, var _) ->
                     cross(
                             "lon",
                             degrees.length,

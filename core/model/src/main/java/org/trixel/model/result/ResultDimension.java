@@ -1,0 +1,134 @@
+package org.trixel.model.result;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import org.trixel.model.time.Calendar;
+
+/**
+ * A dimension of a result file, with its coordinate values and CF attributes, in the form that all three writers use.
+ * The values are fetched one at a time, since the ids of a result's trixels may not fit in memory.
+ *
+ * @param values of its coordinate variable; a double holds each exactly
+ * @param labels the same for people, and for CSV
+ * @param bounds where each group begins and ends, if the groups are intervals
+ */
+public record ResultDimension(
+        String name,
+        int length,
+        Type type,
+        IntToDoubleFunction values,
+        IntFunction<String> labels,
+        Map<String, Object> attributes,
+        Optional<Bounds> bounds) {
+    public static final String REGION = "region";
+    public static final String REGION_NAME = "region_name";
+
+    /** The narrowest type that holds the values. */
+    public enum Type {
+        INT,
+        LONG,
+        DOUBLE
+    }
+
+    /** Of each group, by its index, in the units of the values. */
+    public record Bounds(IntToDoubleFunction lower, IntToDoubleFunction upper) {
+        /** In the order of a CF bounds variable: two for each group. */
+        public double at(int index) {
+            return (index % 2 == 0 ? lower : upper).applyAsDouble(index / 2);
+        }
+    }
+
+    public static ResultDimension of(ResultAxis axis) {
+        return switch (axis) {
+            case ResultAxis.Time time -> time(time.calendar(), time.starts(), time.end());
+            case ResultAxis.Cycle cycle ->
+                whole(
+                        cycle.name(),
+                        cycle.length(),
+                        Type.INT,
+                        i -> cycle.first() + i,
+                        cycle.name().replace('_', ' '));
+            case ResultAxis.Latitude latitude ->
+                degrees(
+                        "lat",
+                        latitude.degrees(),
+                        "latitude",
+                        "degrees_north",
+                        bands(latitude.degrees(), latitude.width(), _ -> 90));
+            case ResultAxis.Longitude longitude ->
+                degrees(
+                        "lon",
+                        longitude.degrees(),
+                        "longitude",
+                        "degrees_east",
+                        bands(longitude.degrees(), longitude.width(), west -> west < 180 ? 180 : 540));
+            case ResultAxis.Regions regions ->
+                whole(REGION, regions.names().size(), Type.INT, i -> i, "index of the feature in the regions file");
+            case ResultAxis.Trixels _ ->
+                throw new IllegalArgumentException("The ids of trixels are not known in advance");
+        };
+    }
+
+    public static ResultDimension trixels(int level, int count, IntToDoubleFunction ids) {
+        Type type = (16L << 2 * level) <= Integer.MAX_VALUE ? Type.INT : Type.LONG;
+        return whole("trixel", count, type, ids, "HTM id at level " + level);
+    }
+
+    /** Every period starts on the hour, and whole numbers decode exactly in every reader. */
+    private static ResultDimension time(Calendar calendar, long[] starts, OptionalLong end) {
+        IntToDoubleFunction hours =
+                i -> (double) Math.floorDiv(i < starts.length ? starts[i] : end.orElseThrow(), Calendar.HOUR_MILLIS);
+        return new ResultDimension(
+                "time",
+                starts.length,
+                Type.INT,
+                hours,
+                i -> calendar.format(starts[i]).replace("Z", ""),
+                new TreeMap<>(Map.of(
+                        "standard_name", "time",
+                        "long_name", "start of the period",
+                        "units", "hours since 1970-01-01 00:00:00",
+                        "calendar", calendar.cfName())),
+                end.isPresent() ? Optional.of(new Bounds(hours, i -> hours.applyAsDouble(i + 1))) : Optional.empty());
+    }
+
+    /** @param limit gives, for a band's lower edge, the furthest that it can reach */
+    private static Optional<Bounds> bands(double[] centres, int width, DoubleUnaryOperator limit) {
+        if (width == 0) {
+            return Optional.empty();
+        }
+        IntToDoubleFunction lower = i -> Math.round(centres[i] * 1e6 - width / 2.0) / 1e6;
+        IntToDoubleFunction upper = i -> Math.round(centres[i] * 1e6 + width / 2.0) / 1e6;
+        return Optional.of(
+                new Bounds(lower, i -> Math.min(upper.applyAsDouble(i), limit.applyAsDouble(lower.applyAsDouble(i)))));
+    }
+
+    private static ResultDimension degrees(
+            String name, double[] degrees, String standardName, String units, Optional<Bounds> bounds) {
+        return new ResultDimension(
+                name,
+                degrees.length,
+                Type.DOUBLE,
+                i -> degrees[i],
+                i -> Double.toString(degrees[i]),
+                new TreeMap<>(Map.of("standard_name", standardName, "units", units)),
+                bounds);
+    }
+
+    private static ResultDimension whole(
+            String name, int length, Type type, IntToDoubleFunction values, String longName) {
+        return new ResultDimension(
+                name,
+                length,
+                type,
+                values,
+                i -> Long.toString((long) values.applyAsDouble(i)),
+                Map.of("long_name", longName),
+                Optional.empty());
+    }
+}

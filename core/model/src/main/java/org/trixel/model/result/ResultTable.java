@@ -1,0 +1,123 @@
+package org.trixel.model.result;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.math.LongMath;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The description of a result that a writer of files starts from: its dimensions, all of known length, its
+ * {@code compute} entries, and their CF attributes.
+ */
+public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions) {
+    /** The CF grid mapping of a map: longitude and latitude on WGS 84. */
+    public static final Map<String, Object> CRS = ImmutableMap.of(
+            "grid_mapping_name", "latitude_longitude",
+            "longitude_of_prime_meridian", 0.0,
+            "semi_major_axis", 6378137.0,
+            "inverse_flattening", 298.257223563,
+            "crs_wkt", """
+                    GEOGCS["WGS 84",DATUM["WGS_1984",SPHEROID["WGS 84",6378137,298.257223563]],PRIMEM["Greenwich",0],\
+                    UNIT["degree",0.0174532925199433],AXIS["Latitude",NORTH],AXIS["Longitude",EAST],\
+                    AUTHORITY["EPSG","4326"]]""");
+
+    private static final Set<String> DURATIONS =
+            Set.of("days", "hours", "minutes", "seconds", "milliseconds", "microseconds", "nanoseconds");
+
+    public List<ResultLayout.Entry> entries() {
+        return layout.entries();
+    }
+
+    /** For an array or dimension that a file adds. An entry keeps its name, so the addition gives way. */
+    public String unusedName(String wanted) {
+        return hasEntry(wanted) ? unusedName(wanted + "_") : wanted;
+    }
+
+    public String boundsName(ResultDimension dimension) {
+        return unusedName(dimension.name() + "_bnds");
+    }
+
+    /** The second dimension of all bounds, whose length is 2. */
+    public String endsName() {
+        return unusedName("bnds");
+    }
+
+    /** That of the scalar with the attributes {@link #CRS}, if the result is a map. */
+    public Optional<String> crsName() {
+        boolean isMap = Stream.of(ResultAxis.Latitude.class, ResultAxis.Longitude.class)
+                .allMatch(kind -> layout.axes().stream().anyMatch(kind::isInstance));
+        return isMap ? Optional.of(unusedName("crs")) : Optional.empty();
+    }
+
+    private boolean hasEntry(String name) {
+        return entries().stream().anyMatch(entry -> entry.name().equals(name));
+    }
+
+    public int[] shape() {
+        return dimensions.stream().mapToInt(ResultDimension::length).toArray();
+    }
+
+    public static long groupCount(List<ResultDimension> dimensions) {
+        return dimensions.stream().mapToLong(ResultDimension::length).reduce(1, LongMath::saturatedMultiply);
+    }
+
+    public Map<String, Object> attributes() {
+        Map<String, Object> attributes = new LinkedHashMap<>();
+        attributes.put("Conventions", "CF-1.8");
+        attributes.put("source", "Trixel");
+        attributes.put("job", layout.jobText());
+        attributes.put("snapshot", layout.snapshot());
+        regions().ifPresent(regions -> attributes.put("regions_sha256", regions.sha256()));
+        // By this attribute xarray knows that only the entries are data.
+        String others = Stream.concat(
+                        dimensions.stream()
+                                .filter(dimension -> dimension.bounds().isPresent())
+                                .map(this::boundsName),
+                        crsName().stream())
+                .collect(Collectors.joining(" "));
+        if (!others.isEmpty()) {
+            attributes.put("coordinates", others);
+        }
+        return attributes;
+    }
+
+    public Map<String, Object> attributes(ResultDimension dimension) {
+        Map<String, Object> attributes = new LinkedHashMap<>(dimension.attributes());
+        dimension.bounds().ifPresent(_ -> attributes.put("bounds", boundsName(dimension)));
+        return attributes;
+    }
+
+    /** Readers turn numbers with some units into dates or durations, which would lose bits. So those are avoided. */
+    public Map<String, Object> attributes(ResultLayout.Entry entry) {
+        Map<String, Object> attributes = new LinkedHashMap<>();
+        attributes.put("long_name", entry.expression());
+        String units = entry.isCount() ? "1" : entry.units();
+        if (!units.isEmpty() && !units.contains("since")) {
+            attributes.put("units", DURATIONS.contains(units) ? units.substring(0, units.length() - 1) : units);
+        }
+        crsName().ifPresent(name -> attributes.put("grid_mapping", name));
+        return attributes;
+    }
+
+    /** The names of the regions, if they have any and no entry is called {@link ResultDimension#REGION_NAME}. */
+    public Optional<List<String>> regionNames() {
+        if (hasEntry(ResultDimension.REGION_NAME)) {
+            return Optional.empty();
+        }
+        return regions()
+                .map(ResultAxis.Regions::names)
+                .filter(names -> names.stream().anyMatch(name -> !name.isEmpty()));
+    }
+
+    private Optional<ResultAxis.Regions> regions() {
+        return layout.axes().stream()
+                .filter(ResultAxis.Regions.class::isInstance)
+                .map(ResultAxis.Regions.class::cast)
+                .findFirst();
+    }
+}
