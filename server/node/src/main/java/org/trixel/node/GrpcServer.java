@@ -18,9 +18,9 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
-import org.trixel.node.rpc.AccessRole;
-import org.trixel.node.rpc.AuthInterceptor;
-import org.trixel.node.rpc.Principal;
+import org.trixel.node.auth.AccessRole;
+import org.trixel.node.auth.AuthInterceptor;
+import org.trixel.node.auth.Principal;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.admission.AdmissionControl;
 import org.trixel.node.rpc.admission.InboundConnections;
@@ -69,7 +69,7 @@ public final class GrpcServer implements AutoCloseable {
         catalogService.getServiceDescriptor().getMethods().forEach(method -> routes.external(method, AccessRole.PEER));
         routes.external(LinksGrpc.getPacedCallMethod(), AccessRole.PEER);
         long heapBytes = Runtime.getRuntime().maxMemory();
-        RequestLimits limits = new RequestLimits(heapBytes, heap);
+        RequestLimits limits = new RequestLimits(heapBytes, heap, routes::classOf);
         connections = new InboundConnections(
                 heapBytes,
                 // A node that has left is limited as any stranger is.
@@ -105,7 +105,7 @@ public final class GrpcServer implements AutoCloseable {
                 .intercept(new AdmissionControl(limits))
                 .intercept(new DiskFence(self, diskFault))
                 // The last is the first to see a call.
-                .intercept(new AuthInterceptor(members, isDoubted, self, tokens, routes))
+                .intercept(new AuthInterceptor(members, isDoubted, self, tokens, routes::roleOf))
                 .build()
                 .start();
     }

@@ -1,8 +1,8 @@
 package org.trixel.node.admin;
 
-import static org.trixel.node.rpc.AccessRole.CLIENT;
-import static org.trixel.node.rpc.AccessRole.OPERATOR;
-import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.CLIENT;
+import static org.trixel.node.auth.AccessRole.OPERATOR;
+import static org.trixel.node.auth.AccessRole.PEER;
 
 import java.time.Duration;
 import java.util.UUID;
@@ -16,6 +16,7 @@ import org.trixel.node.maintenance.rebalance.CompletenessCollector;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.Witnesses;
+import org.trixel.node.rpc.admission.RequestClass;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.InlineAttempt;
 import org.trixel.protocol.v1.ClientsGrpc;
@@ -55,16 +56,24 @@ public final class AdminServices {
     public void route(RpcRoutes routes) {
         StatusService status =
                 new StatusService(network, catalog, maintenance.repair(), maintenance.pieceFetcher(), data.pieces());
-        routes.unary(ClientsGrpc.getPingMethod(), CLIENT, _ -> pong());
-        routes.unary(ClientsGrpc.getStatusMethod(), CLIENT, _ -> status.status());
+        routes.unary(ClientsGrpc.getPingMethod(), CLIENT, _ -> pong()).limitedAs(RequestClass.PING);
+        routes.unary(ClientsGrpc.getStatusMethod(), CLIENT, _ -> status.status())
+                .limitedAs(RequestClass.SURVEY);
         routes.unary(PeersGrpc.getHealthMethod(), PEER, status::health);
         routes.unary(
-                ClientsGrpc.getChangeMembersMethod(),
-                OPERATOR,
-                new MembersService(network, catalog, new CompletenessCollector(network, catalog))::change);
-        routes.unary(ClientsGrpc.getRecoverMethod(), OPERATOR, catalog::recover);
-        routes.unary(ClientsGrpc.getCreateDatasetMethod(), CLIENT, this::createDataset);
-        routes.unary(ClientsGrpc.getDescribeDatasetsMethod(), CLIENT, this::describeDatasets);
+                        ClientsGrpc.getChangeMembersMethod(),
+                        OPERATOR,
+                        new MembersService(network, catalog, new CompletenessCollector(network, catalog))::change)
+                .limitedAs(RequestClass.SURVEY)
+                .checkedBy(AdminRequests::check);
+        routes.unary(ClientsGrpc.getRecoverMethod(), OPERATOR, catalog::recover)
+                .limitedAs(RequestClass.SURVEY)
+                .checkedBy(AdminRequests::check);
+        routes.unary(ClientsGrpc.getCreateDatasetMethod(), CLIENT, this::createDataset)
+                .limitedAs(RequestClass.LARGE_COMMAND)
+                .checkedBy(AdminRequests::check);
+        routes.unary(ClientsGrpc.getDescribeDatasetsMethod(), CLIENT, this::describeDatasets)
+                .checkedBy(AdminRequests::check);
         new RetentionService(catalog, witnesses).route(routes);
     }
 

@@ -1,6 +1,6 @@
 package org.trixel.node.admin;
 
-import static org.trixel.node.rpc.AccessRole.OPERATOR;
+import static org.trixel.node.auth.AccessRole.OPERATOR;
 
 import java.time.Duration;
 import java.util.UUID;
@@ -21,8 +21,9 @@ import org.trixel.protocol.v1.RetentionStatus;
  */
 record RetentionService(Catalog catalog, Witnesses witnesses) {
     void route(RpcRoutes routes) {
-        routes.unary(ClientsGrpc.getDropDatasetMethod(), OPERATOR, this::drop);
-        routes.settings(ClientsGrpc.getRetainMethod(), RetainRequest::hasWanted, this::retain);
+        routes.unary(ClientsGrpc.getDropDatasetMethod(), OPERATOR, this::drop).checkedBy(AdminRequests::check);
+        routes.settings(ClientsGrpc.getRetainMethod(), RetainRequest::hasWanted, this::retain)
+                .checkedBy(AdminRequests::check);
     }
 
     private Committed drop(DropRequest request) {

@@ -1,6 +1,6 @@
 package org.trixel.node.crash;
 
-import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.PEER;
 
 import java.time.Duration;
 import java.util.List;

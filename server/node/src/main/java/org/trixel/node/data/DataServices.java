@@ -1,12 +1,13 @@
 package org.trixel.node.data;
 
-import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
 import org.trixel.catalog.Catalog;
 import org.trixel.disk.PieceStore;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.admission.RequestClass;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
@@ -32,6 +33,7 @@ public record DataServices(
     }
 
     public void route(RpcRoutes routes) {
-        routes.stream(PeersGrpc.getExtractMethod(), PEER, forPeers(haloExchange::extract));
+        routes.stream(PeersGrpc.getExtractMethod(), PEER, forPeers(haloExchange::extract))
+                .limitedAs(RequestClass.MAINTENANCE);
     }
 }

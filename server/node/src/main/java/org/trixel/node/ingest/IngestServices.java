@@ -1,8 +1,8 @@
 package org.trixel.node.ingest;
 
-import static org.trixel.node.rpc.AccessRole.CLIENT;
-import static org.trixel.node.rpc.AccessRole.NOBODY;
-import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.CLIENT;
+import static org.trixel.node.auth.AccessRole.NOBODY;
+import static org.trixel.node.auth.AccessRole.PEER;
 
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
@@ -10,6 +10,7 @@ import org.trixel.node.data.DataServices;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.Witnesses;
+import org.trixel.node.rpc.admission.RequestClass;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.IngestMemory;
 import org.trixel.node.scheduler.memory.ParentBudget;
@@ -58,14 +59,16 @@ public final class IngestServices {
     }
 
     public void route(RpcRoutes routes) {
-        routes.duplex(ClientsGrpc.getIngestMethod(), CLIENT, (_, stream) -> streaming.serve(stream));
-        routes.unary(ClientsGrpc.getDeleteMethod(), CLIENT, this::delete);
+        routes.duplex(ClientsGrpc.getIngestMethod(), CLIENT, (_, stream) -> streaming.serve(stream))
+                .limitedAs(RequestClass.CELLS)
+                .checkedBy(IngestRequests::check);
+        routes.unary(ClientsGrpc.getDeleteMethod(), CLIENT, this::delete).checkedBy(IngestRequests::check);
         routes.unary(ClientsGrpc.getReplicateMethod(), NOBODY, _ -> {
             throw new IllegalStateException("No caller is admitted");
         });
 
-        routes.unary(PeersGrpc.getRelayMethod(), PEER, relay::relay);
-        routes.unary(PeersGrpc.getStoreMethod(), PEER, relay::store);
+        routes.unary(PeersGrpc.getRelayMethod(), PEER, relay::relay).limitedAs(RequestClass.RELAYED_PARCEL);
+        routes.unary(PeersGrpc.getStoreMethod(), PEER, relay::store).limitedAs(RequestClass.STORED_PARCEL);
     }
 
     private Committed delete(DeleteRequest request) {

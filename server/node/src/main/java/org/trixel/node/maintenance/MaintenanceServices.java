@@ -1,8 +1,8 @@
 package org.trixel.node.maintenance;
 
-import static org.trixel.node.rpc.AccessRole.CLIENT;
-import static org.trixel.node.rpc.AccessRole.OPERATOR;
-import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.CLIENT;
+import static org.trixel.node.auth.AccessRole.OPERATOR;
+import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
 import java.time.Duration;
@@ -32,6 +32,7 @@ import org.trixel.node.maintenance.split.TileLoadReporter;
 import org.trixel.node.maintenance.split.TileMapService;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.admission.RequestClass;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.MaintenanceDelay;
 import org.trixel.node.scheduler.memory.ParentBudget;
@@ -104,28 +105,37 @@ public final class MaintenanceServices implements AutoCloseable {
     }
 
     private void routeRepair(RpcRoutes routes) {
-        routes.stream(PeersGrpc.getCopyMethod(), PEER, forPeers(pieceFetcher::serve));
+        routes.stream(PeersGrpc.getCopyMethod(), PEER, forPeers(pieceFetcher::serve))
+                .limitedAs(RequestClass.MAINTENANCE);
         routes.unary(
-                PeersGrpc.getProveCompletenessMethod(),
-                PEER,
-                new CompletenessReporter(network.self(), catalog, repair, data.pieces())::prove);
+                        PeersGrpc.getProveCompletenessMethod(),
+                        PEER,
+                        new CompletenessReporter(network.self(), catalog, repair, data.pieces())::prove)
+                .limitedAs(RequestClass.MAINTENANCE);
         routes.unary(
-                PeersGrpc.getGiveReceiptsMethod(),
-                PEER,
-                new ReceiptService(network.self(), catalog::disk, catalog.view(), data.pieces(), removals, cpu)
-                        ::giveReceipts);
+                        PeersGrpc.getGiveReceiptsMethod(),
+                        PEER,
+                        new ReceiptService(network.self(), catalog::disk, catalog.view(), data.pieces(), removals, cpu)
+                                ::giveReceipts)
+                .limitedAs(RequestClass.MAINTENANCE);
         routes.stream(
-                ClientsGrpc.getAlterDatasetMethod(), CLIENT, (_, request, replies) -> widening.widen(request, replies));
-        routes.stream(
-                PeersGrpc.getBackfillMethod(), PEER, (_, request, replies) -> widening.backfill(request, replies));
+                        ClientsGrpc.getAlterDatasetMethod(),
+                        CLIENT,
+                        (_, request, replies) -> widening.widen(request, replies))
+                .limitedAs(RequestClass.RESHAPING)
+                .checkedBy(MaintenanceRequests::check);
+        routes.stream(PeersGrpc.getBackfillMethod(), PEER, (_, request, replies) -> widening.backfill(request, replies))
+                .limitedAs(RequestClass.MAINTENANCE);
     }
 
     private void routeCompaction(RpcRoutes routes) {
-        routes.settings(ClientsGrpc.getCompactionMethod(), Compactor::isChange, compactor::configure);
+        routes.settings(ClientsGrpc.getCompactionMethod(), Compactor::isChange, compactor::configure)
+                .checkedBy(MaintenanceRequests::check);
         routes.unary(
-                PeersGrpc.getBuildCompactedMethod(),
-                PEER,
-                new CompactedPieceBuilder(network.self(), catalog, data.pieces(), data.pieceTasks())::build);
+                        PeersGrpc.getBuildCompactedMethod(),
+                        PEER,
+                        new CompactedPieceBuilder(network.self(), catalog, data.pieces(), data.pieceTasks())::build)
+                .limitedAs(RequestClass.MAINTENANCE);
     }
 
     private void routeSplitting(RpcRoutes routes) {
@@ -137,12 +147,17 @@ public final class MaintenanceServices implements AutoCloseable {
                 PeersGrpc.getEstimateSplitMethod(),
                 PEER,
                 new SplitEstimator(catalog.view(), data.store(), data.pieces(), data.pieceTasks())::estimate);
-        routes.unary(ClientsGrpc.getShowMapMethod(), CLIENT, new TileMapService(network, catalog)::show);
+        routes.unary(ClientsGrpc.getShowMapMethod(), CLIENT, new TileMapService(network, catalog)::show)
+                .limitedAs(RequestClass.LARGE_SURVEY)
+                .checkedBy(MaintenanceRequests::check);
         routes.stream(
-                ClientsGrpc.getSplitTilesMethod(),
-                OPERATOR,
-                (_, request, replies) -> new ManualSplit(network, catalog, request).run(replies));
-        routes.settings(ClientsGrpc.getSetSplittingMethod(), MaintenanceServices::isChange, this::setSplitting);
+                        ClientsGrpc.getSplitTilesMethod(),
+                        OPERATOR,
+                        (_, request, replies) -> new ManualSplit(network, catalog, request).run(replies))
+                .limitedAs(RequestClass.RESHAPING)
+                .checkedBy(MaintenanceRequests::check);
+        routes.settings(ClientsGrpc.getSetSplittingMethod(), MaintenanceServices::isChange, this::setSplitting)
+                .checkedBy(MaintenanceRequests::check);
     }
 
     private static boolean isChange(SplittingRequest request) {

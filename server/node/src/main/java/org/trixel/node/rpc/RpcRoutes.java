@@ -11,15 +11,19 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.trixel.model.federation.Member;
+import org.trixel.node.auth.AccessRole;
+import org.trixel.node.auth.AuthInterceptor;
+import org.trixel.node.auth.Principal;
+import org.trixel.node.rpc.admission.RequestClass;
 
 /**
- * A node's routing table: for each RPC method, the handler that answers it and the {@link AccessRole} that a caller
- * needs. Each part of the node registers its own methods before the node starts to serve. A route cannot be registered
+ * A node's routing table: for each RPC method, the handler that answers it and the {@link Route} that a call must
+ * pass. Each part of the node registers its own methods before the node starts to serve. A route cannot be registered
  * without a role, and {@link AuthInterceptor} checks every incoming call against this table. Thread-safe.
  */
 public final class RpcRoutes {
     /** By the method's full name. */
-    private final Map<String, Route> routes = new ConcurrentHashMap<>();
+    private final Map<String, Registered> routes = new ConcurrentHashMap<>();
 
     /** Answers one request. It runs on its own thread, which is interrupted if the caller goes away. */
     public interface Handler<Q, R> {
@@ -32,15 +36,16 @@ public final class RpcRoutes {
         void handle(Member caller, Q request, Consumer<R> replies);
     }
 
-    private sealed interface Route {
-        AccessRole role();
+    private sealed interface Registered {
+        Route<?> route();
     }
 
-    private record SingleRequest<Q, R>(AccessRole role, Handler<Q, R> handler) implements Route {}
+    private record SingleRequest<Q, R>(Route<Q> route, Handler<Q, R> handler) implements Registered {}
 
-    private record Duplex<Q, R>(AccessRole role, BiConsumer<Principal, DuplexStream<Q, R>> handler) implements Route {}
+    private record Duplex<Q, R>(Route<Q> route, BiConsumer<Principal, DuplexStream<Q, R>> handler)
+            implements Registered {}
 
-    private record External(AccessRole role) implements Route {}
+    private record External(Route<?> route) implements Registered {}
 
     /** Adapts a handler for a route whose role is {@link AccessRole#PEER}. */
     public static <Q, R> Handler<Q, R> forPeers(PeerHandler<Q, R> handler) {
@@ -53,18 +58,20 @@ public final class RpcRoutes {
     }
 
     /** Registers a method with one request and any number of replies. */
-    public <Q, R> void stream(MethodDescriptor<Q, R> method, AccessRole role, Handler<Q, R> handler) {
-        routes.put(method.getFullMethodName(), new SingleRequest<>(role, handler));
+    public <Q, R> Route<Q> stream(MethodDescriptor<Q, R> method, AccessRole role, Handler<Q, R> handler) {
+        Route<Q> route = new Route<>(role);
+        routes.put(method.getFullMethodName(), new SingleRequest<>(route, handler));
+        return route;
     }
 
     /** Registers a method with one request and one reply, which does not depend on who asks. */
-    public <Q, R> void unary(MethodDescriptor<Q, R> method, AccessRole role, Function<Q, R> answer) {
-        stream(method, role, (_, request, replies) -> replies.accept(answer.apply(request)));
+    public <Q, R> Route<Q> unary(MethodDescriptor<Q, R> method, AccessRole role, Function<Q, R> answer) {
+        return stream(method, role, (_, request, replies) -> replies.accept(answer.apply(request)));
     }
 
     /** Registers a method that shows settings to any client, and changes them only for an operator. */
-    public <Q, R> void settings(MethodDescriptor<Q, R> method, Predicate<Q> isChange, Function<Q, R> answer) {
-        stream(method, AccessRole.CLIENT, (caller, request, replies) -> {
+    public <Q, R> Route<Q> settings(MethodDescriptor<Q, R> method, Predicate<Q> isChange, Function<Q, R> answer) {
+        return stream(method, AccessRole.CLIENT, (caller, request, replies) -> {
             if (isChange.test(request)) {
                 AccessRole.OPERATOR.check(caller);
             }
@@ -73,49 +80,62 @@ public final class RpcRoutes {
     }
 
     /** Registers a method that streams both ways. Its handler runs as a {@link Handler} does. */
-    public <Q, R> void duplex(
+    public <Q, R> Route<Q> duplex(
             MethodDescriptor<Q, R> method, AccessRole role, BiConsumer<Principal, DuplexStream<Q, R>> handler) {
-        routes.put(method.getFullMethodName(), new Duplex<>(role, handler));
+        Route<Q> route = new Route<>(role);
+        routes.put(method.getFullMethodName(), new Duplex<>(route, handler));
+        return route;
     }
 
     /** Registers only the role of a method that has a gRPC listener of its own, as the catalog's methods do. */
     public void external(MethodDescriptor<?, ?> method, AccessRole role) {
-        routes.put(method.getFullMethodName(), new External(role));
+        routes.put(method.getFullMethodName(), new External(new Route<>(role)));
     }
 
     /** @throws IllegalStateException if the method has not been registered */
     public AccessRole roleOf(MethodDescriptor<?, ?> method) {
-        return routeOf(method).role();
+        return registered(method).route().role();
+    }
+
+    /** A call from another site names its own method, which may be unknown here. */
+    public RequestClass classOf(String fullMethodName) {
+        Registered found = routes.get(fullMethodName);
+        return found == null ? RequestClass.PEER_CALL : found.route().requestClass();
     }
 
     /** Begins to answer an incoming call, whose caller the method's role has admitted. */
     @SuppressWarnings("unchecked") // Each handler was put under a method of its own types.
     public <Q, R> ServerCall.Listener<Q> serve(ServerCall<Q, R> call, Principal caller) {
         MethodDescriptor<Q, R> method = call.getMethodDescriptor();
-        if (routeOf(method) instanceof Duplex<?, ?> duplex) {
+        if (registered(method) instanceof Duplex<?, ?> found) {
+            Duplex<Q, R> duplex = (Duplex<Q, R>) found;
             return new ServedDuplexCall<>(
-                    call, stream -> ((Duplex<Q, R>) duplex).handler().accept(caller, stream));
+                    call, duplex.route()::check, stream -> duplex.handler().accept(caller, stream));
         }
-        return new ServedCall<>(call, caller, handlerOf(method));
+        SingleRequest<Q, R> single = singleRequest(method);
+        return new ServedCall<>(call, caller, (_, request, replies) -> {
+            single.route().check(request);
+            single.handler().handle(caller, request, replies);
+        });
     }
 
     /** Answers a node's request on this thread. Only for the methods that nodes ask of each other, which admit any peer. */
     public <Q, R> void answerPeer(Member caller, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
-        handlerOf(method).handle(new Principal.Peer(caller), request, replies);
+        singleRequest(method).handler().handle(new Principal.Peer(caller), request, replies);
     }
 
     @SuppressWarnings("unchecked") // Each handler was put under a method of its own types.
-    private <Q, R> Handler<Q, R> handlerOf(MethodDescriptor<Q, R> method) {
-        Route route = routeOf(method);
-        checkState(route instanceof SingleRequest, "%s has no handler for single requests", method.getFullMethodName());
-        return ((SingleRequest<Q, R>) route).handler();
+    private <Q, R> SingleRequest<Q, R> singleRequest(MethodDescriptor<Q, R> method) {
+        Registered found = registered(method);
+        checkState(found instanceof SingleRequest, "%s has no handler for single requests", method.getFullMethodName());
+        return (SingleRequest<Q, R>) found;
     }
 
-    private Route routeOf(MethodDescriptor<?, ?> method) {
-        Route route = routes.get(method.getFullMethodName());
-        if (route == null) {
+    private Registered registered(MethodDescriptor<?, ?> method) {
+        Registered found = routes.get(method.getFullMethodName());
+        if (found == null) {
             throw new IllegalStateException("No route is registered for " + method.getFullMethodName());
         }
-        return route;
+        return found;
     }
 }

@@ -11,12 +11,13 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.store.StoreFailure;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.node.auth.Principal;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.RpcFailures;
 
 /**
  * Adapts a blocking {@link RpcRoutes.Handler} to gRPC's callbacks, for one incoming call with a single request. It
- * validates the request, and runs the handler on a virtual thread that is interrupted if the caller goes away. Sending
+ * runs the handler on a virtual thread that is interrupted if the caller goes away. Sending
  * a reply blocks while the caller is not reading, which gives the handler backpressure.
  */
 public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
@@ -54,10 +55,7 @@ public final class ServedCall<Q, R> extends ServerCall.Listener<Q> {
     }
 
     private void answer(Q request) {
-        runAndClose(call, () -> {
-            RequestChecks.check(request);
-            handler.handle(caller, request, this::reply);
-        });
+        runAndClose(call, () -> handler.handle(caller, request, this::reply));
     }
 
     /** Ends the call with the handler's outcome. */

@@ -17,6 +17,7 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
  */
 final class ServedDuplexCall<Q, R> extends ServerCall.Listener<Q> implements DuplexStream<Q, R> {
     private final ServerCall<Q, R> call;
+    private final Consumer<Q> check;
     private final Thread thread;
 
     /** An empty element says that the caller has closed its half of the call. */
@@ -24,8 +25,9 @@ final class ServedDuplexCall<Q, R> extends ServerCall.Listener<Q> implements Dup
 
     private boolean isRequested;
 
-    ServedDuplexCall(ServerCall<Q, R> call, Consumer<DuplexStream<Q, R>> handler) {
+    ServedDuplexCall(ServerCall<Q, R> call, Consumer<Q> check, Consumer<DuplexStream<Q, R>> handler) {
         this.call = call;
+        this.check = check;
         call.sendHeaders(new Metadata());
         thread = Thread.startVirtualThread(() -> ServedCall.runAndClose(call, () -> handler.accept(this)));
     }
@@ -41,7 +43,7 @@ final class ServedDuplexCall<Q, R> extends ServerCall.Listener<Q> implements Dup
             return Optional.empty();
         }
         isRequested = false;
-        request.ifPresent(RequestChecks::check);
+        request.ifPresent(check);
         return Optional.of(request.orElseThrow(() -> new TrixelException(
                 ErrorCode.BAD_ARGUMENT, "The client closed its stream of requests too soon. Nothing was changed.")));
     }

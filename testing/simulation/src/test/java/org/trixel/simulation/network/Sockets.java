@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.trixel.model.federation.Member;
-import org.trixel.node.rpc.Principal;
+import org.trixel.node.auth.Principal;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.simulation.world.Host;

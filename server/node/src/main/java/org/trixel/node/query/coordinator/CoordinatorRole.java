@@ -1,7 +1,7 @@
 package org.trixel.node.query.coordinator;
 
-import static org.trixel.node.rpc.AccessRole.CLIENT;
-import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.CLIENT;
+import static org.trixel.node.auth.AccessRole.PEER;
 
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
@@ -11,6 +11,7 @@ import org.trixel.node.query.plan.PlanMemory;
 import org.trixel.node.rpc.JobTrafficLedger;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.admission.RequestClass;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.memory.JobMemory;
@@ -57,28 +58,34 @@ public final class CoordinatorRole implements AutoCloseable {
     public void route(RpcRoutes routes, CrashGuard guard) {
         // A job that is only explained has no id. Neither it nor one that is being submitted gets a trial.
         routes.stream(
-                ClientsGrpc.getExplainMethod(),
-                CLIENT,
-                guard.guard(
-                        SubmitRequest::getText,
-                        _ -> CrashGuard.MAX_CRASH_AGE,
-                        (_, request, replies) -> replies.accept(admission.explain(request))));
+                        ClientsGrpc.getExplainMethod(),
+                        CLIENT,
+                        guard.guard(
+                                SubmitRequest::getText,
+                                _ -> CrashGuard.MAX_CRASH_AGE,
+                                (_, request, replies) -> replies.accept(admission.explain(request))))
+                .limitedAs(RequestClass.JOB)
+                .checkedBy(JobRequests::check);
         routes.stream(
-                ClientsGrpc.getSubmitMethod(),
-                CLIENT,
-                guard.guard(
-                        SubmitRequest::getId,
-                        _ -> CrashGuard.MAX_CRASH_AGE,
-                        (_, request, replies) -> replies.accept(coordinator.submit(request))));
+                        ClientsGrpc.getSubmitMethod(),
+                        CLIENT,
+                        guard.guard(
+                                SubmitRequest::getId,
+                                _ -> CrashGuard.MAX_CRASH_AGE,
+                                (_, request, replies) -> replies.accept(coordinator.submit(request))))
+                .limitedAs(RequestClass.JOB)
+                .checkedBy(JobRequests::check);
         routes.stream(
-                ClientsGrpc.getFetchMethod(),
-                CLIENT,
-                guard.guard(
-                        request -> request.hasSubmission()
-                                ? request.getSubmission().getId()
-                                : request.getJob(),
-                        request -> Duration.ofMillis(request.getAgeMillis()),
-                        (_, request, replies) -> coordinator.fetch(request, replies)));
+                        ClientsGrpc.getFetchMethod(),
+                        CLIENT,
+                        guard.guard(
+                                request -> request.hasSubmission()
+                                        ? request.getSubmission().getId()
+                                        : request.getJob(),
+                                request -> Duration.ofMillis(request.getAgeMillis()),
+                                (_, request, replies) -> coordinator.fetch(request, replies)))
+                .limitedAs(RequestClass.JOB)
+                .checkedBy(JobRequests::check);
         routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);
     }
 

@@ -1,6 +1,6 @@
 package org.trixel.node.query.merge;
 
-import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
 import java.time.Duration;

@@ -1,16 +1,16 @@
 package org.trixel.node.rpc.admission;
 
-import io.grpc.MethodDescriptor;
+import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.scheduler.memory.ParentBudget.Role;
 import org.trixel.protocol.ParsedSize;
 import org.trixel.protocol.rpc.NodeConnection;
-import org.trixel.protocol.v1.ClientsGrpc;
-import org.trixel.protocol.v1.PeersGrpc;
 
 /**
- * The table of each RPC method's largest request, and of the {@link RequestPool} that its requests are counted in.
+ * The table of the largest request of each {@link RequestClass}, and of the {@link RequestPool} that counts them.
  *
  * <p>A request waits only for requests in later pools (Ingest for Relay, and Relay for Store), so full pools cannot
  * deadlock across nodes. Requests that have crossed a link, and the nodes' calls for jobs and maintenance, which nest
@@ -40,60 +40,43 @@ public final class RequestLimits {
 
     private final long heapBytes;
     private final ParentBudget parent;
-    private final Map<String, Limit> byMethod;
-    private final Limit otherClientCalls;
-    private final Limit otherPeerCalls;
+    private final Function<String, RequestClass> classOfMethod;
+    private final Map<RequestClass, Limit> byClass = new EnumMap<>(RequestClass.class);
     private final RequestPool parsedObjects;
 
-    public RequestLimits(long heapBytes, ParentBudget parent) {
+    /** @param classOfMethod by the method's full name */
+    public RequestLimits(long heapBytes, ParentBudget parent, Function<String, RequestClass> classOfMethod) {
         this.heapBytes = heapBytes;
         this.parent = parent;
+        this.classOfMethod = classOfMethod;
         RequestPool commands = clientsPool("large requests", heapBytes / 64);
-        Limit job = new Limit(MAX_COMMAND_BYTES, 0, clientsPool("large job texts", heapBytes / 32));
-        // These small requests each make a call to every node, and a map's replies are long.
         RequestPool surveys = clientsPool("surveys of the federation", heapBytes / 32);
-        Limit reshaping = new Limit(MIB, MIB / 2, clientsPool("widenings and splits", heapBytes / 32));
-        // Apart from the calls for jobs, which hold their requests for as long as a client leaves its result unread.
-        Limit maintenance =
-                new Limit(NodeConnection.MAX_MESSAGE_BYTES, 0, peersPool("requests for maintenance", heapBytes / 16));
-        byMethod = Map.ofEntries(
-                entry(ClientsGrpc.getStatusMethod(), new Limit(MIB, MIB / 2, surveys)),
-                entry(ClientsGrpc.getChangeMembersMethod(), new Limit(MIB, MIB / 2, surveys)),
-                entry(ClientsGrpc.getRecoverMethod(), new Limit(MIB, MIB / 2, surveys)),
-                entry(ClientsGrpc.getShowMapMethod(), new Limit(MIB, 4 * MIB, surveys)),
-                entry(ClientsGrpc.getAlterDatasetMethod(), reshaping),
-                entry(ClientsGrpc.getSplitTilesMethod(), reshaping),
-                entry(
-                        PeersGrpc.getRelayMethod(),
-                        parcels(NodeConnection.MAX_MESSAGE_BYTES, peersPool("parcels", heapBytes / 8))),
-                entry(
-                        PeersGrpc.getStoreMethod(),
-                        parcels(
-                                NodeConnection.MAX_MESSAGE_BYTES,
-                                new RequestPool(
-                                        "parcels",
-                                        heapBytes / 32,
-                                        maxWaiting(),
-                                        parent,
-                                        Role.WORKER,
-                                        /* copies= */ 2))),
-                entry(PeersGrpc.getCopyMethod(), maintenance),
-                entry(PeersGrpc.getExtractMethod(), maintenance),
-                entry(PeersGrpc.getGiveReceiptsMethod(), maintenance),
-                entry(PeersGrpc.getProveCompletenessMethod(), maintenance),
-                entry(PeersGrpc.getBackfillMethod(), maintenance),
-                entry(PeersGrpc.getBuildCompactedMethod(), maintenance),
-                entry(ClientsGrpc.getIngestMethod(), new Limit(8 * MIB, 0, clientsPool("cells", heapBytes / 16))),
-                entry(ClientsGrpc.getCreateDatasetMethod(), new Limit(8 * MIB, 0, commands)),
-                entry(ClientsGrpc.getExplainMethod(), job),
-                entry(ClientsGrpc.getSubmitMethod(), job),
-                entry(ClientsGrpc.getFetchMethod(), job),
-                entry(ClientsGrpc.getPingMethod(), new Limit(1 << 10, 0, commands)));
-        otherClientCalls = new Limit(MIB, 0, commands);
-        otherPeerCalls =
-                new Limit(NodeConnection.MAX_MESSAGE_BYTES, 0, peersPool("requests of other nodes", heapBytes / 16));
+        for (RequestClass kind : RequestClass.values()) {
+            byClass.put(kind, newLimit(kind, commands, surveys));
+        }
         parsedObjects = new RequestPool(
                 "requests with long lists", heapBytes / 32, maxWaiting(), parent, Role.HOLDER, /* copies= */ 1);
+    }
+
+    private Limit newLimit(RequestClass kind, RequestPool commands, RequestPool surveys) {
+        return switch (kind) {
+            case PING -> new Limit(1 << 10, 0, commands);
+            case COMMAND -> new Limit(MIB, 0, commands);
+            case LARGE_COMMAND -> new Limit(8 * MIB, 0, commands);
+            case SURVEY -> new Limit(MIB, MIB / 2, surveys);
+            case LARGE_SURVEY -> new Limit(MIB, 4 * MIB, surveys);
+            case RESHAPING -> new Limit(MIB, MIB / 2, clientsPool("widenings and splits", heapBytes / 32));
+            case JOB -> new Limit(MAX_COMMAND_BYTES, 0, clientsPool("large job texts", heapBytes / 32));
+            case CELLS -> new Limit(8 * MIB, 0, clientsPool("cells", heapBytes / 16));
+            case RELAYED_PARCEL -> parcels(peersPool("parcels", heapBytes / 8));
+            case STORED_PARCEL ->
+                parcels(new RequestPool("parcels", heapBytes / 32, maxWaiting(), parent, Role.WORKER, /* copies= */ 2));
+            // Apart from the calls for jobs, which hold their requests while a client leaves its result unread.
+            case MAINTENANCE ->
+                new Limit(NodeConnection.MAX_MESSAGE_BYTES, 0, peersPool("requests for maintenance", heapBytes / 16));
+            case PEER_CALL ->
+                new Limit(NodeConnection.MAX_MESSAGE_BYTES, 0, peersPool("requests of other nodes", heapBytes / 16));
+        };
     }
 
     /** A client's request is on the heap as it came, and as it is parsed or passed on. */
@@ -109,18 +92,12 @@ public final class RequestLimits {
         return maxCalls() / 2;
     }
 
-    private static Map.Entry<String, Limit> entry(MethodDescriptor<?, ?> method, Limit limit) {
-        return Map.entry(method.getFullMethodName(), limit);
-    }
-
-    private static Limit parcels(int maxBytes, RequestPool pool) {
-        return new Limit(maxBytes, 256 << 10, pool);
+    private static Limit parcels(RequestPool pool) {
+        return new Limit(NodeConnection.MAX_MESSAGE_BYTES, 256 << 10, pool);
     }
 
     public Limit of(String fullMethodName) {
-        return byMethod.getOrDefault(
-                fullMethodName,
-                fullMethodName.startsWith(ClientsGrpc.SERVICE_NAME) ? otherClientCalls : otherPeerCalls);
+        return Objects.requireNonNull(byClass.get(classOfMethod.apply(fullMethodName)));
     }
 
     /** For what {@link ParsedSize} estimates. It is the last pool that a client's request waits for. */

@@ -14,7 +14,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
 import org.trixel.model.tile.Tiling;
-import org.trixel.node.rpc.AccessRole;
+import org.trixel.node.auth.AccessRole;
 import org.trixel.node.rpc.FakeNetwork;
 import org.trixel.protocol.v1.CompletenessReply;
 import org.trixel.protocol.v1.PeersGrpc;

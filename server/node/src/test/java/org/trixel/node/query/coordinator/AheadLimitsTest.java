@@ -2,7 +2,7 @@ package org.trixel.node.query.coordinator;
 
 import static com.google.common.util.concurrent.Uninterruptibles.awaitUninterruptibly;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 
 import java.io.IOException;

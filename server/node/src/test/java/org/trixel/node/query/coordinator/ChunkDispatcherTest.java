@@ -2,7 +2,7 @@ package org.trixel.node.query.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.FakeNetwork.A2;
 import static org.trixel.node.rpc.FakeNetwork.B1;
 import static org.trixel.node.rpc.FakeNetwork.B2;

@@ -1,8 +1,8 @@
 package org.trixel.node.query.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.trixel.node.rpc.AccessRole.CLIENT;
-import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.CLIENT;
+import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 import static org.trixel.node.rpc.FakeNetwork.A2;
 import static org.trixel.node.rpc.FakeNetwork.B1;

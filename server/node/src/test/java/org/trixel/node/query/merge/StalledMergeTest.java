@@ -3,9 +3,9 @@ package org.trixel.node.query.merge;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.data.SwathCatalog.SWATH;
 import static org.trixel.node.data.SwathCatalog.TILE;
-import static org.trixel.node.rpc.AccessRole.PEER;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 
 import com.google.common.primitives.Longs;

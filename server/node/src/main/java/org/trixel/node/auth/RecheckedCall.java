@@ -1,4 +1,4 @@
-package org.trixel.node.rpc;
+package org.trixel.node.auth;
 
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.ServerCall;

@@ -1,11 +1,11 @@
-package org.trixel.node.rpc;
+package org.trixel.node.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.trixel.node.rpc.AccessRole.CLIENT;
-import static org.trixel.node.rpc.AccessRole.NOBODY;
-import static org.trixel.node.rpc.AccessRole.OPERATOR;
-import static org.trixel.node.rpc.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.CLIENT;
+import static org.trixel.node.auth.AccessRole.NOBODY;
+import static org.trixel.node.auth.AccessRole.OPERATOR;
+import static org.trixel.node.auth.AccessRole.PEER;
 
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
@@ -22,7 +22,6 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,20 +41,14 @@ import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Standing;
 import org.trixel.catalog.v1.SurveyRequest;
-import org.trixel.disk.DiskPieceStore;
-import org.trixel.disk.PieceStore;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.GrpcServer;
-import org.trixel.node.NodeServices;
-import org.trixel.node.crash.ActiveJobTable;
-import org.trixel.node.crash.CrashGossip;
-import org.trixel.node.crash.CrashGuard;
-import org.trixel.node.query.coordinator.JobLimits;
-import org.trixel.node.query.merge.ChunkResultCache;
+import org.trixel.node.RealRoutes;
+import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.wan.WanScheduler;
 import org.trixel.protocol.rpc.Dialer;
@@ -75,7 +68,6 @@ import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.ReplicateRequest;
-import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** Who may call what, over real sockets and TLS. */
 class AuthInterceptorTest {
@@ -102,7 +94,7 @@ class AuthInterceptorTest {
         try (ServerSocket free = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
             self = new Member("self", "site", HOST, free.getLocalPort(), 1);
         }
-        registerANodesRoutes();
+        RealRoutes.register(routes, folder);
         // The roles stay those of a real node. The handlers become stubs.
         routedMethods().forEach(method -> stub(method, (_, _, _) -> {}));
         stub(ClientsGrpc.getPingMethod(), (_, _, replies) -> replies.accept(Pong.getDefaultInstance()));
@@ -151,27 +143,6 @@ class AuthInterceptorTest {
                         reply.onCompleted();
                     }
                 });
-    }
-
-    private void registerANodesRoutes() throws IOException {
-        FakeNetwork network = new FakeNetwork();
-        CrashGuard guard = new CrashGuard(ActiveJobTable.inMemory());
-        new CrashGossip(network, List::of, guard).route(routes);
-        try (UnreplicatedCatalog catalog = new UnreplicatedCatalog(
-                        folder.resolve("catalog"), new Federation(List.of(network.self()), Tiling.DEFAULT));
-                PieceStore store = DiskPieceStore.open(folder.resolve("pieces"))) {
-            new NodeServices(
-                            network,
-                            JobLimits.DEFAULT,
-                            Duration.ofMinutes(1),
-                            catalog,
-                            store,
-                            new ChunkResultCache(folder.resolve("results"), () -> true),
-                            guard,
-                            ParentBudget.ofThisHeap(() -> 0),
-                            routes)
-                    .close();
-        }
     }
 
     private static Stream<MethodDescriptor<?, ?>> routedMethods() {

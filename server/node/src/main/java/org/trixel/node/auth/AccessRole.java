@@ -1,11 +1,11 @@
-package org.trixel.node.rpc;
+package org.trixel.node.auth;
 
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * The privilege that a caller needs for an RPC method. A role is named when the method is registered in {@link
- * RpcRoutes}, and {@link AuthInterceptor} enforces it.
+ * The privilege that a caller needs for an RPC method. A role is named when the method is routed,
+ * and {@link AuthInterceptor} enforces it.
  */
 public enum AccessRole {
     /** Anyone who has the federation's access token, and the federation's own nodes. */
@@ -27,7 +27,7 @@ public enum AccessRole {
     }
 
     /** @throws TrixelException {@code BAD_TOKEN} unless this role admits the caller */
-    void check(Principal caller) {
+    public void check(Principal caller) {
         if (!admits(caller)) {
             throw new TrixelException(ErrorCode.BAD_TOKEN, "%s", refusal());
         }

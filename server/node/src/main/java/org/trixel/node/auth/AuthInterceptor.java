@@ -1,4 +1,4 @@
-package org.trixel.node.rpc;
+package org.trixel.node.auth;
 
 import io.grpc.Attributes;
 import io.grpc.Context;
@@ -11,6 +11,7 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ import org.trixel.protocol.security.TokenHashes;
 /**
  * Authenticates each incoming call and authorises it, before its request is read. A node is known by its TLS
  * certificate, a client by the access token, and an operator by its own token as well. The resulting {@link
- * Principal} must be admitted by the {@link AccessRole} that the method was registered with in {@link RpcRoutes}.
+ * Principal} must be admitted by the {@link AccessRole} that the method was routed with.
  */
 public final class AuthInterceptor implements ServerInterceptor {
     private static final Context.Key<Principal> CALLER = Context.key("caller");
@@ -36,7 +37,7 @@ public final class AuthInterceptor implements ServerInterceptor {
     private final Predicate<String> isDoubted;
     private final Member self;
     private final TokenHashes tokens;
-    private final RpcRoutes routes;
+    private final Function<MethodDescriptor<?, ?>, AccessRole> roles;
 
     /** @param isDoubted whether a node may have been removed, though {@code members} does not say so yet */
     public AuthInterceptor(
@@ -44,12 +45,12 @@ public final class AuthInterceptor implements ServerInterceptor {
             Predicate<String> isDoubted,
             Member self,
             TokenHashes tokens,
-            RpcRoutes routes) {
+            Function<MethodDescriptor<?, ?>, AccessRole> roles) {
         this.members = members;
         this.isDoubted = isDoubted;
         this.self = self;
         this.tokens = tokens;
-        this.routes = routes;
+        this.roles = roles;
     }
 
     /** Returns the caller of the call that this thread is starting. Not for the catalog's calls. */
@@ -92,7 +93,7 @@ public final class AuthInterceptor implements ServerInterceptor {
 
     private <Q, R> ServerCall.Listener<Q> authorise(
             Optional<Principal> caller, ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        AccessRole role = routes.roleOf(call.getMethodDescriptor());
+        AccessRole role = roles.apply(call.getMethodDescriptor());
         if (caller.isEmpty() || !role.admits(caller.get())) {
             AccessRole lacking = caller.isEmpty() && role != AccessRole.PEER ? AccessRole.CLIENT : role;
             return refuse(call, ErrorCode.BAD_TOKEN, lacking.refusal());

@@ -1,0 +1,39 @@
+package org.trixel.node.query.coordinator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static org.trixel.node.rpc.RequestChecks.checkCount;
+import static org.trixel.node.rpc.RequestChecks.checkDuration;
+import static org.trixel.node.rpc.RequestChecks.checkId;
+import static org.trixel.node.rpc.RequestChecks.checkTimeout;
+
+import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.SubmitRequest;
+
+/** Validates the form of clients' requests about jobs. */
+final class JobRequests {
+    private static final int MAX_DONE_CHUNKS = 1 << 18;
+
+    private JobRequests() {}
+
+    static void check(SubmitRequest request) {
+        checkTimeout(request.getTimeoutMillis());
+        checkId("id", request.getId());
+    }
+
+    static void check(FetchRequest request) {
+        checkTimeout(request.getTimeoutMillis());
+        checkDuration("catalog_timeout_millis", request.getCatalogTimeoutMillis());
+        checkDuration("age_millis", request.getAgeMillis());
+        if (request.hasSubmission()) {
+            check(request.getSubmission());
+            checkArgument(
+                    request.getJob().isEmpty()
+                            || request.getJob().equals(request.getSubmission().getId()),
+                    "'job' must be empty, or the id of the 'submission'");
+        } else {
+            checkId("job", request.getJob());
+        }
+        checkCount("done_chunks", request.getDoneChunksCount(), MAX_DONE_CHUNKS);
+        request.getDoneChunksList().forEach(chunk -> checkArgument(chunk >= 0, "'done_chunks' cannot be negative"));
+    }
+}
