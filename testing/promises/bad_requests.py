@@ -48,8 +48,7 @@ def ordinary_token(faults, recorder, clients):
         ["recover"],
     ]
     before = settings()
-    false_tokens = [recorder.tokens["TRIXEL_TOKEN"], recorder.tokens["TRIXEL_LOADER_TOKEN"]]
-    for tokens in [{}, *({"TRIXEL_OPERATOR_TOKEN": token} for token in false_tokens)]:
+    for tokens in [{}, {"TRIXEL_OPERATOR_TOKEN": recorder.tokens["TRIXEL_TOKEN"]}]:
         in_parallel(
             lambda change, tokens=tokens: recorder.command(*change, tokens=tokens, expect="refused P71"), changes, 3
         )

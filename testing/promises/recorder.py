@@ -40,7 +40,7 @@ class Recorder:
 
     def __init__(self, lab, path):
         self.lab, self.file = lab, path.open("w")
-        self.tokens = lab.environment(loader=True)
+        self.tokens = lab.environment()
         self.history, self.lock, self.numbers = [], threading.Lock(), itertools.count(1)
         self.zero, self.scenario = time.monotonic(), "set-up"
         self.versions, self.submitted, self.widened = [], [], False
@@ -62,12 +62,10 @@ class Recorder:
         print(f"    {what}: {value:.6g} (limit {limit:.6g})", flush=True)
         self.note(type="measure", promise=promise, what=what, value=value, limit=limit, ended=self.now())
 
-    def _send(self, op, arguments, via=None, timeout=TIMEOUT, kill_after=None, loader=False, expect=None, tokens=None):
+    def _send(self, op, arguments, via=None, timeout=TIMEOUT, kill_after=None, expect=None, tokens=None):
         nodes = self.lab.nodes()
         via = [name for name in via or nodes if name in nodes]
         env = {"TRIXEL_URL": ",".join(nodes[name]["url"] for name in via), "TRIXEL_TOKEN": self.tokens["TRIXEL_TOKEN"]}
-        if loader:
-            env["TRIXEL_LOADER_TOKEN"] = self.tokens["TRIXEL_LOADER_TOKEN"]
         if op in OPERATORS and "TRIXEL_OPERATOR_TOKEN" in self.tokens:
             env["TRIXEL_OPERATOR_TOKEN"] = self.tokens["TRIXEL_OPERATOR_TOKEN"]
         if tokens is not None:
@@ -80,7 +78,6 @@ class Recorder:
             arguments=list(map(str, arguments)),
             via=via,
             timeout=timeout,
-            loader=loader,
             killed=bool(kill_after),
             expect=expect,
             began=began,
@@ -320,7 +317,7 @@ class Clients:
             recorder.delete(name, [first] if name == "s" else list(units[first : first + 2]), **how)
         elif action in ("ingest", "delete"):
             chosen = sorted({first, *draw.choices(units, k=draw.randrange(4))})
-            recorder.ingest(name, chosen, loader=draw.random() < 0.5, **how)
+            recorder.ingest(name, chosen, **how)
         elif action == "run":
             recorder.run(job, snapshot, **how)
         elif action == "result" and recorder.submitted:

@@ -41,7 +41,7 @@ def ask_each(recorder, names, timeout=8):
 
 def pile_up(recorder, count):
     """Many pieces, so that a repair takes a while."""
-    in_parallel(lambda n: recorder.ingest("p", list(range(n % 3, 24, 3)), loader=True), range(count))
+    in_parallel(lambda n: recorder.ingest("p", list(range(n % 3, 24, 3))), range(count))
 
 
 @scenario
@@ -132,7 +132,7 @@ def timeouts(faults, recorder, clients):
             lambda: recorder.run(jobs.job("quantile"), **how),
             lambda: recorder.submit(jobs.job("mask"), **how),
             lambda: recorder.ingest("a", [0], **how),
-            lambda: recorder.ingest("a", [1], loader=True, **how),
+            lambda: recorder.ingest("a", [1], **how),
             lambda: recorder.delete("a", [2], **how),
             lambda: recorder.result(submitted, **how | dict(expect="in time")),
         ]
@@ -395,7 +395,7 @@ def flapping(faults, recorder, clients):
 def frozen_leader(faults, recorder, clients):
     """The leader is frozen for 45 s with requests in hand, and is asked as it thaws."""
     leader = faults.leader()
-    held = [meanwhile(recorder.ingest, "a", [unit], via=[leader], timeout=8, loader=unit % 2 == 0) for unit in range(4)]
+    held = [meanwhile(recorder.ingest, "a", [unit], via=[leader], timeout=8) for unit in range(4)]
     wait_for(lambda: any(write.done() for write in held), 20, 0.01)
     faults.freeze(leader)
     for write in held:

@@ -145,7 +145,7 @@ def recover_then_loss(faults, recorder, clients):
         faults.status()
         faults.kill(*other[3:], *third)
         faults.freeze(*site[3:])
-        ingest = meanwhile(recorder.ingest, "a", [0, 1], via=site[:1], timeout=45, loader=True, expect="may fail")
+        ingest = meanwhile(recorder.ingest, "a", [0, 1], via=site[:1], timeout=45, expect="may fail")
         time.sleep(20)
         faults.kill(other[2])
         faults.thaw(*site[3:])

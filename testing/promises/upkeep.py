@@ -65,7 +65,7 @@ def _write_and_read_as_versions_expire(faults, recorder, seconds):
         draw, count = random.Random(f"{seed}/{name}"), data.DATASETS[name].units
         while recorder.now() < end:
             units = sorted({*draw.choices(range(count), k=4)})
-            write = recorder.ingest(name, units, loader=draw.random() < 0.5)
+            write = recorder.ingest(name, units)
             recorder.run(jobs.job(f"census-{name}"), expect="goes on P3")
             kind = draw.choice([kind for kind in jobs.KINDS if "join" in jobs.KINDS[kind]])
             recorder.run(jobs.job(kind, (3, 6)), write["reply"].get("version"), expect="may fail")

@@ -35,7 +35,6 @@ SOUND_REQUESTS = {
     "DescribeDatasets": lambda: client.DescribeRequest(dataset="target", **TIMEOUT),
     "DropDataset": lambda: client.DropRequest(id=new_id(), dataset="absent", **TIMEOUT),
     "Retain": lambda: client.RetainRequest(wanted={"versions_millis": 10**9, "jobs_millis": 10**9}, **TIMEOUT),
-    "Replicate": lambda: pieces.replicate_request(new_id(), "target", {pieces.HOME: pieces.piece(pieces.block(5))}),
     "Ingest": lambda: ingest.IngestRequest(start={"dataset": "target", "max_cells": 4, **TIMEOUT}),
     "Delete": lambda: model.DeleteRequest(id=new_id(), dataset="spare", steps=pieces.FIRST_STEP, **TIMEOUT),
     "ShowMap": lambda: tile_map.MapRequest(selection={"times": pieces.PERIOD}, limit=10),

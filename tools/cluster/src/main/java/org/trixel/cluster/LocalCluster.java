@@ -244,8 +244,6 @@ public final class LocalCluster {
     /** The variables with which a client in another process reaches the cluster. */
     public SortedMap<String, String> environment(List<LocalNode> through) {
         SortedMap<String, String> variables = new TreeMap<>(folder.tokens().environment());
-        // Bulk loaders once had a token of their own, and their scripts still ask for it. Trixel ignores it.
-        variables.put("TRIXEL_LOADER_TOKEN", folder.tokens().token().text());
         variables.put("TRIXEL_URL", String.join(",", urls(through)));
         return variables;
     }

@@ -13,16 +13,13 @@ public enum AccessRole {
     /** A client that also has the operator's token. No node's certificate stands in for that. */
     OPERATOR,
     /** The federation's own nodes. */
-    PEER,
-    /** For the retired call with which clients sent pieces that they had cut themselves. */
-    NOBODY;
+    PEER;
 
     boolean admits(Principal caller) {
         return switch (this) {
             case CLIENT -> true;
             case OPERATOR -> caller instanceof Principal.Client client && client.isOperator();
             case PEER -> caller instanceof Principal.Peer;
-            case NOBODY -> false;
         };
     }
 
@@ -42,9 +39,6 @@ public enum AccessRole {
                 "Only an operator may do this, and the federation does not know this client as one. Nothing was"
                         + " changed. Check TRIXEL_OPERATOR_TOKEN, or ask the operator to do it.";
             case PEER -> "Only the federation's own nodes may make this call.";
-            case NOBODY ->
-                "Nodes no longer take pieces that a client has cut. Nothing was ingested. Update the client, or unset"
-                        + " TRIXEL_LOADER_TOKEN, so that it streams its cells.";
         };
     }
 }

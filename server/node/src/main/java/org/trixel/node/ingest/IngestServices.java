@@ -1,7 +1,6 @@
 package org.trixel.node.ingest;
 
 import static org.trixel.node.auth.AccessRole.CLIENT;
-import static org.trixel.node.auth.AccessRole.NOBODY;
 import static org.trixel.node.auth.AccessRole.PEER;
 
 import java.time.Duration;
@@ -63,9 +62,6 @@ public final class IngestServices {
                 .limitedAs(RequestClass.CELLS)
                 .checkedBy(IngestRequests::check);
         routes.unary(ClientsGrpc.getDeleteMethod(), CLIENT, this::delete).checkedBy(IngestRequests::check);
-        routes.unary(ClientsGrpc.getReplicateMethod(), NOBODY, _ -> {
-            throw new IllegalStateException("No caller is admitted");
-        });
 
         routes.unary(PeersGrpc.getRelayMethod(), PEER, relay::relay).limitedAs(RequestClass.RELAYED_PARCEL);
         routes.unary(PeersGrpc.getStoreMethod(), PEER, relay::store).limitedAs(RequestClass.STORED_PARCEL);

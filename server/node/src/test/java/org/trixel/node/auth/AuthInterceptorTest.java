@@ -3,7 +3,6 @@ package org.trixel.node.auth;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.node.auth.AccessRole.CLIENT;
-import static org.trixel.node.auth.AccessRole.NOBODY;
 import static org.trixel.node.auth.AccessRole.OPERATOR;
 import static org.trixel.node.auth.AccessRole.PEER;
 
@@ -67,7 +66,6 @@ import org.trixel.protocol.v1.LinksGrpc;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
-import org.trixel.protocol.v1.ReplicateRequest;
 
 /** Who may call what, over real sockets and TLS. */
 class AuthInterceptorTest {
@@ -214,7 +212,7 @@ class AuthInterceptorTest {
         if (Set.of("ChangeMembers", "DropDataset", "Recover", "SplitTiles").contains(method.getBareMethodName())) {
             return OPERATOR;
         }
-        return "Replicate".equals(method.getBareMethodName()) ? NOBODY : CLIENT;
+        return CLIENT;
     }
 
     private static List<MethodDescriptor<?, ?>> methodsFor(AccessRole... roles) {
@@ -263,18 +261,6 @@ class AuthInterceptorTest {
         assertThat(call(TlsContexts.forClient(token), ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()))
                 .isNotNull();
         assertFails(() -> health(TlsContexts.forClient(token)), ErrorCode.BAD_TOKEN);
-    }
-
-    @Test
-    void nobodyMaySendPiecesAsAClient() throws IOException {
-        for (ChannelCredentials who : List.of(
-                TlsContexts.forClient(token),
-                withOperatorToken(token, operatorToken),
-                TlsContexts.forPeer(authority.issue("peer", List.of(HOST), folder)))) {
-            assertFails(
-                    () -> call(who, ClientsGrpc.getReplicateMethod(), ReplicateRequest.getDefaultInstance()),
-                    ErrorCode.BAD_TOKEN);
-        }
     }
 
     @Test

@@ -1,14 +1,13 @@
-"""No client can hand a node a piece, so one version has one answer at every node, and halos are whole (B26)."""
+"""No client can hand a node a piece, so one version has one answer at every node, and halos are whole."""
 
 import csv
 
 import numpy as np
-import pytest
 
 from harness import pieces
-from harness.bare import BareClient, error_code, grpc, new_id, refusal
+from harness.bare import BareClient
 from harness.files import write_swath
-from harness.pieces import HOME, PERIOD, T0
+from harness.pieces import PERIOD, T0
 from harness.streams import Request, Stream, describe, grid_source, slab, swath_source
 
 MINUTE = 60_000
@@ -27,22 +26,6 @@ def four_cells(dataset, value, time=T0):
 def answer(mirror, job, **options):
     (row,) = csv.DictReader(mirror.run(job | {"time": TIME}, ".csv", **options)["output"].read_text().splitlines())
     return float(row["n"])
-
-
-def test_the_calls_of_a_bulk_loader_are_refused_whatever_the_tokens(cluster, bare):
-    create(bare, "cut")
-    version = cluster.status()["version"]
-    tokens = [("trixel-loader-token", cluster.env()["TRIXEL_LOADER_TOKEN"])]
-    request = pieces.replicate_request(new_id(), "cut", {HOME: pieces.piece(pieces.block(5))})
-
-    code, message = refusal(lambda *args, **kw: bare.clients.Replicate(*args, metadata=tokens, **kw), request)
-    assert code == "BAD_TOKEN" and "unset TRIXEL_LOADER_TOKEN" in message
-    for method in ("MergeSeals", "Renew", "Abandon"):
-        assert refusal(bare.channel.unary_unary(f"/trixel.v1.Clients/{method}"), b"")[0] == "UNIMPLEMENTED"
-    with pytest.raises(grpc.RpcError) as refused:
-        pieces.commit(bare, request.parcel.batch.ingest, "cut", [])
-    assert error_code(refused.value) == "UNIMPLEMENTED"
-    assert cluster.status()["version"] == version
 
 
 def test_a_retry_with_other_cells_gives_one_answer_at_every_node(mirror, cluster, bare):
