@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
@@ -46,38 +45,6 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
     private static final String CONFIG = "node.yaml";
     private static final String LOCK = ".lock";
 
-    /** Reads lines of a site and a host. Nodes are named after their site, and numbered in order. */
-    public static List<Member> members(List<String> lines, int port) {
-        List<Member> members = new ArrayList<>();
-        for (String line : lines.stream()
-                .map(line -> line.replaceFirst("#.*", "").strip())
-                .filter(line -> !line.isEmpty())
-                .toList()) {
-            if (!line.matches("[\\w-]+\\s+[\\w.:-]+")) {
-                throw new TrixelException(
-                        ErrorCode.BAD_ARGUMENT,
-                        "Each line must name a site and a host, as in 'oslo 10.1.0.7', not '%s'.",
-                        line);
-            }
-            String site = line.replaceFirst("\\s.*", "");
-            String host = line.substring(site.length()).strip();
-            if (members.stream().anyMatch(member -> member.host().equals(host))) {
-                throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Host %s is listed twice. Each runs one node.", host);
-            }
-            long number = 1
-                    + members.stream()
-                            .filter(member -> member.site().equals(site))
-                            .count();
-            members.add(new Member(site + "-" + number, site, host, port, port + 1));
-        }
-        if (members.isEmpty()) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT,
-                    "No host is listed. Give a line for each: its site, and its name or address.");
-        }
-        return members;
-    }
-
     /** The folder must be new: nodes would not accept the certificates of a second authority. */
     public void writeTo(Path folder) {
         NodeConfig.checkSize(federation, allowSmall);
@@ -113,10 +80,6 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
      * joins by itself when it is started.
      */
     public static Member join(Path folder, String site, String host, OptionalInt port, double weight) {
-        if (!host.matches("[\\w.:-]+") || port.stream().anyMatch(number -> number < 1 || number >= 0xffff)) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "Give the new node a host's name or address, and a port from 1 to 65534.");
-        }
         MemberSettings memberSettings = new MemberSettings(weight, false);
         // Joins take turns, or they would choose the same name.
         try (var turn = FileChannel.open(folder.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -134,9 +97,10 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                             .thenComparingInt(config -> config.members().all().indexOf(config.self())))
                     .orElseThrow(() -> new IOException("it has no node's folder"));
             AccessToken token = readToken(folder.resolve(model.self().site() + ".env"));
-            int first = port.orElse(model.self().port());
-            Member newcomer =
-                    new Member(NewNodeSetup.nextNameAt(site, model.members().all()), site, host, first, first + 1);
+            HostAndPort address =
+                    HostsFile.address(host, port.orElse(model.self().port()));
+            String name = NewNodeSetup.nextNameAt(site, model.members().all());
+            Member newcomer = new Member(name, site, address.getHost(), address.getPort(), address.getPort() + 1);
             Path own = folder.resolve(newcomer.name());
             NodeConfig config =
                     model.forNewcomer(newcomer, memberSettings.weight(), model.dir(), issue(newcomer, authority, own));

@@ -30,6 +30,7 @@ final class NewNodeSetup {
                     "'%s' cannot name a site. Use a letter, then letters, digits and hyphens, and not a node's name.",
                     site);
         }
+        checkSpelling(site, everyone);
         Set<String> taken = everyone.stream()
                 .flatMap(member -> Stream.of(member.name(), member.site()))
                 .collect(Collectors.toSet());
@@ -38,6 +39,20 @@ final class NewNodeSetup {
                 .filter(name -> !taken.contains(name))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** One place under two names would get the copies that are meant for two places. */
+    static void checkSpelling(String site, List<Member> others) {
+        List<String> sites = others.stream().map(Member::site).distinct().toList();
+        for (String known : sites) {
+            if (!sites.contains(site) && known.replaceAll("[_-]", "").equalsIgnoreCase(site.replaceAll("[_-]", ""))) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "'%s' and '%s' look like one site. Spell it in one way, or give two sites distinct names.",
+                        known,
+                        site);
+            }
+        }
     }
 
     /** Leaves relative paths unresolved, so that the configuration can be written back unchanged. */

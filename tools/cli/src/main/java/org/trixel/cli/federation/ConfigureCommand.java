@@ -1,6 +1,7 @@
 package org.trixel.cli.federation;
 
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.Map;
 import org.trixel.cli.command.AnsweringCommand;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.cluster.Deployment;
+import org.trixel.cluster.HostsFile;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -66,7 +68,7 @@ public final class ConfigureCommand extends AnsweringCommand {
 
     @Override
     public void run() {
-        List<Member> members = Deployment.members(readHosts(), port);
+        List<Member> members = HostsFile.members(readHosts(), port);
         new Deployment(
                         new Federation(members, new Tiling(tileLevel, bucket.toMillis())),
                         data,
@@ -84,6 +86,9 @@ public final class ConfigureCommand extends AnsweringCommand {
     private List<String> readHosts() {
         try {
             return Files.readAllLines(hosts);
+        } catch (CharacterCodingException _) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "%s is not text in UTF-8. Save it in that encoding.", hosts);
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Cannot read the list of hosts: %s", e);
         }
