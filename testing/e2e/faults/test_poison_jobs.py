@@ -41,7 +41,7 @@ def confirm(cluster, job, regions=""):
 
 
 def confirm_poison(cluster):
-    ring = [[-170, -80], [170, -80], [170, 80], [-170, 80]]
+    ring = [[-170, -80], [0, -80], [170, -80], [170, 80], [0, 80], [-170, 80]]
     features = [{"type": "Feature", "geometry": {"type": "Polygon", "coordinates": [ring]}}] * 60_000
     regions = json.dumps({"type": "FeatureCollection", "features": features})
     return confirm(cluster, RAIN | {"group": {"regions": "any.geojson"}}, regions).job

@@ -31,7 +31,7 @@ def regions(rings):
 
 
 def overlapping(count):
-    return regions([[[-170, -80], [170, -80], [170, 80], [-170, 80]]] * count)
+    return regions([[[-170, -80], [0, -80], [170, -80], [170, 80], [0, 80], [-170, 80]]] * count)
 
 
 def quantiles(count):

@@ -136,6 +136,9 @@ class EverydayJobs:
         for corners in (3, 4, 4):
             (south, north), (west, east) = self._corners()
             ring = [[west, south], [min(east, 180), south], [min(east, 180), north], [west, north]][:corners]
+            if east - west > 180:
+                edges = zip(ring, [*ring[1:], ring[0]], strict=True)
+                ring = [at for a, b in edges for at in (a, [round((a[0] + b[0]) / 2, 6), round((a[1] + b[1]) / 2, 6)])]
             features.append({"type": "Feature", "geometry": {"type": "Polygon", "coordinates": [[*ring, ring[0]]]}})
         path = self.land.mirror.folder / f"regions-{self.random.getrandbits(48):x}.geojson"
         path.write_text(json.dumps({"type": "FeatureCollection", "features": features}))

@@ -13,7 +13,10 @@ from harness.known import load, only_number, total_of, within, write_globe
 from harness.pieces import create, varint
 from harness.streams import describe, grid_source, slab
 
-SQUARE = {"type": "Polygon", "coordinates": [[[-170, -80], [170, -80], [170, 80], [-170, 80], [-170, -80]]]}
+SQUARE = {
+    "type": "Polygon",
+    "coordinates": [[[-170, -80], [0, -80], [170, -80], [170, 80], [0, 80], [-170, 80], [-170, -80]]],
+}
 
 
 @pytest.fixture(scope="module")

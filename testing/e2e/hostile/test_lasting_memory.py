@@ -20,7 +20,10 @@ SMALL, LARGE = 5000, 1_000_000
 ROUNDS = 6
 # Bounded caches take 9: the log's last entries, and one grid. Any one field would add 11, if it were kept.
 MAX_GROWTH_MIB = 15
-SQUARE = {"type": "Polygon", "coordinates": [[[-170, -80], [170, -80], [170, 80], [-170, 80], [-170, -80]]]}
+SQUARE = {
+    "type": "Polygon",
+    "coordinates": [[[-170, -80], [0, -80], [170, -80], [170, 80], [0, 80], [-170, 80], [-170, -80]]],
+}
 
 
 @pytest.fixture(scope="module")

@@ -35,7 +35,7 @@ def _in_space(document, region, folder):
         return Degrees(size, region)
     if "trixel" in document:
         return Trixels(whole(document["trixel"], "trixel", 0, 20))
-    return Regions(read_regions(folder / document["regions"])) if "regions" in document else Everywhere()
+    return Regions(read_regions(document["regions"], folder)) if "regions" in document else Everywhere()
 
 
 class AllTimes:

@@ -1,6 +1,7 @@
 package org.trixel.job;
 
 import java.util.Optional;
+import org.trixel.job.region.RegionFile;
 import org.trixel.job.text.JobField;
 import org.trixel.job.text.JobTextParser;
 
@@ -23,7 +24,7 @@ public final class JobSpec {
                 .withKeys("from", "join", "select", "time", "region", "where", "group", "compute", "halo");
         root.get("from").required("Name the driving dataset, as in 'from: rain'.");
         root.get("compute").required("Say what to compute, as in 'compute: {total: sum(rain.rate)}'.");
-        root.get("group").withKeys("degrees", "trixel", "regions", "time");
+        root.get("group").withKeys("degrees", "trixel", "regions", "label", "time");
         return new JobSpec(text, root);
     }
 
@@ -33,7 +34,11 @@ public final class JobSpec {
 
     /** The GeoJSON file that it groups by, as written. The client reads that file and sends its content. */
     public Optional<String> regionsFile() {
-        return root.get("group").get("regions").optional().map(JobField::text);
+        return root.get("group")
+                .get("regions")
+                .optional()
+                .map(JobField::text)
+                .filter(regions -> !RegionFile.isInline(regions));
     }
 
     JobField get(String key) {

@@ -114,6 +114,10 @@ public final class GroupReader {
         List<String> keys = Stream.of("degrees", "trixel", "regions")
                 .filter(key -> group.get(key).isPresent())
                 .toList();
+        JobField label = group.get("label");
+        if (label.isPresent() && !keys.contains("regions")) {
+            throw label.refusal("this names a property of regions, and the job has none. Remove it.");
+        }
         if (keys.isEmpty()) {
             return new SpaceGroups.Whole();
         }
@@ -125,11 +129,13 @@ public final class GroupReader {
             case "degrees" -> new SpaceGroups.Degrees(microdegrees(field), region);
             case "trixel" -> new SpaceGroups.Trixels(field.wholeNumber(0, Trixel.MAX_LEVEL));
             default -> {
-                RegionFile file = RegionFile.read(field.text(), regionsGeoJson);
+                RegionFile file = RegionFile.read(
+                        field.text(), regionsGeoJson, label.optional().map(JobField::text));
+                String geoJson = RegionFile.isInline(field.text()) ? field.text() : regionsGeoJson;
                 yield new SpaceGroups.Regions(
                         file.names(),
                         file.index(),
-                        Hashing.sha256().hashString(regionsGeoJson, UTF_8).toString());
+                        Hashing.sha256().hashString(geoJson, UTF_8).toString());
             }
         };
     }

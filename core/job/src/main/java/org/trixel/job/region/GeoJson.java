@@ -28,6 +28,7 @@ import org.trixel.model.work.YieldPoint;
 record GeoJson(
         String type,
         String name,
+        String id,
         List<GeoJson> children,
         @Nullable Object coordinates) {
     private static final int MAX_PARTS = 500_000;
@@ -55,10 +56,11 @@ record GeoJson(
                     .build())
             .build();
 
-    static GeoJson read(String text) throws IOException {
+    /** @param labelProperty the property that names a feature, in any case */
+    static GeoJson read(String text, String labelProperty) throws IOException {
         try (JsonParser parser = JSON.createParser(text.startsWith("\uFEFF") ? text.substring(1) : text)) {
             parser.nextToken();
-            GeoJson root = new Reader(parser).object();
+            GeoJson root = new Reader(parser, labelProperty).object();
             if (parser.nextToken() != null) {
                 throw new IOException("more text follows its first object");
             }
@@ -68,10 +70,12 @@ record GeoJson(
 
     private static final class Reader {
         private final JsonParser parser;
+        private final String labelProperty;
         private int parts;
         private int positionCount;
 
-        Reader(JsonParser parser) {
+        Reader(JsonParser parser, String labelProperty) {
+            this.labelProperty = labelProperty;
             this.parser = parser;
         }
 
@@ -99,6 +103,7 @@ record GeoJson(
                     case "geometry" -> children.add(object());
                     case "features", "geometries" -> addObjects(children);
                     case "coordinates" -> coordinates = coordinates();
+                    case "crs" -> CoordinateSystems.check(parser);
                     default -> parser.skipChildren();
                 }
             }
@@ -106,7 +111,7 @@ record GeoJson(
             if (shapeKey != null && !seen.equals(Set.of("type", shapeKey))) {
                 throw problem("a %s must have its shape under '%s', and nowhere else,".formatted(type, shapeKey));
             }
-            return new GeoJson(type, name.isEmpty() ? id : name, children, coordinates);
+            return new GeoJson(type, name, id, children, coordinates);
         }
 
         private void addObjects(List<GeoJson> objects) throws IOException {
@@ -120,7 +125,7 @@ record GeoJson(
             expect(JsonToken.START_OBJECT, "an object");
             String name = "";
             while (parser.nextToken() == JsonToken.FIELD_NAME) {
-                boolean isName = parser.currentName().equalsIgnoreCase("name");
+                boolean isName = parser.currentName().equalsIgnoreCase(labelProperty);
                 parser.nextToken();
                 name = isName && name.isEmpty() ? label() : name;
                 parser.skipChildren();

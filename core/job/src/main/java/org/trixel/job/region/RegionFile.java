@@ -4,7 +4,9 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.trixel.mesh.Microdegrees;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -15,41 +17,64 @@ import org.trixel.model.error.TrixelException;
  * @param names empty for a feature that has none
  */
 public record RegionFile(List<String> names, RegionIndex index) {
-    private static final int MAX_TEXT = 32 << 20;
+    public static final int MAX_TEXT = 32 << 20;
 
-    /** @param fileName for messages */
-    public static RegionFile read(String fileName, String geoJson) {
+    /** Whether the value of a job's {@code regions} is GeoJSON, and not the name of a file. */
+    public static boolean isInline(String regions) {
+        return regions.strip().startsWith("{") && regions.strip().endsWith("}");
+    }
+
+    /** Labels each feature by its {@code name}, or else by its id. */
+    public static RegionFile read(String regions, String fileContent) {
+        return read(regions, fileContent, Optional.empty());
+    }
+
+    /**
+     * @param regions what the job has under that key: GeoJSON, or the name of a file
+     * @param fileContent the text of that file, if it names one
+     * @param label the property that labels the features
+     */
+    public static RegionFile read(String regions, String fileContent, Optional<String> label) {
+        String geoJson = isInline(regions) ? regions : fileContent;
+        String subject = isInline(regions) ? "The job's GeoJSON" : "The regions file '%s'".formatted(regions);
         if (geoJson.length() > MAX_TEXT) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "The regions file '%s' has %,d characters, and the limit is %,d. Simplify its outlines.",
-                    fileName,
+                    "%s has %,d characters, and the limit is %,d. Simplify its outlines.",
+                    subject,
                     geoJson.length(),
                     MAX_TEXT);
         }
         try {
-            return of(GeoJson.read(geoJson));
+            return of(GeoJson.read(geoJson, label.orElse("name")), label);
         } catch (IOException e) {
             throw new TrixelException(
                             ErrorCode.BAD_JOB,
-                            "The regions file '%s' cannot be used: %s. Give a GeoJSON FeatureCollection of polygons, "
+                            "%s cannot be used: %s. Give a GeoJSON FeatureCollection of polygons, "
                                     + "in degrees of longitude and latitude.",
-                            fileName,
+                            subject,
                             e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage())
                     .causedBy(e);
         }
     }
 
-    private static RegionFile of(GeoJson root) throws IOException {
+    private static RegionFile of(GeoJson root, Optional<String> label) throws IOException {
         List<GeoJson> features = root.type().equals("FeatureCollection") ? root.children() : List.of(root);
         if (features.isEmpty()) {
             throw new IOException("it has no features");
+        }
+        if (label.isPresent()
+                && features.stream().allMatch(feature -> feature.name().isEmpty())) {
+            throw new IOException("no feature has the property '%s', which 'label' names".formatted(label.get()));
         }
         List<Polygon> polygons = new ArrayList<>();
         for (int region = 0; region < features.size(); region++) {
             collect(features.get(region), region, polygons);
         }
-        return new RegionFile(features.stream().map(GeoJson::name).toList(), new RegionIndex(polygons));
+        List<String> names = features.stream()
+                .map(feature -> feature.name().isEmpty() ? feature.id() : feature.name())
+                .toList();
+        return new RegionFile(names, new RegionIndex(polygons));
     }
 
     private static void collect(GeoJson object, int region, List<Polygon> polygons) throws IOException {
@@ -78,9 +103,26 @@ public record RegionFile(List<String> names, RegionIndex index) {
                 throw new IOException(
                         "a ring of feature %d is not a list of three or more positions".formatted(region));
             }
+            checkEdges(ring, region);
             rings.add(ring);
         }
         return new Polygon(region, rings);
+    }
+
+    /** An edge of a whole turn closes a band or a cap, and can mean nothing else. */
+    private static void checkEdges(int[] ring, int region) throws IOException {
+        for (int at = 1; at < ring.length; at += 2) {
+            int from = ring[at];
+            int to = ring[(at + 2) % ring.length];
+            int span = Math.abs(to - from);
+            if (span > Microdegrees.FULL_TURN / 2 && span < Microdegrees.FULL_TURN) {
+                throw new IOException(
+                        ("feature %d has an edge from longitude %s to %s, which spans over 180 degrees and "
+                                        + "may mean either way round. To cross the antimeridian, cut the shape there, or let its "
+                                        + "longitudes run on past 180. To go the long way, add a corner halfway along the edge")
+                                .formatted(region, from / 1e6, to / 1e6));
+            }
+        }
     }
 
     private static List<?> items(@Nullable Object coordinates, int region) throws IOException {

@@ -32,7 +32,7 @@ public final class RegionIndex {
     /** Gives each region that holds the position, once, in ascending order. */
     public void forEachAt(int latitude, int longitude, IntConsumer region) {
         int found = -1;
-        for (int candidate : byLatitude.candidatesAt(latitude)) {
+        for (int candidate : byLatitude.candidatesAt(Polygon.stripOf(latitude))) {
             Polygon polygon = polygons.get(candidate);
             if (polygon.region() != found && holds(polygon, latitude, longitude)) {
                 found = polygon.region();

@@ -1,6 +1,7 @@
 package org.trixel.job.text;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -9,6 +10,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -41,7 +43,7 @@ public final class JobTextParser {
         if (text.length() > MAX_TEXT) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "The job has %,d characters, and the limit is %,d. Split it into several jobs.",
+                    "The job has %,d characters, and the limit is %,d. Split it into several jobs, or put its regions in a file.",
                     text.length(),
                     MAX_TEXT);
         }
@@ -103,10 +105,31 @@ public final class JobTextParser {
             case VALUE_NULL ->
                 throw absent.refusal("this is missing its value. Give one, or remove the key. If it is the rest of a"
                         + " formula inside braces, put it in quotes.");
-            case START_OBJECT -> new JobField(path, readMembers(parser, path, depth));
+            case START_OBJECT ->
+                new JobField(
+                        path,
+                        path.endsWith("group.regions") ? readAsJson(parser, absent) : readMembers(parser, path, depth));
             case START_ARRAY -> new JobField(path, readItems(parser, path, depth));
             default -> new JobField(path, parser.getText());
         };
+    }
+
+    /** GeoJSON has its own reader, and its own rules for nesting and nulls, so it is kept as text. */
+    private static String readAsJson(JsonParser parser, JobField place) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JsonGenerator json = JSON.createGenerator(text)) {
+            do {
+                YieldPoint.offer();
+                checkIsPlain(parser, place);
+                if (parser.currentToken().isNumeric()) {
+                    json.writeNumber(parser.getText());
+                } else {
+                    json.copyCurrentEvent(parser);
+                }
+            } while (!json.getOutputContext().inRoot() && parser.nextToken() != null);
+        }
+        MemoryAccount.current().add(MemoryUse.TEXT, 2L * text.getBuffer().length());
+        return text.toString();
     }
 
     /** YAML takes a first word that begins with ! for a tag, and leaves it out of the text. */

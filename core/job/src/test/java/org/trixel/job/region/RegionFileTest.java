@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.awt.geom.Path2D;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.job.text.JobTextParser;
 import org.trixel.model.error.ErrorCode;
 
 class RegionFileTest {
@@ -51,6 +53,87 @@ class RegionFileTest {
     void longitudesMayPassTheAntimeridian() {
         assertThat(at(FILE, 1e6, -180e6)).containsExactly(3);
         assertThat(at(FILE, 1e6, -170e6)).isEmpty();
+    }
+
+    @Test
+    void theNorthPoleBelongsToTheSideSouthOfIt() {
+        RegionFile sectors = read("""
+                {'type': 'FeatureCollection', 'features': [
+                  {'type': 'Polygon', 'coordinates': [[[-180, 60], [180, 60], [180, 90], [-180, 90]]]},
+                  {'type': 'Polygon', 'coordinates': [[[0, 60], [50, 60], [10, 90], [0, 90]]]},
+                  {'type': 'Polygon', 'coordinates': [[[10, 60], [20, 60], [20, 91], [10, 91]]]},
+                  {'type': 'Polygon', 'coordinates': [[[0, 60], [20, 60], [20, 89.999999], [0, 89.999999]]]}]}""");
+        assertThat(at(sectors, 90e6, -180e6)).containsExactly(0);
+        assertThat(at(sectors, 90e6, 10e6 - 1)).containsExactly(0, 1);
+        assertThat(at(sectors, 90e6, 10e6)).containsExactly(0, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[160, 0], [-140, 0], [-140, 9], [160, 9]", "[-90, 0], [0, 9], [90.000001, 1]"})
+    void refusesAnEdgeThatMayGoEitherWayRound(String ring) {
+        assertThatThrownBy(() -> read("{'type': 'Polygon', 'coordinates': [[" + ring + "]]}"))
+                .hasMessageContaining("antimeridian");
+    }
+
+    @Test
+    void bothRemediesForALongEdgeWork() {
+        RegionFile file = read("""
+                {'type': 'FeatureCollection', 'features': [
+                  {'type': 'Polygon', 'coordinates': [[[160, 0], [220, 0], [220, 9], [160, 9]]]},
+                  {'type': 'Polygon', 'coordinates': [[[160, 0], [-20, 0], [-140, 0], [-140, 9], [10, 9], [160, 9]]]}]}""");
+        assertThat(at(file, 5e6, -170e6)).containsExactly(0);
+        assertThat(at(file, 5e6, 0)).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "null",
+                "'EPSG:4326'",
+                "{'type': 'EPSG', 'properties': {'code': 4258}}",
+                "{'properties': {'name': 'urn:ogc:def:crs:OGC:1.3:CRS84'}, 'type': 'name'}",
+                "{'type': 'name', 'properties': {'name': 'urn:ogc:def:crs:EPSG::4269'}}",
+                "{'type': 'name', 'properties': {'name': 'http://www.opengis.net/def/crs/EPSG/0/4326'}}"
+            })
+    void takesLongitudeAndLatitudeUnderAnyOfTheirNames(String crs) {
+        assertThat(at(triangleIn(crs), 1e6, 2e6)).containsExactly(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{}",
+                "[4326]",
+                "'EPSG:14326'",
+                "'ESRI:4326'",
+                "{'type': 'link', 'properties': {'href': 'outline.prj'}}",
+                "{'type': 'name', 'properties': {'name': 'urn:ogc:def:crs:OGC:1.3:CRS27'}}",
+                "{'type': 'name', 'properties': {'name': 'urn:ogc:def:crs:EPSG::4805'}}"
+            })
+    void refusesAnyOtherCoordinateSystem(String crs) {
+        assertThatThrownBy(() -> triangleIn(crs)).hasMessageContaining("its crs");
+    }
+
+    @Test
+    void anyPropertyMayLabelTheFeatures() {
+        String text = "{\"type\": \"Feature\", \"geometry\": null, \"properties\": {\"name\": \"a\", \"HYBAS\": 12}}";
+        assertThat(RegionFile.read("x", text, Optional.of("HYBAS")).names()).containsExactly("12");
+        assertThatThrownBy(() -> RegionFile.read("x", text, Optional.of("basin")))
+                .hasMessageContaining("'basin'");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"group: {regions: %s}", "group: {regions: '%s'}", "{\"group\": {\"regions\": %s}}"})
+    void aJobMayHoldItsGeoJson(String job) {
+        String regions = JobTextParser.read(job.formatted("""
+                        {"type": "FeatureCollection", "features": [{"type": "Feature", "id": "010", "properties": null, \
+                        "geometry": {"type": "MultiPolygon", "coordinates": [[[[0, -1e-05], [9.5, 0], [9, 9]]]]}}]}"""))
+                .get("group")
+                .get("regions")
+                .text();
+        RegionFile file = RegionFile.read(regions, "");
+        assertThat(file.names()).containsExactly("010");
+        assertThat(at(file, 1e6, 9.4e6)).containsExactly(0);
     }
 
     /** The JDK's shapes own their edges by the same rule. */
@@ -111,6 +194,16 @@ class RegionFileTest {
             })
     void refusesWhatIsNoArea(String text) {
         assertThatThrownBy(() -> RegionFile.read("x", text)).hasFieldOrPropertyWithValue("code", ErrorCode.BAD_JOB);
+    }
+
+    private static RegionFile triangleIn(String crs) {
+        return read(
+                "{'type': 'Feature', 'geometry': {'type': 'Polygon', 'crs': %s, 'coordinates': [[[0, 0], [9, 0], [9, 9]]]}}"
+                        .formatted(crs));
+    }
+
+    private static RegionFile read(String text) {
+        return RegionFile.read("x", text.replace('\'', '"'));
     }
 
     private static List<Integer> at(RegionFile file, double latitude, double longitude) {

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.trixel.client.JobText;
 import org.trixel.job.JobSpec;
+import org.trixel.job.region.RegionFile;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Option;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Parameters;
  * GeoJSON file of regions if the job names one, since nodes cannot see the user's files.
  */
 final class JobOptions {
-    private static final int MAX_BYTES = 16 << 20;
+    private static final int MAX_BYTES = RegionFile.MAX_TEXT;
 
     @Parameters(paramLabel = "JOB.yaml", description = "The job, in YAML or JSON.")
     Path file;
