@@ -45,7 +45,9 @@ ensure_build() {
     fit=$({ cat "$JAVA_HOME/release" && date -r "$build/trixel.jar" +%s && echo "$build"; } | digest)
     jvm_options=$build/$fit.options
     client_cache=$build/$fit.client.aot
-    if [[ ! -f $jvm_options && -w $build ]]; then
+    # TRIXEL_TRAINING=off more than halves a rebuild, but every command and node then starts slowly. Set it to try a few
+    # commands after each edit (journal/measurements/suite-time.md).
+    if [[ ! -f $jvm_options && -w $build && ${TRIXEL_TRAINING:-} != off ]]; then
         with_lock build make_aot_cache
     elif [[ ! -f $jvm_options ]]; then
         jvm_options=$root/scripts/jvm.options
@@ -61,8 +63,8 @@ compile() {
     work=$(mktemp -d "$root/.build/work.XXXXXX")
     (cd "$root" && list_sources | tar -c --null -T - -f -) | tar -x -f - -C "$work"
     build=$root/.build/$(digest_sources "$work")
-    if ! (cd "$work" && MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" maven -Dlauncher -DskipTests package) \
-        >"$log" 2>&1; then
+    if ! (cd "$work" && MAVEN_OPTS="-XX:TieredStopAtLevel=1 ${MAVEN_OPTS:-}" \
+        maven --threads 4 -Dlauncher -DskipTests package) >"$log" 2>&1; then
         { grep -m 12 ERROR "$log" || tail -n 12 "$log"; } | sed "s|$work|$root|g" >&2
         fail "The build failed. Its log is $log."
     fi
