@@ -66,6 +66,7 @@ Benchmarks and checks as they were run, with the failed ones.
 
 - [The catalog at 3 million ingests](measurements/catalog-size.md)
 - [What the chaos test waits for on four cores](measurements/critical-path.md)
+- [Performance up to `517434b7`: every series that the documents held](measurements/earlier-performance.md)
 - [How fast a grid is ingested](measurements/ingest-speed.md)
 - [A job's time outside the scan](measurements/job-path.md)
 - [Did the bounds on memory slow the mix?](measurements/mix-regression.md)
@@ -197,6 +198,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [Four corners in which the catalog needed an operator](bugs/catalog-corners.md)
 - [A deaf site held up elections](bugs/deaf-voters.md)
 - [What used up a drain's two seconds](bugs/drain-timeout.md)
+- [The changes and fixes up to `517434b7`, with their bug numbers](bugs/fixes-by-number.md)
 - [Sound NetCDF-4 files that were called damaged](bugs/hdf5-attributes.md)
 - [Values, units and positions that were misread](bugs/meanings.md)
 - [A small ingest stream held more than it had reserved](bugs/padded-slabs-kept.md)

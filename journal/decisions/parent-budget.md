@@ -59,4 +59,4 @@ it now borrows by the length of its headers. The review also suspected that forw
 - Waiting for the parent is not fair: small requests can pass a large one until it gives up.
 - Reservations overstate. In the run above the node refused work with two thirds of its heap free.
 - The worst case added up to 1.2 GiB with datasets and splits both at their limits, until [an entry's heap shrank with them](stored-state.md#every-call-and-background-task). Ratis's buffers and caches are not counted.
-- [The mix was slower](../../docs/performance.md#with-the-parent-memory-budget) in one series after this and other changes, but [profiles do not blame the budget](../measurements/mix-regression.md). A lease takes one lock for each task or large request.
+- [The mix was slower](../measurements/earlier-performance.md#with-the-parent-memory-budget) in one series after this and other changes, but [profiles do not blame the budget](../measurements/mix-regression.md). A lease takes one lock for each task or large request.

@@ -61,8 +61,8 @@ That does not explain all of the 2.9 s.
 | A larger share of the cores | No: small jobs would pay for it. |
 | Smaller parcels, so that verifying overlaps relaying; or rehearsing swaths as a node starts | Not tried. |
 
-[Timed again](../../docs/performance.md#timed-again), with a warm-up of 30 s, the median hour took 1.07, 0.91 and 0.96 s, against 1.29, 0.72 and 0.86. So **the 0.1 s is not won back**. With later
-bounds on memory it [grew to 0.3 s](../../docs/performance.md#with-the-parent-memory-budget).
+[Timed again](../measurements/earlier-performance.md#timed-again), with a warm-up of 30 s, the median hour took 1.07, 0.91 and 0.96 s, against 1.29, 0.72 and 0.86. So **the 0.1 s is not won back**. With later
+bounds on memory it [grew to 0.3 s](../measurements/earlier-performance.md#with-the-parent-memory-budget).
 
 ## Warming up the verifier
 
@@ -79,7 +79,7 @@ verifier is still interpreted and whose maps of owners are empty. The rain is cu
 
 It is bounded: one parcel at a time, under a lease that it never waits for, some 8 MiB of verifying a dataset, and 16 datasets in a node's life. The entry node verifies as before.
 
-In three more runs the rain then took **0.05 to 0.17 s, and 0.14 to 0.36 s in the first hour**. [Against `42d8abd`](../../docs/performance.md#with-warm-verifiers) the mean hour is level, and **the median
+In three more runs the rain then took **0.05 to 0.17 s, and 0.14 to 0.36 s in the first hour**. [Against `42d8abd`](../measurements/earlier-performance.md#with-warm-verifiers) the mean hour is level, and **the median
 still 0.1 s slower**, which is about what verification now takes. A node that has stored no loader's parcel of 256 KiB since it started is as cold as before.
 
 ## Receipts and manifests: seals

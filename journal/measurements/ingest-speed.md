@@ -135,7 +135,7 @@ each figure the median of three commands:
 | two days of rain | 39.8, 40.2, 42.8 | 39.8, 45.6, 42.4 |
 | four days | 54.2, 62.0, 65.9 | **58.7, 59.1, 60.8** |
 | two days of cloud | 9.8, 11.9, 12.6 | 9.9, 11.8, 11.0 |
-| two days of rain, [in a later series](../../docs/performance.md#timed-again) | 37.1, 48.8, 45.1 | 47.9, 49.4, 47.3 |
+| two days of rain, [in a later series](../measurements/earlier-performance.md#timed-again) | 37.1, 48.8, 45.1 | 47.9, 49.4, 47.3 |
 
 Huge pages, a smaller young generation, other compiler thresholds and not relocating the start-up cache were all within the noise. A pool of three threads saved 5% on rain and nothing
 on cloud, and was not kept, since files with large chunks use all the cores.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The mix must be no slower than at `42d8abd`. [One series](../../docs/performance.md#with-the-parent-memory-budget) at `224e8c8` had 8% fewer large jobs, ingests that took a third longer,
+The mix must be no slower than at `42d8abd`. [One series](../measurements/earlier-performance.md#with-the-parent-memory-budget) at `224e8c8` had 8% fewer large jobs, ingests that took a third longer,
 and a third of the bytes between sites. The ingests met [cold verifiers](../decisions/verifying-loaders.md#warming-up-the-verifier). This page is about the jobs.
 
 ## Every series
