@@ -87,6 +87,14 @@ public interface Catalog extends AutoCloseable {
      */
     void sync(Duration timeout);
 
+    /**
+     * The version gate: refuses ({@code BAD_ARGUMENT}) unless the federation has been raised to a format. It costs nothing
+     * once that is so. A write needs no such call, since the marks on its fields refuse it, though in less helpful words.
+     *
+     * @param feature the subject of the refusal's sentence, such as "Adding a user"
+     */
+    void requireFormat(int format, String feature, Duration timeout);
+
     /** Returns when the view has reached a version, without a write. */
     void awaitVersion(long version, Duration timeout);
 

@@ -1,5 +1,6 @@
 package org.trixel.catalog;
 
+import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -13,6 +14,8 @@ import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.state.MemberWriter;
 import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TileMapWriter;
+import org.trixel.catalog.state.limits.FormatGate;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
@@ -80,6 +83,7 @@ public abstract class LoggedCatalog implements Catalog {
                 .setRecord(job.toBuilder().setSnapshot(snapshot.orElse(0)))
                 .setPinned(snapshot.isPresent())
                 .build();
+        requireFormatOf(entry, timeout);
         replica().checkRoom(entry.getRecord());
         jobWriteBatcher.write(Optional.of(entry), timeout);
         return view().job(new JobId(job.getId())).orElseThrow(() -> {
@@ -102,6 +106,22 @@ public abstract class LoggedCatalog implements Catalog {
     @Override
     public void sync(Duration timeout) {
         jobWriteBatcher.write(Optional.empty(), timeout);
+    }
+
+    @Override
+    public void requireFormat(int format, String feature, Duration timeout) {
+        if (view().format() < format) {
+            sync(timeout);
+            StateFormat.require(format, view().format(), feature);
+        }
+    }
+
+    /** Refuses what is bound for the log, if the federation's format lacks any part of it. */
+    protected void requireFormatOf(Message part, Duration timeout) {
+        if (view().format() < StateFormat.NEWEST) {
+            FormatGate.Needs needs = FormatGate.needsOf(part);
+            requireFormat(needs.format(), "The request's '%s'".formatted(needs.latestPart()), timeout);
+        }
     }
 
     @Override

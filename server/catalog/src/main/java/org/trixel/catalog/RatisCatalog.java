@@ -161,6 +161,7 @@ public final class RatisCatalog extends LoggedCatalog {
 
     @Override
     public long write(Command command, Duration timeout) {
+        requireFormatOf(command, timeout);
         return writer.write(command, timeout);
     }
 

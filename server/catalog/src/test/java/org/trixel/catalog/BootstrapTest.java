@@ -155,11 +155,11 @@ class BootstrapTest {
         try (TestFederation nodes = new TestFederation(root, 1)) {
             nodes.found();
             Bootstrap.Builder bootstrap = nodes.describe("a1").getBootstrap().toBuilder();
-            assertThat(bootstrap.getFormat()).isEqualTo(StateFormat.CURRENT);
+            assertThat(bootstrap.getFormat()).isEqualTo(StateFormat.NEWEST);
             nodes.stop("a1");
             Description answer = Description.newBuilder()
                     .setBootstrapId(bootstrap.getId())
-                    .setBootstrap(bootstrap.setFormat(StateFormat.CURRENT + 1))
+                    .setBootstrap(bootstrap.setFormat(StateFormat.NEWEST + 1))
                     .build();
             Member founder = nodes.federation.member("a1");
             Server laterRelease = NettyServerBuilder.forAddress(

@@ -43,9 +43,6 @@ final class CatalogBootstrap {
     /** For nodes that joined later, and have the catalog now. Their leader calls the initial voters every second. */
     private static final Duration TIME_TO_BE_CALLED = Duration.ofSeconds(10);
 
-    /** A bootstrap record without a format has this one. */
-    private static final int FIRST_FORMAT_RECORDED = 6;
-
     private final IdleTimeout timeToBeCalled = new IdleTimeout(TIME_TO_BE_CALLED);
     private final CatalogNodeContext node;
     private final BootstrapPermit permit;
@@ -102,7 +99,7 @@ final class CatalogBootstrap {
 
     void checkFederation(Bootstrap bootstrap) {
         // An empty disk has no format to refuse, and another release would apply the same entries differently.
-        StateFormat.check(Math.max(FIRST_FORMAT_RECORDED, bootstrap.getFormat()));
+        StateFormat.check(StateFormat.atFounding(bootstrap));
         List<String> ours = node.federationText();
         List<String> theirs = bootstrap.getFederationList();
         if (!ours.equals(theirs)) {
@@ -139,7 +136,7 @@ final class CatalogBootstrap {
         Bootstrap.Builder bootstrap = Bootstrap.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .addAllFederation(node.federationText())
-                .setFormat(StateFormat.CURRENT)
+                .setFormat(StateFormat.NEWEST)
                 .addSeats(node.identity().seat().id());
         answers.forEach((member, answer) -> bootstrap.addSeats(new VoterSeat(member.name(), answer.getDisk()).id()));
         return Optional.of(bootstrap.build());

@@ -121,6 +121,7 @@ public final class MembershipManager implements AutoCloseable {
             join(shouldStart);
         }
         reviewCopySources();
+        node.identity().raiseFormat(node.replica().view().format());
         Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
     }
 

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.state.tables.MemberRegistry;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Proposal;
@@ -60,6 +62,8 @@ public final class CatalogNodeContext {
         this.self = self;
         this.identity = identity;
         this.replica = replica;
+        replica.setFoundingFormat(
+                () -> identity.bootstrap().map(StateFormat::atFounding).orElse(StateFormat.OLDEST));
         this.offer = offer;
         this.proposals = new ProposalAdmission(this::append, replica::lastApplyTime, threads);
         this.recovery = new RecoveryInbox(identity);
@@ -248,7 +252,7 @@ public final class CatalogNodeContext {
     private CompletableFuture<ProposeReply> append(Proposal proposal) {
         Optional<RaftVoter> leading = voter().filter(RaftVoter::leads);
         try {
-            CompletableFuture<OptionalLong> index = leading.isPresent()
+            CompletableFuture<OptionalLong> index = leading.isPresent() && ProposalCodec.isKnown(proposal)
                     ? leading.get().append(proposal)
                     : CompletableFuture.completedFuture(OptionalLong.empty());
             return index.thenApply(committed -> {

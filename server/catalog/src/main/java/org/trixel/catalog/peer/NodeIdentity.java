@@ -54,7 +54,7 @@ public final class NodeIdentity {
         this.record = file.read(IdentityRecord.parser())
                 .orElseGet(() -> IdentityRecord.newBuilder()
                         .setNode(node)
-                        .setFormat(StateFormat.CURRENT)
+                        .setFormat(StateFormat.OLDEST)
                         .setDisk(newDisk())
                         .build());
         checkOwn(record, folder, self);
@@ -143,6 +143,13 @@ public final class NodeIdentity {
     public synchronized void trust(CopySources sources) {
         if (sources.equals(copySources())) {
             setCopySources(List.of());
+        }
+    }
+
+    /** Notes the state's format, so that an earlier release refuses the folder before it opens anything there. */
+    public synchronized void raiseFormat(int format) {
+        if (format > Math.max(StateFormat.OLDEST, record.getFormat())) {
+            save(record.toBuilder().setFormat(format));
         }
     }
 

@@ -2,6 +2,7 @@ package org.trixel.catalog.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.errorprone.annotations.FormatMethod;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,18 +10,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.state.commands.CatalogStateMachine;
 import org.trixel.catalog.state.commands.ReserveQuotas;
 import org.trixel.catalog.state.limits.EntryBudget;
 import org.trixel.catalog.state.limits.ProposalCodec;
+import org.trixel.catalog.state.limits.UnknownEntry;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DiskTable;
@@ -60,8 +63,8 @@ public final class CatalogReplica implements AutoCloseable {
     /** Replaced each time the state moves on. Waiting for it takes no lock that a long command could hold. */
     private volatile CountDownLatch moved = new CountDownLatch(1);
 
-    /** The index of an entry that has contradicted this replica's history. It then takes nothing more. */
-    private volatile OptionalLong contradiction = OptionalLong.empty();
+    /** Why this replica takes nothing more, if it has met an entry of another history or one that it does not know. */
+    private volatile Optional<String> reasonToStop = Optional.empty();
 
     /**
      * @param entriesKept how many of the latest entries followers can get from here, unless they are large
@@ -87,6 +90,11 @@ public final class CatalogReplica implements AutoCloseable {
             store.close();
             throw e;
         }
+    }
+
+    /** Says in which format the log begins, which is asked while the replica is empty. By default it is the newest. */
+    public void setFoundingFormat(IntSupplier format) {
+        view.setFoundingFormat(format);
     }
 
     public CatalogView view() {
@@ -125,15 +133,16 @@ public final class CatalogReplica implements AutoCloseable {
     /**
      * Applies the next entry. An earlier one is skipped, and a later one is an error.
      *
-     * @throws TrixelException if this entry, or one before, was from another history. The node must stop.
+     * @throws TrixelException if this entry, or one before, was from another history, or is unknown to this release.
+     *     The node must stop.
      */
     public synchronized void apply(Entry entry) {
         resumeAfterFailure();
         checkState(entry.getIndex() <= index() + 1, "Entry %s cannot follow entry %s", entry.getIndex(), index());
-        if (contradiction.isEmpty() && history.contradicts(head(), entry)) {
-            contradiction = OptionalLong.of(entry.getIndex());
-        }
         checkHistory();
+        if (history.contradicts(head(), entry)) {
+            throw stopAsForkedBy(entry.getIndex());
+        }
         if (entry.getIndex() <= index()) {
             return;
         }
@@ -173,16 +182,26 @@ public final class CatalogReplica implements AutoCloseable {
         synchronized (this) {
             resumeAfterFailure();
             return entry.getIndex() == index() + 1
-                    && view.whileApplying(budget -> catalogStateMachine.apply(view, entry, budget))
-                                    .refusal()
-                            == null;
+                    && view.whileApplying(budget -> effectOf(entry, budget)).refusal() == null;
+        }
+    }
+
+    private CatalogStateMachine.Outcome effectOf(Entry entry, EntryBudget budget) {
+        try {
+            return catalogStateMachine.apply(view, entry, budget);
+        } catch (UnknownEntry e) {
+            throw stop(
+                    "Entry %d of the catalog's log has %s, which this release of Trixel does not know. The node's data is"
+                            + " left as it was before that entry. Start it with the release that its peers run.",
+                    entry.getIndex(), e.getMessage());
         }
     }
 
     private CatalogStateMachine.Outcome write(Entry entry, EntryBudget budget) {
         long before = head().getHistory();
+        CatalogStateMachine.Outcome effect = effectOf(entry, budget);
         CatalogStateMachine.Outcome outcome =
-                catalogStateMachine.apply(view, entry, budget).withHistory(HistoryChain.next(before, entry));
+                effect.withHistory(HistoryChain.next(before, entry, effect.head(), effect.pendingWrites()));
         outcome.pendingWrites().put(CatalogTable.HEAD.key, outcome.head());
         HistoryChain.keep(outcome.pendingWrites(), head(), outcome.head());
         recent.add(
@@ -238,7 +257,7 @@ public final class CatalogReplica implements AutoCloseable {
 
     /** For a replica whose newest version is not in the history of a peer that is far ahead. Always throws. */
     public void stopAsForked() {
-        contradiction = OptionalLong.of(index());
+        var _ = stopAsForkedBy(index());
         checkHistory();
     }
 
@@ -299,7 +318,7 @@ public final class CatalogReplica implements AutoCloseable {
     }
 
     /**
-     * Stops the node if a read has met corruption, which only a restart repairs, or if the history differs from the log's.
+     * Stops the node if a read has met corruption, which only a restart repairs, or if the replica cannot follow the log.
      *
      * @throws TrixelException {@code IO_FAILURE} in that case
      */
@@ -326,16 +345,24 @@ public final class CatalogReplica implements AutoCloseable {
     }
 
     private void checkHistory() {
-        contradiction.ifPresent(index -> {
-            throw new TrixelException(
-                    ErrorCode.IO_FAILURE,
-                    "The catalog on this node's disk, at version %d, has another history than its peers' by entry %d. It"
-                            + " may have writes that they lack, so it is left as it is. If another machine was restored"
-                            + " from a backup, keep this folder: stop that one, and start this node again. Otherwise, to"
-                            + " join them, move the node's data folder away and start it again.",
-                    head().getVersion(),
-                    index);
-        });
+        if (reasonToStop.isPresent()) {
+            throw stop("%s", reasonToStop.get());
+        }
+    }
+
+    private TrixelException stopAsForkedBy(long index) {
+        return stop(
+                "The catalog on this node's disk, at version %d, has another history than its peers' by entry %d. It"
+                        + " may have writes that they lack, so it is left as it is. If another machine was restored"
+                        + " from a backup, keep this folder: stop that one, and start this node again. Otherwise, to"
+                        + " join them, move the node's data folder away and start it again.",
+                head().getVersion(), index);
+    }
+
+    @FormatMethod
+    private TrixelException stop(String reason, @Nullable Object... arguments) {
+        reasonToStop = Optional.of(reason.formatted(arguments));
+        return new TrixelException(ErrorCode.IO_FAILURE, "%s", reasonToStop.get());
     }
 
     private void resumeAfterFailure() {

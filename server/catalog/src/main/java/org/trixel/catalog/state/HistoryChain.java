@@ -14,8 +14,13 @@ import org.trixel.catalog.v1.Proposal;
  * A hash chain through the log's entries. A replica's <i>history</i> is the hash of all the entries that it has applied,
  * so two replicas at one index have the same history only if they took the same entries. Raft sees to that as long as
  * no voter forgets. This is the second defence, for when one has.
+ *
+ * <p>From format 7 on, the hash also covers the rows that each entry wrote. So a replica that applies an entry otherwise
+ * than its leader did stops as soon as an entry shows the leader's history.
  */
 final class HistoryChain {
+    private static final int FIRST_FORMAT_WITH_EFFECTS = 7;
+
     private final KeyValueStore store;
     private final RecentEntries recent;
 
@@ -24,11 +29,44 @@ final class HistoryChain {
         this.recent = recent;
     }
 
+    /** The history after an entry that leads to this head, and writes these rows. */
+    static long next(long history, Entry entry, Head after, PendingWrites rows) {
+        long withEntry = next(history, entry);
+        if (after.getFormat() < FIRST_FORMAT_WITH_EFFECTS) {
+            return withEntry;
+        }
+        // A sum, so that the order in which a release writes the rows is no part of the format.
+        long effects = rows.list().stream().mapToLong(HistoryChain::hashOf).sum();
+        return Hashing.sipHash24()
+                .newHasher()
+                .putLong(withEntry)
+                .putLong(effects)
+                .putLong(fingerprint(PendingWrites.bytesOf(after)))
+                .hash()
+                .asLong();
+    }
+
+    private static long hashOf(PendingWrites.Change row) {
+        byte[] value = row.value();
+        // A release may reword a refusal.
+        boolean countsValue = !row.key().toByteString().startsWith(CatalogTable.REFUSALS.key.toByteString());
+        return Hashing.sipHash24()
+                .newHasher()
+                .putLong(value == null ? 0 : countsValue ? fingerprint(value) : 1)
+                .putBytes(row.key().toByteString().asReadOnlyByteBuffer())
+                .hash()
+                .asLong();
+    }
+
+    private static long fingerprint(byte[] bytes) {
+        return Hashing.farmHashFingerprint64().hashBytes(bytes).asLong();
+    }
+
     /**
      * A proposal's id is random, so it stands for the command. A founding entry has no proposal, and its version stands for
      * it: a replica that went on with another, such as one whose code knows no such field, has another history.
      */
-    static long next(long history, Entry entry) {
+    private static long next(long history, Entry entry) {
         return Hashing.sipHash24()
                 .newHasher()
                 .putLong(history)

@@ -1,7 +1,10 @@
 package org.trixel.catalog.store;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -34,7 +37,20 @@ public final class PendingWrites {
 
     public void put(StoreKey key, MessageLite value) {
         meter.accept(key.length() + (long) value.getSerializedSize());
-        list.add(new Change(key, value.toByteArray()));
+        list.add(new Change(key, bytesOf(value)));
+    }
+
+    /** A row as it is stored. The entries of its maps are sorted, so that every node has the same bytes. */
+    public static byte[] bytesOf(MessageLite value) {
+        byte[] bytes = new byte[value.getSerializedSize()];
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+        output.useDeterministicSerialization();
+        try {
+            value.writeTo(output);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes;
     }
 
     public void put(StoreKey key, long value) {

@@ -32,6 +32,12 @@ public interface CatalogView {
     /** The index of the last log entry that this view has applied; -1 before the first. */
     long index();
 
+    /**
+     * The federation's format, which only rises. Nothing of a later format may be stored or asked of a peer, since a node
+     * may still run an earlier release, or go back to one.
+     */
+    int format();
+
     /** The datasets, in order of name. */
     List<Dataset> datasets();
 

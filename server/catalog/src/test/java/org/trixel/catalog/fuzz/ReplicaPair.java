@@ -1,6 +1,7 @@
 package org.trixel.catalog.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
@@ -8,6 +9,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.RocksStore;
@@ -83,6 +86,11 @@ final class ReplicaPair implements AutoCloseable {
                 .setCommand(command)
                 .setTimeMillis(index * MILLIS_AN_ENTRY);
         Entry entry = Entry.newBuilder().setIndex(index).setProposal(proposal).build();
+        if (!ProposalCodec.isKnown(entry.getProposal())) {
+            assertThatThrownBy(() -> second.apply(entry)).hasMessageContaining("does not know");
+            restartSecond();
+            return apply(withoutUnknownFields(command));
+        }
         writtenBytes = 0;
         long allocatedBytes = -THREADS.getCurrentThreadAllocatedBytes();
         Object outcome = outcomeAt(replica, entry);
@@ -122,6 +130,16 @@ final class ReplicaPair implements AutoCloseable {
             page = view.ingestsAfter(page.getLast().serial(), 4096);
         }
         assertThat(digest(secondStore)).as("the second replica's rows").isEqualTo(digest(store));
+    }
+
+    private static ByteString withoutUnknownFields(ByteString command) {
+        try {
+            return DiscardUnknownFieldsParser.wrap(Command.parser())
+                    .parseFrom(command)
+                    .toByteString();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void restartSecond() {

@@ -361,7 +361,7 @@ class GarbageCollectionTest {
             PendingWrites pendingWrites = new PendingWrites();
             pendingWrites.put(
                     CatalogTable.HEAD.key,
-                    Head.newBuilder().setFormat(StateFormat.CURRENT + 1).build());
+                    Head.newBuilder().setFormat(StateFormat.NEWEST + 1).build());
             store.write(pendingWrites);
         }
 

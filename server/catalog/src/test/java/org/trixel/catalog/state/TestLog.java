@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.trixel.catalog.LoggedCatalog;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.state.limits.ProposalCodec;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.v1.Command;
@@ -38,9 +39,14 @@ public final class TestLog implements AutoCloseable {
     }
 
     TestLog(Path folder, Federation federation) {
+        this(folder, federation, StateFormat.NEWEST);
+    }
+
+    TestLog(Path folder, Federation federation, int format) {
         this.federation = federation;
         store = new RocksStore(folder.resolve("state"));
         replica = new CatalogReplica(store, federation, 100, () -> {});
+        replica.setFoundingFormat(() -> format);
         view = replica.view();
         federation.members().forEach(member -> register(member.name(), "disk-" + member, 1, 0));
         for (Dataset dataset : List.of(Samples.RAIN, Samples.SWATH, Samples.LAND)) {

@@ -20,6 +20,7 @@ import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.store.DurableFile;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Head;
@@ -60,7 +61,7 @@ final class SeededCluster implements AutoCloseable {
         List<Member> voters = InitialVoters.of(cluster.federation());
         List<Member> running = voters.subList(0, voters.size() / 2 + 1);
         Bootstrap.Builder bootstrap =
-                Bootstrap.newBuilder().setId(UUID.randomUUID().toString());
+                Bootstrap.newBuilder().setId(UUID.randomUUID().toString()).setFormat(StateFormat.NEWEST);
         for (Member voter : voters) {
             bootstrap.addSeats(new NodeIdentity(Files.createDirectories(catalogOf(voter)), voter)
                     .seat()

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.limits.CostClasses;
 import org.trixel.catalog.state.limits.EntryBudget;
+import org.trixel.catalog.state.limits.FormatGate;
 import org.trixel.catalog.state.limits.ProposalCodec;
+import org.trixel.catalog.state.limits.UnknownEntry;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.tables.RefusalTable;
@@ -70,9 +72,11 @@ public final class CatalogStateMachine {
      * Works out an entry's effect, and writes nothing.
      *
      * @param before the state as it is published, which is up to date on the thread that applies entries
+     * @throws UnknownEntry if the entry has a part that this release does not know
      */
     public Outcome apply(StateView before, Entry entry, EntryBudget budget) {
-        Head head = advance(before.head(), entry);
+        FormatGate.needsOf(withoutCommand(entry)).checkKnown();
+        Head head = advance(before.head(), entry).setFormat(before.format()).build();
         TileMap map = before.tileMap();
         if (!entry.hasProposal()) {
             return unchanged(head, map, new PendingWrites(), null);
@@ -81,7 +85,7 @@ public final class CatalogStateMachine {
         StateTransition transition = new StateTransition(store, budget, head.toBuilder(), map, before.copyRule());
         Command command = Command.getDefaultInstance();
         try {
-            command = ProposalCodec.unpack(entry.getProposal(), budget);
+            command = ProposalCodec.unpack(entry.getProposal(), head.getFormat(), budget);
             RefusalTable.checkNotRefusedBefore(store, command);
             ReserveQuotas.check(store, before, command);
             ReserveQuotas.charge(before, transition.head(), command);
@@ -96,7 +100,7 @@ public final class CatalogStateMachine {
                     command.getKindCase(),
                     value,
                     null);
-        } catch (StoreFailure e) {
+        } catch (StoreFailure | UnknownEntry e) {
             throw e;
         } catch (CostClasses.ClassExceeded e) {
             return unchanged(head, map, new PendingWrites(), e);
@@ -113,6 +117,7 @@ public final class CatalogStateMachine {
         Federation federation = before.federation();
         MemberCommands members = new MemberCommands(transition, before.memberRegistry());
         return switch (command.getKindCase()) {
+            case FINALIZE -> UpgradeCommands.finalizeUpgrade(transition, federation, command.getFinalize());
             case CREATE -> datasets.create(command.getCreate(), before.droppedDatasets());
             case BEGIN_WIDENING -> datasets.beginWidening(command.getBeginWidening());
             case FINISH_WIDENING -> datasets.finishWidening(command.getFinishWidening());
@@ -146,7 +151,7 @@ public final class CatalogStateMachine {
                                 command.getLagging().getSeatsList(),
                                 before.head().getSeatsList()))
                         .getVersion();
-            case KIND_NOT_SET -> throw new IllegalArgumentException("it is of no known kind");
+            case KIND_NOT_SET -> throw new IllegalArgumentException("it is empty");
         };
     }
 
@@ -162,7 +167,13 @@ public final class CatalogStateMachine {
                 head, map, refusalRecord, Set.of(), Optional.empty(), Command.KindCase.KIND_NOT_SET, 0, refusal);
     }
 
-    private static Head advance(Head before, Entry entry) {
+    private static Entry withoutCommand(Entry entry) {
+        return entry.toBuilder()
+                .setProposal(entry.getProposal().toBuilder().clearCommand())
+                .build();
+    }
+
+    private static Head.Builder advance(Head before, Entry entry) {
         Head.Builder head = before.toBuilder().setTerm(entry.getTerm()).setIndex(entry.getIndex());
         if (entry.getRecovery() > 0) {
             VersionGaps.open(head, entry);
@@ -193,6 +204,6 @@ public final class CatalogStateMachine {
                 head.putAcknowledged(seat, Math.max(told, before.getAcknowledgedOrDefault(seat, -1)));
             }
         }
-        return head.build();
+        return head;
     }
 }

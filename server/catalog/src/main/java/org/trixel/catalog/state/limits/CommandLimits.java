@@ -46,7 +46,7 @@ public final class CommandLimits {
                 checkSmall(command);
             }
             // The cost of these depends on the state, and is metered as they are applied.
-            case CONFIRM, HANDOFF, BEGIN, SWITCH_OVER, CANCEL, COMPACT, UPDATE_MEMBERS, LEAVE -> {}
+            case CONFIRM, HANDOFF, BEGIN, SWITCH_OVER, CANCEL, COMPACT, UPDATE_MEMBERS, LEAVE, FINALIZE -> {}
             default -> checkSmall(command);
         }
     }

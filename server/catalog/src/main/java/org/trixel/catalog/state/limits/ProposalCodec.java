@@ -35,8 +35,8 @@ public final class ProposalCodec {
 
     private static final int GZIP_FROM_BYTES = 16 << 10;
 
-    /** Parts of commands are stored, and settings are merged into the head, where unknown fields would pile up. */
-    private static final Parser<Command> PARSER = DiscardUnknownFieldsParser.wrap(Command.parser());
+    /** A command may quote a peer's message. What the proposer does not know of that would stop it in the log. */
+    private static final Parser<Command> KNOWN_FIELDS = DiscardUnknownFieldsParser.wrap(Command.parser());
 
     private ProposalCodec() {}
 
@@ -56,6 +56,11 @@ public final class ProposalCodec {
             budget.setKind(command.getKindCase());
             chargeParsing(bytes, budget);
             CommandLimits.check(command, budget);
+            if (needsOf(bytes).unknownPart().isPresent()) {
+                bytes = KNOWN_FIELDS.parseFrom(bytes).toByteString();
+                checkArgument(
+                        needsOf(bytes).unknownPart().isEmpty(), "it has a choice that this release does not know");
+            }
         } catch (IOException | IllegalArgumentException e) {
             throw malformed(e);
         }
@@ -71,13 +76,35 @@ public final class ProposalCodec {
                 .build();
     }
 
-    /** Checks all that {@link #pack} did again, since the log is what every node must survive. */
-    public static Command unpack(Proposal proposal, EntryBudget budget) {
+    /** Whether a leader of this release may append it. One that would stop the leader's own replica would stop its like too. */
+    public static boolean isKnown(Proposal proposal) {
         try {
-            ByteString bytes = proposal.getGzipped() ? gunzip(proposal.getCommand()) : proposal.getCommand();
-            checkArgument(bytes.size() <= MAX_BYTES, "it is too large");
+            return FormatGate.needsOf(proposal.toBuilder().clearCommand().build())
+                            .unknownPart()
+                            .isEmpty()
+                    && needsOf(bytesOf(proposal)).unknownPart().isEmpty();
+        } catch (IOException _) {
+            // Every replica refuses it.
+            return true;
+        }
+    }
+
+    /**
+     * Checks all that {@link #pack} did again, since the log is what every node must survive.
+     *
+     * @param format the catalog's. A node of format 6 may pass on a newer peer's fields, and then ignores them. So must all.
+     * @throws UnknownEntry if the command has a part that this release does not know
+     */
+    public static Command unpack(Proposal proposal, int format, EntryBudget budget) {
+        try {
+            ByteString bytes = bytesOf(proposal);
+            FormatGate.Needs needs = needsOf(bytes);
+            needs.checkKnown();
             chargeParsing(bytes, budget);
-            Command command = PARSER.parseFrom(bytes);
+            Command command = Command.parseFrom(bytes);
+            if (needs.format() > format) {
+                command = FormatGate.cutTo(format, command);
+            }
             budget.setKind(command.getKindCase());
             CommandLimits.check(command, budget);
             return command;
@@ -90,8 +117,7 @@ public final class ProposalCodec {
     public static List<String> leavers(Proposal proposal) {
         List<String> nodes = new ArrayList<>();
         try {
-            CodedInputStream fields =
-                    (proposal.getGzipped() ? gunzip(proposal.getCommand()) : proposal.getCommand()).newCodedInput();
+            CodedInputStream fields = bytesOf(proposal).newCodedInput();
             for (int tag; (tag = fields.readTag()) != 0; ) {
                 if (WireFormat.getTagFieldNumber(tag) == Command.LEAVE_FIELD_NUMBER
                         && WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
@@ -109,6 +135,18 @@ public final class ProposalCodec {
     public static TrixelException malformed(Exception cause) {
         return new TrixelException(ErrorCode.BAD_ARGUMENT, "The request is malformed: %s.", cause.getMessage())
                 .causedBy(cause);
+    }
+
+    private static ByteString bytesOf(Proposal proposal) throws IOException {
+        ByteString bytes = proposal.getGzipped() ? gunzip(proposal.getCommand()) : proposal.getCommand();
+        if (bytes.size() > MAX_BYTES) {
+            throw new IOException("it is too large");
+        }
+        return bytes;
+    }
+
+    private static FormatGate.Needs needsOf(ByteString command) throws IOException {
+        return FormatGate.needsOf(Command.getDescriptor(), command);
     }
 
     private static void chargeParsing(ByteString command, EntryBudget budget) throws IOException {

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +141,7 @@ public final class StateView implements CatalogView {
 
     private volatile Published published;
     private volatile long datasetBytes;
+    private volatile IntSupplier foundingFormat = () -> StateFormat.NEWEST;
     private volatile @Nullable EntryBudget applying;
 
     public StateView(KeyValueStore store, Federation initialMembers) {
@@ -212,6 +214,16 @@ public final class StateView implements CatalogView {
 
     public Head head() {
         return published.head();
+    }
+
+    @Override
+    public int format() {
+        Head head = head();
+        return head.getIndex() < 0 ? foundingFormat.getAsInt() : head.getFormat();
+    }
+
+    public void setFoundingFormat(IntSupplier format) {
+        foundingFormat = format;
     }
 
     public CompactionReadGuard compactionReadGuard() {
@@ -531,7 +543,7 @@ public final class StateView implements CatalogView {
     public Head storedHead() {
         return store.get(CatalogTable.HEAD.key, Head.parser())
                 .orElse(Head.newBuilder()
-                        .setFormat(StateFormat.CURRENT)
+                        .setFormat(StateFormat.NEWEST)
                         .setIndex(-1)
                         .build());
     }
