@@ -3,6 +3,9 @@ package org.trixel.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
@@ -47,6 +51,17 @@ public final class Samples {
     public static final Dataset LAND = dataset("land", RAIN.schema().geometry(), Schema.Timing.TIMELESS);
 
     private Samples() {}
+
+    /** Bytes that are no command stay as they are. */
+    public static ByteString withoutUnknownFields(ByteString command) {
+        try {
+            return DiscardUnknownFieldsParser.wrap(Command.parser())
+                    .parseFrom(command)
+                    .toByteString();
+        } catch (InvalidProtocolBufferException _) {
+            return command;
+        }
+    }
 
     /** Sites a, b, c, ... with so many nodes each, named a1, a2, ... */
     public static Federation federation(int... nodesBySite) {

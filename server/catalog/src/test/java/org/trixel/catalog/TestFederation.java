@@ -31,9 +31,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -68,8 +66,13 @@ final class TestFederation implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     /** Below the ports of local clusters, whose stopped nodes will want theirs back. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(2_000, 9_000));
+    private static final int FIRST_PORT = 2_000;
+
+    private static final int END_OF_PORTS = 10_000;
+    private static final int PORTS_A_CLAIM = 200;
+    private static final List<ServerSocket> CLAIMS = new ArrayList<>();
+    private static int nextPort;
+    private static int claimedUpTo;
 
     final Federation federation;
 
@@ -418,13 +421,32 @@ final class TestFederation implements AutoCloseable {
         each(List.copyOf(nodes.keySet()), this::stop);
     }
 
-    private static int freePorts(int count) {
+    private static synchronized int freePorts(int count) {
         while (true) {
-            int first = NEXT_PORT.getAndAdd(count);
+            if (nextPort + count > claimedUpTo) {
+                claimPorts();
+            }
+            int first = nextPort;
+            nextPort += count;
             if (IntStream.range(first, first + count).allMatch(TestFederation::isFree)) {
                 return first;
             }
         }
+    }
+
+    /** Whoever listens on a block's first port has the rest, so that another run of the tests takes no stopped node's. */
+    private static void claimPorts() {
+        for (int first = FIRST_PORT; first < END_OF_PORTS; first += PORTS_A_CLAIM) {
+            try {
+                CLAIMS.add(new ServerSocket(first, 1, InetAddress.getLoopbackAddress()));
+                nextPort = first + 1;
+                claimedUpTo = first + PORTS_A_CLAIM;
+                return;
+            } catch (IOException _) {
+                // That block is taken.
+            }
+        }
+        throw new IllegalStateException("No ports are left");
     }
 
     private static boolean isFree(int port) {

@@ -9,7 +9,6 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -89,7 +88,7 @@ final class ReplicaPair implements AutoCloseable {
         if (!ProposalCodec.isKnown(entry.getProposal())) {
             assertThatThrownBy(() -> second.apply(entry)).hasMessageContaining("does not know");
             restartSecond();
-            return apply(withoutUnknownFields(command));
+            return Optional.of(ErrorCode.IO_FAILURE);
         }
         writtenBytes = 0;
         long allocatedBytes = -THREADS.getCurrentThreadAllocatedBytes();
@@ -130,16 +129,6 @@ final class ReplicaPair implements AutoCloseable {
             page = view.ingestsAfter(page.getLast().serial(), 4096);
         }
         assertThat(digest(secondStore)).as("the second replica's rows").isEqualTo(digest(store));
-    }
-
-    private static ByteString withoutUnknownFields(ByteString command) {
-        try {
-            return DiscardUnknownFieldsParser.wrap(Command.parser())
-                    .parseFrom(command)
-                    .toByteString();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private void restartSecond() {

@@ -95,6 +95,12 @@ final class ValidCommands {
                     .put("join", (it, command) -> command.getJoinBuilder().setMember(it.newMember()))
                     .put("restand", (it, command) -> it.drainNewMember(command))
                     .put("leave", ValidCommands::leave)
+                    .put(
+                            "finalize",
+                            (it, command) -> command.getFinalizeBuilder()
+                                    .setFormat(it.view.format())
+                                    .addReady(registration(
+                                            it.view.federation().members().getFirst())))
                     .put("settle", (_, command) -> command.getAdoptSeatPlanBuilder())
                     .put("collect", (_, command) -> command.getCollectBuilder())
                     .put(

@@ -53,8 +53,19 @@ class CatalogReplicaTest {
                 log.commit(Samples.steps(log.view, round % 7)
                         .setHalo(ModelWire.encode(
                                 log.view.dataset("rain").orElseThrow().ingestHalo())));
+                Proposal damaged = damage(sample(log, random), random);
+                if (!ProposalCodec.isKnown(damaged)) {
+                    damaged = damaged.toBuilder()
+                            .setCommand(Samples.withoutUnknownFields(damaged.getCommand()))
+                            .build();
+                }
                 try {
-                    log.append(damage(sample(log, random), random));
+                    if (ProposalCodec.isKnown(damaged)) {
+                        log.append(damaged);
+                    } else {
+                        // No leader appends it.
+                        refused++;
+                    }
                 } catch (TrixelException e) {
                     refused++;
                 }
