@@ -1,3 +1,4 @@
+import contextlib
 import os
 
 import numpy as np
@@ -6,6 +7,7 @@ import pytest
 from harness import schedule
 from harness.cluster import REPOSITORY, Cluster
 from harness.mirror import Mirror
+from harness.one_jvm import LastingJvms
 
 SEED = int(os.environ.get("TRIXEL_TEST_SEED", "1"))
 
@@ -51,6 +53,17 @@ def mirror(tmp_path_factory, cluster_options):
     folder = tmp_path_factory.mktemp("federation")
     with Cluster(folder / "cluster", **cluster_options) as cluster:
         yield Mirror(cluster, folder)
+
+
+@pytest.fixture(scope="module")
+def one_jvm(tmp_path_factory):
+    """For modules that try many files or jobs, one at a time: their clients' commands start no JVM each."""
+    with (
+        contextlib.closing(LastingJvms(tmp_path_factory.mktemp("jvms"))) as jvms,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        patch.setattr("harness.cluster.lasting_jvms", jvms)
+        yield
 
 
 @pytest.fixture(scope="session")

@@ -8,6 +8,8 @@ import xarray as xr
 from harness.files import HOURS, Stored, write_grid, write_swath
 from harness.mirror import each_of
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 LAT, LON = [-50.5, 10.5, 60.5], [10.5, 100.5, 200.5, 300.5]
 NORTH, EAST, TIME = {"units": "degrees_north"}, {"units": "degrees_east"}, {"units": HOURS}
 X = np.arange(24).reshape(2, 3, 4) * 1.1

@@ -20,6 +20,8 @@ from harness.cluster import trixel
 from harness.files import HOURS
 from trixel_reference import Refused
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 # Otherwise h5py may take netCDF4's plugins, which are linked to another copy of the HDF5 library.
 hdf5plugin.register(force=True)
 

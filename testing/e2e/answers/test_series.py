@@ -11,6 +11,8 @@ from harness.mirror import each_of
 from trixel_reference import Refused
 from trixel_reference.files.formats import LIBRARY_LOCK
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 LAT, LON = [10.5, 20.5], [30.5, 40.5, 50.5]
 SWATH_LON, SWATH_LAT = np.meshgrid(LON, LAT)
 X = np.arange(6.0).reshape(2, 3)

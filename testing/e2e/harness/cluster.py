@@ -11,9 +11,13 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from . import one_jvm
+
 REPOSITORY = Path(__file__).resolve().parents[3]
 # Only so that a hang ends. No test depends on how long anything takes.
 PATIENCE_SECONDS = 600
+# Set by the fixture `one_jvm`.
+lasting_jvms: one_jvm.LastingJvms | None = None
 
 
 @dataclass
@@ -55,6 +59,8 @@ def trixel(*arguments, env=None, cwd=None, **options):
             arguments.append(flag)
         elif value is not None:
             arguments += [flag, ",".join(map(str, value)) if isinstance(value, list) else str(value)]
+    if lasting_jvms and arguments and arguments[0] in one_jvm.COMMANDS:
+        return Outcome(arguments, *lasting_jvms.run(arguments, os.environ | (env or {}), cwd, PATIENCE_SECONDS))
     done = subprocess.run(
         [REPOSITORY / "trixel", *arguments],
         env=os.environ | (env or {}),
