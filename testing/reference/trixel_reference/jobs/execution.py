@@ -10,14 +10,16 @@ from .expressions import evaluate
 from .functions import is_true
 from .matching import Drivers, Partners
 from .result import Result
+from .stamps import shift_of
 
 
 def execute(job, snapshot):
     scan = _Scan(job, snapshot)
     for unit in job.driver.units_at(snapshot):
-        cells = _driving_cells(job, unit)
+        shift = shift_of(job, unit)
+        cells = _driving_cells(job, unit, shift)
         if len(cells):
-            scan.visit(Drivers(unit, cells))
+            scan.visit(Drivers(unit, cells, shift))
     dimensions, groups = scan.groups()
     shape = [len(coordinate) for coordinate in dimensions.values()]
     # One group more, which no cell is in, shows what an empty one gives.
@@ -28,10 +30,10 @@ def execute(job, snapshot):
     return Result(dimensions, values, empty, job.driver.schema.calendar, snapshot, scan.cells_scanned, scan.unmatched)
 
 
-def _driving_cells(job, unit):
+def _driving_cells(job, unit, shift):
     if job.time is None:
         return np.flatnonzero(job.region.contains(unit.positions))
-    start, end = job.time
+    start, end = (time + shift for time in job.time)
     if unit.span[1] < start or end <= unit.span[0]:
         return []
     return np.flatnonzero(job.region.contains(unit.positions) & (start <= unit.times) & (unit.times < end))
@@ -65,7 +67,7 @@ class _Scan:
         members, groups = job.space_groups.assign(drivers.positions[kept])
         kept = kept[members]
         self.space_groups.append(groups)
-        self.time_groups.append(np.broadcast_to(job.time_groups.assign(drivers.times[kept]), len(kept)))
+        self.time_groups.append(np.broadcast_to(job.time_groups.assign(drivers.times[kept] - drivers.shift), len(kept)))
         for argument, collected in self.arguments.items():
             collected.append(np.broadcast_to(evaluate(argument, lookup), size)[kept])
 

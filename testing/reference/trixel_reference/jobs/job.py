@@ -13,6 +13,7 @@ from .fields import mapping, number
 from .groups import parse_groups
 from .join import Join, parse_join, wants_exchange
 from .region import Region, parse_region
+from .stamps import shifts_of
 
 _OPTIONAL_KEYS = ("join", "time", "region", "where", "group", "select", "halo")
 
@@ -30,6 +31,7 @@ class Job:
     entries: dict[str, object]
     aggregates: list[Aggregate]
     levels: dict[Variable, tuple]  # for each variable used, its indexes along further dimensions
+    shifts: tuple[int, ...]  # milliseconds by which its variables take a step that is stamped at its end to be earlier
 
 
 def parse_job(source, find_dataset):
@@ -47,7 +49,8 @@ def parse_job(source, find_dataset):
     schemas = {alias: driver.schema} | {name: join.dataset.schema for name, join in joins.items()}
     per_cell = [where, *(argument for aggregate in aggregates for argument in aggregate.arguments)]
     levels = _resolve_variables(per_cell, schemas, mapping(document.get("select", {}), "select", optional=schemas))
-    return Job(alias, driver, joins, time, region, where, *groups, entries, aggregates, levels)
+    shifts = shifts_of(driver, [variable.name for variable in levels if variable.alias == alias])
+    return Job(alias, driver, joins, time, region, where, *groups, entries, aggregates, levels, shifts)
 
 
 class _PlainLoader(yaml.BaseLoader):

@@ -20,6 +20,10 @@ class Drivers:
 
     unit: Unit
     cells: np.ndarray
+    shift: int = 0  # the job takes them as so many milliseconds earlier than their stamp
+
+    def times_for(self, join):
+        return self.times - self.shift if join.by_bounds else self.times
 
     @cached_property
     def positions(self):
@@ -80,7 +84,7 @@ def _may_be_eligible(join, drivers, unit):
 def _eligible(join, drivers, pairs):
     if pairs.unit.times is None:
         return slice(None)
-    driving = drivers.times[pairs.drivers]
+    driving = drivers.times_for(join)[pairs.drivers]
     if join.by_bounds:
         return (pairs.unit.bounds[0] <= driving) & (driving < pairs.unit.bounds[1])
     return (driving - join.within <= pairs.times) & (pairs.times <= driving + (0 if join.backward else join.within))
@@ -114,7 +118,7 @@ def _best(join, drivers, candidates):
     """Keeps each driver's first pair in order of preference. Units come sorted, so granules are in order of name."""
 
     def preferences(unit_number, pairs):
-        in_time = [np.abs(pairs.times - drivers.times[pairs.drivers]), pairs.times]
+        in_time = [np.abs(pairs.times - drivers.times_for(join)[pairs.drivers]), pairs.times]
         if join.match == "cell":
             return [pairs.drivers, *in_time]
         partners = pairs.unit.positions[pairs.cells]

@@ -86,7 +86,12 @@ class FastPathPartsTest {
     /** Scans the job's one argument, for its one group, into a state with these parts. */
     private static Map<String, Double> scan(
             Job job, Store store, Set<Moments.Part> parts, BiFunction<Job, ScanState, TileScanner> scanners) {
-        Chunk chunk = new Grouping(job.timeGroups(), job.spaceGroups(), job.region(), job.groupsPerChunk())
+        Chunk chunk = new Grouping(
+                        job.timeGroups(),
+                        job.spaceGroups(),
+                        job.region(),
+                        job.groupsPerChunk(),
+                        job.grouping().stamps())
                 .chunks(store.tiling())
                 .iterator()
                 .next();

@@ -43,7 +43,12 @@ final class ShuffledRun {
     static Answer run(Job job, Store store, Random random, Scans scans) {
         ShuffledRun run = new ShuffledRun(job, store, random, scans);
         int groupsPerChunk = random.nextBoolean() ? job.groupsPerChunk() : 4000;
-        new Grouping(job.timeGroups(), job.spaceGroups(), job.region(), groupsPerChunk)
+        new Grouping(
+                        job.timeGroups(),
+                        job.spaceGroups(),
+                        job.region(),
+                        groupsPerChunk,
+                        job.grouping().stamps())
                 .chunks(store.tiling())
                 .forEach(run::compute);
         return Answer.of(job, run.groups, run.cellsScanned, run.unmatched);

@@ -116,9 +116,9 @@ public final class Job {
         return driverLayers.clone();
     }
 
-    /** {@link TimeRange#ALWAYS} if the driver is timeless. */
+    /** Holds the stamps of all driving cells. {@link TimeRange#ALWAYS} if the driver is timeless. */
     public TimeRange time() {
-        return grouping.time().range();
+        return grouping.stamps().stampsOf(grouping.time().range());
     }
 
     public Box region() {

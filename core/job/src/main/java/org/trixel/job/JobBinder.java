@@ -11,11 +11,13 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.FormulaReader;
 import org.trixel.job.expression.JobFormulas;
 import org.trixel.job.expression.NameResolver;
 import org.trixel.job.group.GroupReader;
 import org.trixel.job.group.Grouping;
+import org.trixel.job.group.StampRule;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.JoinReader;
 import org.trixel.job.text.JobField;
@@ -45,14 +47,16 @@ final class JobBinder {
         JobFormulas formulas = FormulaReader.read(
                 spec.get("where"), spec.get("compute"), new NameResolver(aliases, spec.get("select")));
 
+        StampRule stamps = StampRule.of(driver.schema(), formulas.layersOf(Expression.Value.DRIVER));
         List<Join> joins = new ArrayList<>();
         spec.get("join")
                 .members()
-                .forEach((alias, field) -> joins.add(new JoinReader(field, driver, requireNonNull(aliases.get(alias)))
-                        .read(alias, formulas.layersOf(joins.size()))));
+                .forEach((alias, field) ->
+                        joins.add(new JoinReader(field, driver, requireNonNull(aliases.get(alias)), stamps)
+                                .read(alias, formulas.layersOf(joins.size()))));
 
         GroupReader groups = new GroupReader(spec.get("group"), driver);
-        Grouping grouping = groups.read(spec.get("time"), spec.get("region"), regionsGeoJson, formulas);
+        Grouping grouping = groups.read(spec.get("time"), spec.get("region"), regionsGeoJson, formulas, stamps);
         for (String dimension : groups.dimensions()) {
             if (spec.get("compute").members().containsKey(dimension)) {
                 throw spec.get("compute")

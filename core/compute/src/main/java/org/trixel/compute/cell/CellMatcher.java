@@ -1,6 +1,7 @@
 package org.trixel.compute.cell;
 
 import org.trixel.compute.match.JoinMatcher;
+import org.trixel.compute.match.search.QueryPoints;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.job.join.Join;
@@ -32,7 +33,10 @@ public final class CellMatcher implements JoinMatcher {
         return (step, cells, count, values) -> {
             int unmatched = 0;
             for (int from = 0, to; from < count; from = to) {
-                int partnerStep = partner.stepAt(driver.time(step, cells[from]));
+                int partnerStep = partner.stepAt(
+                        cellsHaveOwnTimes
+                                ? driver.time(step, cells[from])
+                                : QueryPoints.timeOfStep(join, driver, step));
                 to = cellsHaveOwnTimes ? endOfRun((PointPatch) driver, partnerStep, cells, from, count) : count;
                 unmatched += map.unmatched(partnerStep, cells, from, to);
                 for (int k = 0; k < layers.length; k++) {

@@ -120,7 +120,8 @@ public final class GridScanner implements TileScanner {
                 scan(
                         patch,
                         schedules.computeIfAbsent(
-                                ((GridPatch) patch).stepTimes(), times -> StepMatches.of(times, periods, partners)));
+                                ((GridPatch) patch).stepTimes(),
+                                _ -> StepMatches.of(patch, periods, job.joins(), partners)));
             }
             changePeriod(PeriodFinder.OUTSIDE);
         }

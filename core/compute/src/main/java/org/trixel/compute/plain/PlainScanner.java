@@ -115,7 +115,7 @@ public final class PlainScanner implements TileScanner {
             return;
         }
         for (int step = 0; step < patch.stepCount(); step++) {
-            int period = periods.periodOf(patch.time(step, 0));
+            int period = periods.periodOf(patch, step);
             if (period != PeriodFinder.OUTSIDE) {
                 YieldPoint.offer();
                 scan(prepared, step, period, cells);

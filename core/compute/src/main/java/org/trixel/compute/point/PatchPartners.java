@@ -56,6 +56,10 @@ final class PatchPartners {
         Arrays.fill(values, null);
     }
 
+    Join join() {
+        return join;
+    }
+
     PartnerLinker linker() {
         return requireNonNull(linker);
     }

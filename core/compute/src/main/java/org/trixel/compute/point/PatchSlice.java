@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trixel.compute.match.search.QueryPoints;
 import org.trixel.compute.scan.PeriodFinder;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointBuffer;
@@ -23,10 +24,9 @@ record PatchSlice(int step, int period, int[] partnerSteps, long[] cells) {
     static List<PatchSlice> ofSteps(Patch patch, long[] cells, PeriodFinder periods, PatchPartners[] joins) {
         List<PatchSlice> slices = new ArrayList<>();
         for (int step = 0; step < patch.stepCount(); step++) {
-            long time = patch.time(step, 0);
-            int period = periods.periodOf(time);
+            int period = periods.periodOf(patch, step);
             if (period != PeriodFinder.OUTSIDE) {
-                slices.add(new PatchSlice(step, period, stepsAt(time, joins), cells));
+                slices.add(new PatchSlice(step, period, stepsAt(patch, step, joins), cells));
             }
         }
         return slices;
@@ -75,6 +75,14 @@ record PatchSlice(int step, int period, int[] partnerSteps, long[] cells) {
         }
         slices.add(new PatchSlice(0, period, steps, CellBitmaps.empty()));
         return slices.getLast();
+    }
+
+    private static int[] stepsAt(Patch patch, int step, PatchPartners[] joins) {
+        int[] steps = new int[joins.length];
+        for (int join = 0; join < joins.length; join++) {
+            steps[join] = joins[join].linker().stepAt(QueryPoints.timeOfStep(joins[join].join(), patch, step));
+        }
+        return steps;
     }
 
     private static int[] stepsAt(long time, PatchPartners[] joins) {

@@ -3,6 +3,7 @@ package org.trixel.compute.scan;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.TimeGroups;
 import org.trixel.model.time.TimeRange;
+import org.trixel.piece.Patch;
 
 /**
  * Finds the period of the result that a time falls in. It remembers the last period's span, so times that come in runs
@@ -19,6 +20,11 @@ public final class PeriodFinder {
     public PeriodFinder(Chunk chunk) {
         this.chunk = chunk;
         this.groups = chunk.grouping().time();
+    }
+
+    /** For a grid's step. */
+    public int periodOf(Patch patch, int step) {
+        return (int) chunk.grouping().stamps().at(patch.unit(step), patch.time(step, 0), this::periodOf);
     }
 
     /** {@link #OUTSIDE} if the time is not the chunk's. */

@@ -85,9 +85,9 @@ public record Chunk(Grouping grouping, int firstPeriod, int endPeriod, long firs
         return group >= firstSpace && group < endSpace;
     }
 
-    /** Holds the times of all its cells. For a cyclic grouping that is the job's whole range: see {@link #periodOf}. */
+    /** Holds the stamps of all its cells. For a cyclic grouping that is the job's whole range: see {@link #periodOf}. */
     public TimeRange times() {
-        return grouping.time().span(firstPeriod, endPeriod);
+        return grouping.stamps().stampsOf(grouping.time().span(firstPeriod, endPeriod));
     }
 
     /** Holds all its cells, and perhaps others, even outside the job's region: their groups decide. */
@@ -110,7 +110,7 @@ public record Chunk(Grouping grouping, int firstPeriod, int endPeriod, long firs
     }
 
     public boolean mayTouch(TimeRange period) {
-        return grouping.time().touches(period, firstPeriod, endPeriod);
+        return grouping.time().touches(grouping.stamps().timesOf(period), firstPeriod, endPeriod);
     }
 
     public boolean mayTouch(Trixel trixel) {

@@ -36,10 +36,11 @@ public final class GroupReader {
         this.driver = driver;
     }
 
-    public Grouping read(JobField time, JobField region, String regionsGeoJson, JobFormulas formulas) {
+    public Grouping read(
+            JobField time, JobField region, String regionsGeoJson, JobFormulas formulas, StampRule stamps) {
         Box box = box(region);
         TimeRange range = driver.schema().isTimeless() ? TimeRange.ALWAYS : range(time);
-        return new Grouping(timeGroups(range), spaceGroups(box, regionsGeoJson), box, groupsPerChunk(formulas));
+        return new Grouping(timeGroups(range), spaceGroups(box, regionsGeoJson), box, groupsPerChunk(formulas), stamps);
     }
 
     /** The names of the result's dimensions. */

@@ -12,8 +12,9 @@ import org.trixel.model.tile.Tiling;
  *
  * @param region the box to which the job restricts its driving cells
  * @param groupsPerChunk the most groups that a {@link Chunk} should hold
+ * @param stamps gives the time by which a driving step is grouped
  */
-public record Grouping(TimeGroups time, SpaceGroups space, Box region, int groupsPerChunk) {
+public record Grouping(TimeGroups time, SpaceGroups space, Box region, int groupsPerChunk, StampRule stamps) {
     public Grouping {
         if (!(space instanceof SpaceGroups.Trixels)) {
             ResultLimits.checkGroups(time.count(), space.count());

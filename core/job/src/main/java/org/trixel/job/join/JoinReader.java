@@ -2,6 +2,7 @@ package org.trixel.job.join;
 
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.trixel.job.group.StampRule;
 import org.trixel.job.text.JobField;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Trixel;
@@ -19,11 +20,13 @@ public final class JoinReader {
     private final JobField field;
     private final Dataset driver;
     private final Dataset partner;
+    private final StampRule stamps;
 
-    public JoinReader(JobField field, Dataset driver, Dataset partner) {
+    public JoinReader(JobField field, Dataset driver, Dataset partner, StampRule stamps) {
         this.field = field;
         this.driver = driver;
         this.partner = partner;
+        this.stamps = stamps;
     }
 
     public Join read(String alias, int[] layers) {
@@ -120,7 +123,7 @@ public final class JoinReader {
                         "dataset '%s' has no time bounds. Give a length of time instead, as in 'within: 12h'.",
                         partner.name());
             }
-            return new TimeEligibility.Bounds();
+            return new TimeEligibility.Bounds(stamps);
         }
         return partner.schema().isTimeless()
                 ? new TimeEligibility.Always()

@@ -1,5 +1,6 @@
 package org.trixel.job.join;
 
+import org.trixel.job.group.StampRule;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -15,6 +16,11 @@ public sealed interface TimeEligibility {
     /** How far in time the partner's halo must reach. */
     default long reachMillis() {
         return 0;
+    }
+
+    /** Gives the driving time of a step. */
+    default StampRule stamps() {
+        return StampRule.AS_STAMPED;
     }
 
     /** At most {@code millis} away, and not later than the driving cell if {@code isBackward}. */
@@ -40,7 +46,7 @@ public sealed interface TimeEligibility {
     }
 
     /** Steps whose time bounds hold the driving time. */
-    record Bounds() implements TimeEligibility {
+    record Bounds(StampRule stamps) implements TimeEligibility {
         @Override
         public boolean admits(long drivingTime, long time, TimeRange bounds) {
             return bounds.contains(drivingTime);

@@ -118,7 +118,7 @@ class ChunkTest {
         SpaceGroups space = random.nextInt(4) == 0
                 ? new SpaceGroups.Trixels(random.nextInt(21))
                 : new SpaceGroups.Degrees(random.nextInt(20, 100) * 1_000_000, region);
-        return new Grouping(time, space, region, 1 << random.nextInt(12));
+        return new Grouping(time, space, region, 1 << random.nextInt(12), StampRule.AS_STAMPED);
     }
 
     private static List<Chunk> halved(List<Chunk> chunks) {

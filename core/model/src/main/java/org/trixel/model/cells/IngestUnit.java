@@ -21,6 +21,10 @@ public sealed interface IngestUnit {
             return new Step(time, new TimeRange(time, time));
         }
 
+        public boolean isStampedAtEnd() {
+            return time == bounds.end() && bounds.length() > 0;
+        }
+
         /** Holds its time and its bounds. */
         public TimeRange span() {
             TimeRange instant = new TimeRange(time, time + 1);

@@ -2,6 +2,7 @@ package org.trixel.model.dataset;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.model.time.Calendar;
@@ -53,6 +54,23 @@ public record Schema(
         return variables.stream()
                 .filter(variable -> variable.name().equals(name))
                 .findFirst();
+    }
+
+    /** The variables that have any of these layers, which must ascend. */
+    public List<Variable> variablesOf(int... layers) {
+        List<Variable> found = new ArrayList<>();
+        int end = 0;
+        int next = 0;
+        for (Variable variable : variables) {
+            end += variable.layerCount();
+            if (next < layers.length && layers[next] < end) {
+                found.add(variable);
+            }
+            while (next < layers.length && layers[next] < end) {
+                next++;
+            }
+        }
+        return found;
     }
 
     public int layerCount() {

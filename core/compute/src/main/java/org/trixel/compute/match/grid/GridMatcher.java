@@ -32,6 +32,7 @@ public final class GridMatcher implements JoinMatcher {
     /** Reducing over time first costs about as much as this many steps, for each different choice of steps. */
     private static final int STEPS_FOR_TIME_FIRST = 4;
 
+    private final Join join;
     private final long reachMillimetres;
     private final boolean mayReduceTimeFirst;
     private final boolean takesEveryStep;
@@ -51,6 +52,7 @@ public final class GridMatcher implements JoinMatcher {
 
     /** @param reachMillimetres at least the distance to any partner */
     public GridMatcher(Join join, long reachMillimetres, List<Patch> partners) {
+        this.join = join;
         this.reachMillimetres = reachMillimetres;
         mayReduceTimeFirst = switch (join.match()) {
             case Match.Radius _ -> true;
@@ -122,10 +124,10 @@ public final class GridMatcher implements JoinMatcher {
                 found = byPositions.get(
                         new QueryPoints(driver, cells, count), queryPoints -> find(queryPoints, driver.extent()));
             }
-            if (driver.unit(step) instanceof IngestUnit.Step(long time, var _)) {
+            if (driver.unit(step) instanceof IngestUnit.Step) {
                 return finish(
                         found.targets,
-                        stepTotals.over(found.reached, stepsFor(time)),
+                        stepTotals.over(found.reached, stepsFor(QueryPoints.timeOfStep(join, driver, step))),
                         IndexSorting.identity(count),
                         values);
             }

@@ -62,11 +62,13 @@ public final class TrixelSummary implements JoinMatcher {
         }
     }
 
+    private final Join join;
     private final EligibleTimes eligibleTimes;
     private final PartnerTotals byTime;
     private final RunReducer reducer;
 
     public TrixelSummary(Join join, List<byte[]> summaries) {
+        this.join = join;
         List<WireReader> readers = summaries.stream().map(WireReader::new).toList();
         EligibleTimes.Builder all = new EligibleTimes.Builder(join.eligibility());
         List<long[]> times =
@@ -131,7 +133,7 @@ public final class TrixelSummary implements JoinMatcher {
     @Override
     public Partners partnersOf(Patch driver) {
         return (step, cells, count, values) -> {
-            long[] times = QueryPoints.times(driver, step, cells, count);
+            long[] times = QueryPoints.times(join, driver, step, cells, count);
             PartnerTotals totals = byTime.alike(count);
             int unmatched = 0;
             int first = 0;

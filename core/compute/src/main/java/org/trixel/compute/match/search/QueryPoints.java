@@ -1,8 +1,10 @@
 package org.trixel.compute.match.search;
 
 import java.util.Arrays;
+import org.trixel.job.join.Join;
 import org.trixel.mesh.HtmLocator;
 import org.trixel.mesh.Microdegrees;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
@@ -26,6 +28,21 @@ public final class QueryPoints {
             latitudes[i] = driver.latitude(cells[i]);
             longitudes[i] = driver.longitude(cells[i]);
         }
+    }
+
+    /** The time from which a join measures, for a grid's step. */
+    public static long timeOfStep(Join join, Patch driver, int step) {
+        return join.eligibility().stamps().timeOf(driver.unit(step), driver.time(step, 0));
+    }
+
+    /** The times from which a join measures. The array must not be changed. */
+    public static long[] times(Join join, Patch driver, int step, int[] cells, int count) {
+        if (driver.unit(step) instanceof IngestUnit.Granule) {
+            return times(driver, step, cells, count);
+        }
+        long[] times = new long[count];
+        Arrays.fill(times, timeOfStep(join, driver, step));
+        return times;
     }
 
     /** The array must not be changed. */

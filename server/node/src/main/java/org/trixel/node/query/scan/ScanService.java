@@ -316,21 +316,35 @@ public final class ScanService {
                 for (Join join : plan.job().joins()) {
                     Optional<Trixel> coarse = TrixelSummaryService.coarseTrixel(join, tile);
                     if (coarse.isPresent()) {
-                        TimeRange times = chunk.times().intersection(tile.period());
+                        TimeRange times = join.eligibility()
+                                .stamps()
+                                .timesOf(chunk.times().intersection(tile.period()));
                         reduced.put(
                                 join.alias(),
                                 driving.isEmpty()
                                         ? List.of()
                                         : summaries.gather(join, coarse.get(), tile, driving, times));
                     } else {
-                        partners.put(join.alias(), driving.isEmpty() ? List.of() : partners(join, loader));
+                        partners.put(join.alias(), driving.isEmpty() ? List.of() : partners(join, loader, driving));
                     }
                 }
                 return new TileInput(tile, driving, partners, reduced);
             }
 
-            private List<Patch> partners(Join join, TileInputLoader loader) {
+            private List<Patch> partners(Join join, TileInputLoader loader, List<Patch> driving) {
                 Dataset dataset = catalog.datasetById(join.dataset().id()).orElse(join.dataset());
+                List<Patch> partners = inHalo(join, dataset, loader);
+                partners.addAll(loader.endingAtStart(
+                        join,
+                        dataset,
+                        driving,
+                        (target, reach, isNeeded) -> requireNonNull(supplements
+                                .gather(dataset, List.of(target), reach, isNeeded, traffic)
+                                .get(target.tile()))));
+                return partners;
+            }
+
+            private List<Patch> inHalo(Join join, Dataset dataset, TileInputLoader loader) {
                 return loader.within(join, dataset, chunk.times(), wanted -> {
                     Iterator<HaloExchange.Target> upcoming = Iterators.transform(
                             tilesAhead(),

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.plain.JoinMatchers;
 import org.trixel.job.group.Chunk;
+import org.trixel.job.group.StampRule;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Box;
@@ -72,6 +73,11 @@ final class TileInputLoader {
         Map<BatchId, List<GatheredSupplements.Part>> gather(HaloExchange.Target target);
     }
 
+    /** As {@link SupplementSource}, for a target that is no tile of the scan. */
+    interface NeighbourSource {
+        GatheredSupplements gather(HaloExchange.Target target, Halo reach, BiPredicate<StoredBatch, Tile> isNeeded);
+    }
+
     TileInputLoader(JobPlan plan, Tile tile, LocalPieces pieces) {
         this.plan = plan;
         this.tile = tile;
@@ -82,10 +88,18 @@ final class TileInputLoader {
     /** The driver's patches that the tile owns, of those that may have cells of a chunk. */
     List<Patch> driving(Chunk chunk) {
         TimeRange times = chunk.times().intersection(tile.period());
+        // A tile that is listed for its first instant alone mostly has no step to give, and then needs no partners.
+        Predicate<IngestUnit> units = chunk.grouping()
+                                .time()
+                                .span(chunk.firstPeriod(), chunk.endPeriod())
+                                .end()
+                        == tile.period().start()
+                ? this::endsAtStart
+                : EVERY_UNIT;
         return owned(
                 plan.job().driver(),
                 plan.batches(plan.job().driver(), times),
-                new Wanted(EVERY_UNIT, chunk.box(), (batch, home) -> batch.mayShowCells(home, times, plan.snapshot())));
+                new Wanted(units, chunk.box(), (batch, home) -> batch.mayShowCells(home, times, plan.snapshot())));
     }
 
     /** The partners that the tile owns at these times. No other tile gives the same ones. */
@@ -104,8 +118,14 @@ final class TileInputLoader {
     List<Patch> within(Join join, Dataset dataset, TimeRange times, SupplementSource supplements) {
         Halo reach = plan.reach(join);
         Tile home = homeIn(dataset);
-        TimeRange reached = timesReached(dataset, times, reach);
-        Wanted wanted = new Wanted(served(join, home, reached), placesOf(join), plan.piecesNeeded(join, reached));
+        TimeRange reached = join.eligibility().stamps().timesOf(timesReached(dataset, times, reach));
+        Predicate<IngestUnit> served = served(join, home, reached);
+        Wanted wanted = new Wanted(
+                join.eligibility().stamps() == StampRule.AS_STAMPED
+                        ? served
+                        : served.and(unit -> !liesJustBefore(unit)),
+                placesOf(join),
+                plan.piecesNeeded(join, reached));
         List<Patch> patches = new ArrayList<>();
         List<StoredBatch> withoutSupplement = new ArrayList<>();
         for (StoredBatch batch : plan.batches(dataset, reached)) {
@@ -126,10 +146,79 @@ final class TileInputLoader {
         Map<BatchId, List<GatheredSupplements.Part>> fetched = withoutSupplement.isEmpty()
                 ? Map.of()
                 : supplements.gather(new HaloExchange.Target(home, withoutSupplement));
-        for (StoredBatch batch : withoutSupplement) {
+        patches.addAll(patchesOf(fetched, dataset, new HaloExchange.Target(home, withoutSupplement), reach, wanted));
+        return patches;
+    }
+
+    /**
+     * The partners that {@link #within} leaves out: for a join by bounds, the steps that end where the tile begins. No
+     * halo holds them, but a driving step that is stamped there with its own end is taken to lie in them.
+     */
+    List<Patch> endingAtStart(Join join, Dataset dataset, List<Patch> driving, NeighbourSource neighbours) {
+        if (join.eligibility().stamps() == StampRule.AS_STAMPED
+                || driving.stream().noneMatch(patch -> endsAtStart(patch.unit(0)))) {
+            return List.of();
+        }
+        long start = tile.period().start();
+        TimeRange before = new TimeRange(start - 1, start);
+        List<StoredBatch> batches = plan.batches(dataset, before);
+        Predicate<IngestUnit> isStampedBefore = unit -> before.contains(((IngestUnit.Step) unit).time());
+        List<Patch> patches = endingAtStart(join, dataset, before, 0, batches, isStampedBefore.negate(), neighbours);
+        // A target is never given what it would own, so a stamp of 23:59:59.999 is fetched as the next instant's halo.
+        List<StoredBatch> late = batches.stream()
+                .filter(batch -> !batch.stepsIn(before, plan.snapshot()).isEmpty())
+                .toList();
+        patches.addAll(
+                endingAtStart(join, dataset, new TimeRange(start, start + 1), 1, late, isStampedBefore, neighbours));
+        return patches;
+    }
+
+    private List<Patch> endingAtStart(
+            Join join,
+            Dataset dataset,
+            TimeRange instant,
+            long haloMillis,
+            List<StoredBatch> batches,
+            Predicate<IngestUnit> units,
+            NeighbourSource neighbours) {
+        Halo reach = new Halo(plan.reach(join).millimetres(), haloMillis);
+        var target = new HaloExchange.Target(new Tile(tile.trixel(), instant), batches);
+        Wanted wanted = new Wanted(
+                units.and(this::liesJustBefore),
+                placesOf(join),
+                plan.piecesNeeded(join, instant.widenedBy(haloMillis)));
+        return patchesOf(neighbours.gather(target, reach, wanted.pieces()).parts(), dataset, target, reach, wanted);
+    }
+
+    private boolean endsAtStart(IngestUnit unit) {
+        return unit instanceof IngestUnit.Step step
+                && step.isStampedAtEnd()
+                && step.time() == tile.period().start();
+    }
+
+    /** Long steps are left to the timeless tiles. */
+    private boolean liesJustBefore(IngestUnit unit) {
+        return unit instanceof IngestUnit.Step step
+                && step.bounds().end() == tile.period().start()
+                && !step.isLong(plan.tiling().bucketMillis());
+    }
+
+    private List<Patch> patchesOf(
+            Map<BatchId, List<GatheredSupplements.Part>> fetched,
+            Dataset dataset,
+            HaloExchange.Target target,
+            Halo reach,
+            Wanted wanted) {
+        List<Patch> patches = new ArrayList<>();
+        for (StoredBatch batch : target.batches()) {
             for (GatheredSupplements.Part part : fetched.getOrDefault(batch.id(), List.of())) {
                 Piece supplement = HaloSupplements.lazily(
-                        part.source(), Piece.open(PieceBytes.of(part.bytes())), dataset, home, reach, plan.tiling());
+                        part.source(),
+                        Piece.open(PieceBytes.of(part.bytes())),
+                        dataset,
+                        target.tile(),
+                        reach,
+                        plan.tiling());
                 patches.addAll(visible(supplement, dataset, batch, wanted));
             }
         }

@@ -1,0 +1,28 @@
+# Means that are stamped at their end
+
+CESM, E3SM and CICE date January's mean 1 February 00:00, and GRIB dates every interval by its end. Grouped by month, three such
+means of 271, 274 and 280 K came out as missing, 271 and 274. The rule is now that a job takes such a step as one millisecond earlier.
+
+## Options
+
+| option | for | against |
+|---|---|---|
+| Store the earlier time | No change to scans | `within: 0s` no longer meets the same model's instants, and stored datasets would hold both kinds of key |
+| A flag on the dataset, which shifts the job's periods | Almost no change to scans | Older datasets have no flag. CESM's own first step has empty bounds, and a series may change its stamps, so ordinary files would be refused |
+| **Decide at each step, from its stored bounds** | Nothing new is stored, so it holds for every existing dataset | A chunk of means must look at one more instant, which may be in the next bucket |
+
+The third was chosen, as `StampRule`. The next bucket's tile is asked only for steps that are stamped at its first instant, so for
+means that are stamped otherwise it costs a header and loads no partners.
+
+## What was harder than expected
+
+The first guess was that the default halo of one hour would hold the partner of a join `within: bounds`. It does not: a halo is
+measured from the partner's stamp, and a daily mean at noon has no copy in the bucket that begins at the next midnight. Copying each
+such step into the next bucket would add a quarter to a daily product, with buckets of four days, and would not mend stored data.
+So a tile that has such a driving step at its first instant fetches those partners by halo exchange, and they count as halo bytes.
+
+## Which variables move
+
+Any statistic over time moves, maxima too. A variable without `cell_methods` stays, unless it is an accumulated amount: CAM writes
+its instantaneous fields so, on a time axis that has bounds, and CF's default for such quantities is `point`. A visit has only one
+time, so a job that reads both kinds is refused, but only at a step where the two times give different groups or partners.

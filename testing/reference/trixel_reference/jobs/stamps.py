@@ -1,0 +1,32 @@
+"""Means and sums that are stamped with the end of their bounds, which a job takes as a millisecond earlier."""
+
+from typing import Any
+
+import numpy as np
+
+from ..cells import Unit
+from ..errors import require
+
+
+def shifts_of(driver: Any, read: list[str]) -> tuple[int, ...]:
+    """(0,) or (1,) for the variables that a job reads, or both if some are instantaneous and some are not."""
+    methods = {name: variable.sampling.get("method", []) for name, variable in driver.schema.variables.items()}
+    unstated_are_sums = bool(driver.accumulation) and all(method[-1:] != ["sum"] for method in methods.values())
+    used = [methods[name] for name in read or methods]
+    if not any(method != ["point"] if method else unstated_are_sums for method in used):
+        return (0,)
+    return (0, 1) if read and ["point"] in used else (1,)
+
+
+def shift_of(job: Any, unit: Unit) -> int:
+    if not (unit.bounds and unit.bounds[0] < unit.bounds[1] == unit.key):
+        return 0
+    times = [unit.key - shift for shift in job.shifts]
+    periods = {_period(job, time) for time in times}
+    joins_by_bounds = periods != {None} and any(join.by_bounds for join in job.joins.values())
+    require(len(times if joins_by_bounds else periods) == 1, "instants and means of one step lie apart")
+    return job.shifts[-1]
+
+
+def _period(job: Any, time: int) -> int | None:
+    return int(np.ravel(job.time_groups.assign(np.array([time])))[0]) if job.time[0] <= time < job.time[1] else None
