@@ -36,7 +36,7 @@ import org.trixel.model.work.YieldPoint;
 
 /**
  * The reduce side of a job: merges the partials of one chunk of the result, in any order, and finishes its groups. A
- * node's {@code ChunkTask} makes one for each chunk that it is given, and feeds it the partials that
+ * node's {@code MergePasses} makes one for each chunk that it is given, and feeds it the partials that
  * {@link ChunkScan}s return. It does not check that each tile is added exactly once; the caller must.
  *
  * <pre>{@code

@@ -1,14 +1,15 @@
 package org.trixel.node.query.coordinator;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -28,72 +29,74 @@ import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /**
- * Sends each chunk of one job to a merger, with failover and hedged requests. The nodes of one site take the chunks
- * round-robin, unless {@link SiteOffload} offers a merger at a quieter site. If a merger fails, the next one is asked,
- * and at last this node merges the chunk itself. It does so at once after a silent merger, since each costs seconds of
- * the job's timeout. If a merger is a straggler, a second one is asked as well, and the first to finish wins.
- * The {@link JobCoordinator} calls it for several chunks at once.
+ * Sends the chunks of one job to mergers, a few at a time, with failover and hedged requests. It goes down the list that
+ * the {@link MergerPlacement} gives for each chunk, until a merger has sent all of it. If a merger is a straggler, a
+ * second one is asked as well, and the first to finish wins.
  */
 final class ChunkDispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkDispatcher.class);
+    private static final int MAX_CHUNKS_AT_ONCE = 16;
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
     /** A merger that fails after so long a silence is likely frozen or cut off, and the rest of its site with it. */
     private static final Duration LONG_SILENCE = Duration.ofSeconds(2);
 
+    /** What follows a call to a merger. */
+    private enum Next {
+        NOTHING,
+        NEXT_MERGER,
+        /** Each silent merger costs seconds of the job's timeout, so this node merges the chunk itself, if it may. */
+        THIS_NODE,
+        NEXT_CANDIDATES
+    }
+
     private final PeerNetwork network;
-    private final List<Member> nodes;
-    private final Supplier<Optional<Member>> offloadMerger;
+    private final MergerPlacement placement;
     private final Supplier<Optional<MemoryPool.Hold>> relayMemory;
     private final JobTrafficCounter traffic;
     private final StragglerDetector stragglerDetector = new StragglerDetector(ChronoUnit.FOREVER.getDuration());
-    private Collection<List<Member>> otherSites = List.of();
 
-    /**
-     * @param offloadMerger for each chunk, a node at another site to try first, if any
-     * @param relayMemory for the blocks of one call to another node, if there is room
-     */
+    /** @param relayMemory for the blocks of one call to another node, if there is room */
     ChunkDispatcher(
             PeerNetwork network,
-            List<Member> nodes,
-            Supplier<Optional<Member>> offloadMerger,
+            MergerPlacement placement,
             Supplier<Optional<MemoryPool.Hold>> relayMemory,
             JobTrafficCounter traffic) {
-        this.relayMemory = relayMemory;
-        this.offloadMerger = offloadMerger;
         this.network = network;
-        this.nodes = nodes;
+        this.placement = placement;
+        this.relayMemory = relayMemory;
         this.traffic = traffic;
     }
 
-    /** The sites that are asked in turn for a chunk that should stay at one site, if that of the mergers lacks a tile. */
-    ChunkDispatcher orAt(Collection<List<Member>> otherSites) {
-        this.otherSites = otherSites;
-        return this;
-    }
-
-    int count() {
-        return nodes.size();
-    }
-
     /**
-     * Returns when a merger has sent the whole chunk. Frames may come twice, which does no harm: blocks hold final
+     * Returns when each of the chunks has been sent whole. Frames may come twice, which does no harm: blocks hold final
      * values, and the client counts a chunk's cells once.
      *
-     * @param attempts gives a receiver for the frames of each merger that is asked
+     * @param receivers gives, for a chunk, a receiver for the frames of one merger
      */
-    void merge(MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
+    void mergeAll(IntStream chunks, MergeRequest template, IntFunction<Consumer<JobFrame>> receivers) {
+        try (TaskGroup tasks =
+                new TaskGroup(Math.min(MAX_CHUNKS_AT_ONCE, placement.owners().size() + 1))) {
+            chunks.forEach(chunk -> tasks.start(
+                    () -> merge(template.toBuilder().setChunk(chunk).build(), () -> receivers.apply(chunk))));
+            tasks.awaitAll();
+        }
+    }
+
+    private void merge(MergeRequest request, Supplier<Consumer<JobFrame>> receivers) {
         BlockingQueue<Optional<RuntimeException>> endings = new LinkedBlockingQueue<>();
         Stopwatch taken = new Stopwatch();
         stragglerDetector.started();
         try (TaskGroup tasks = new TaskGroup(2)) {
-            tasks.start(() -> endings.add(outcomeFrom(0, request, attempts)));
-            boolean isHedged = nodes.size() == 1;
+            tasks.start(() -> endings.add(
+                    failureOf(() -> askInTurn(placement.forChunk(request.getChunk()), request, receivers))));
+            boolean isHedged = placement.owners().size() == 1;
             Optional<RuntimeException> failure;
             while ((failure = InterruptibleWaits.poll(endings, CHECK_INTERVAL)) == null) {
                 if (!isHedged && stragglerDetector.isLate(taken.elapsed())) {
                     isHedged = true;
-                    tasks.start(() -> endings.add(outcomeFrom(1, request, attempts)));
+                    tasks.start(() -> endings.add(failureOf(
+                            () -> askInTurn(placement.forLateChunk(request.getChunk()), request, receivers))));
                 }
             }
             if (failure.isPresent()) {
@@ -103,12 +106,9 @@ final class ChunkDispatcher {
         stragglerDetector.finishedIn(taken.elapsed());
     }
 
-    private Optional<RuntimeException> outcomeFrom(
-            int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
+    private static Optional<RuntimeException> failureOf(Runnable work) {
         try {
-            if (!request.getStayAtSite() || !tryEachSite(firstTurn, request, attempts)) {
-                mergeFrom(firstTurn, request.toBuilder().clearStayAtSite().build(), attempts);
-            }
+            work.run();
             return Optional.empty();
         } catch (RuntimeException e) {
             return Optional.of(e);
@@ -117,108 +117,74 @@ final class ChunkDispatcher {
         }
     }
 
-    /** Returns false if no one site can compute the chunk and send it here. */
-    private boolean tryEachSite(int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
-        BooleanSupplier first = () -> {
-            mergeFrom(firstTurn, request, attempts);
-            return true;
-        };
-        return unlessLacking(first)
-                || otherSites.stream()
-                        .anyMatch(site -> unlessLacking(() -> trySite(site, firstTurn, request, attempts)));
+    private void askInTurn(
+            List<MergerPlacement.Candidates> list, MergeRequest request, Supplier<Consumer<JobFrame>> receivers) {
+        checkState(
+                list.stream().anyMatch(candidates -> isMergedBy(candidates, request, receivers)),
+                "The last merger neither sent its chunk nor failed");
     }
 
-    private boolean trySite(
-            List<Member> site, int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
-        return IntStream.range(firstTurn, firstTurn + site.size())
-                .mapToObj(turn -> site.get((request.getChunk() + turn) % site.size()))
-                .anyMatch(merger -> !network.isSuspect(merger) && tryMerger(merger, request, attempts.get()));
-    }
-
-    private boolean unlessLacking(BooleanSupplier merge) {
-        try {
-            return merge.getAsBoolean();
-        } catch (TrixelException e) {
-            if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
-                throw e;
-            }
-            traffic.countRetry();
-            return false;
-        }
-    }
-
-    private void mergeFrom(int firstTurn, MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
-        if (firstTurn == 0 && tryOffloading(request, attempts)) {
-            return;
-        }
-        for (int turn = firstTurn; turn < nodes.size(); turn++) {
-            Member merger = nodes.get((request.getChunk() + turn) % nodes.size());
-            if (merger.equals(network.self())) {
-                break;
-            }
-            if (network.isSuspect(merger)) {
-                continue;
-            }
-            Stopwatch silence = new Stopwatch();
-            if (tryMerger(merger, request, attempts.get().andThen(_ -> silence.restart()))) {
-                return;
-            }
-            if (silence.elapsed().compareTo(LONG_SILENCE) > 0) {
-                break;
+    private boolean isMergedBy(
+            MergerPlacement.Candidates candidates, MergeRequest request, Supplier<Consumer<JobFrame>> receivers) {
+        boolean skipsOthers = false;
+        for (Member merger : candidates.mergers()) {
+            if (merger.equals(network.self()) || !(skipsOthers || network.isSuspect(merger))) {
+                switch (ask(merger, candidates.terms(), request, receivers.get())) {
+                    case NOTHING -> {
+                        return true;
+                    }
+                    case NEXT_CANDIDATES -> {
+                        return false;
+                    }
+                    case THIS_NODE -> skipsOthers = candidates.mergers().contains(network.self());
+                    case NEXT_MERGER -> {}
+                }
             }
         }
-        traffic.ask(network.self(), PeersGrpc.getMergeMethod(), request, attempts.get());
+        return false;
     }
 
-    /**
-     * The other site does not wait for missing replicas, and its failures are never final: the chunk is then merged at
-     * this site.
-     */
-    private boolean tryOffloading(MergeRequest request, Supplier<Consumer<JobFrame>> attempts) {
-        Optional<Member> merger = offloadMerger.get();
-        try {
-            return merger.isPresent()
-                    && tryMerger(
-                            merger.get(),
-                            request.toBuilder().clearTimeoutMillis().build(),
-                            attempts.get());
-        } catch (TrixelException e) {
-            if (Thread.currentThread().isInterrupted() || e.code() == ErrorCode.CANCELLED) {
-                throw e;
-            }
-            traffic.countRetry();
-            return false;
-        }
-    }
-
-    /**
-     * Returns false if the merger failed, or if there is no memory to buffer its blocks. A merge on this node buffers
-     * none.
-     */
-    private boolean tryMerger(Member merger, MergeRequest request, Consumer<JobFrame> frames) {
-        Optional<MemoryPool.Hold> room = request.getKeepOnly() ? Optional.of(() -> {}) : relayMemory.get();
+    private Next ask(Member merger, MergerPlacement.Terms terms, MergeRequest request, Consumer<JobFrame> frames) {
+        // A merge on this node buffers no blocks.
+        Optional<MemoryPool.Hold> room = merger.equals(network.self()) ? Optional.of(() -> {}) : relayMemory.get();
         if (room.isEmpty()) {
-            return false;
+            return Next.NEXT_MERGER;
         }
+        Stopwatch silence = new Stopwatch();
         try (var _ = room.get()) {
-            traffic.ask(merger, PeersGrpc.getMergeMethod(), request, frames);
-            return true;
+            traffic.ask(
+                    merger, PeersGrpc.getMergeMethod(), terms.applyTo(request), frames.andThen(_ -> silence.restart()));
+            return Next.NOTHING;
         } catch (TrixelException e) {
-            // A chunk that may not cross within the job's limit can still be merged at this site.
-            boolean mayNotCross = e.code() == ErrorCode.LIMIT_EXCEEDED && !network.isAtThisSite(merger);
-            if ((e.code().isRefusal() && !mayNotCross)
-                    || e.code() == ErrorCode.DATA_UNAVAILABLE
-                    || e.code() == ErrorCode.CANCELLED) {
-                throw e;
+            Next next = after(e.code(), merger, terms, silence.elapsed()).orElseThrow(() -> e);
+            if (next != Next.NEXT_CANDIDATES) {
+                LOG.info(
+                        "Job {}: chunk {} moves on from {}: {}",
+                        request.getJob().getId(),
+                        request.getChunk(),
+                        merger,
+                        e.getMessage());
             }
-            LOG.info(
-                    "Job {}: chunk {} moves on from {}: {}",
-                    request.getJob().getId(),
-                    request.getChunk(),
-                    merger,
-                    e.getMessage());
             traffic.countRetry();
-            return false;
+            return next;
         }
+    }
+
+    /** The table from a merger's failure to what follows. Empty if the job fails with it. */
+    private Optional<Next> after(ErrorCode failure, Member merger, MergerPlacement.Terms terms, Duration silence) {
+        if (failure == ErrorCode.CANCELLED || Thread.currentThread().isInterrupted()) {
+            return Optional.empty();
+        }
+        if (failure == ErrorCode.DATA_UNAVAILABLE) {
+            return terms == MergerPlacement.Terms.ANYWHERE ? Optional.empty() : Optional.of(Next.NEXT_CANDIDATES);
+        }
+        if (merger.equals(network.self()) || (failure.isRefusal() && network.isAtThisSite(merger))) {
+            return Optional.empty();
+        }
+        if (failure.isRefusal()) {
+            // It may only be that the chunk must not cross, for the job's limit. If not, this node will refuse it too.
+            return Optional.of(terms == MergerPlacement.Terms.ANYWHERE ? Next.THIS_NODE : Next.NEXT_CANDIDATES);
+        }
+        return Optional.of(silence.compareTo(LONG_SILENCE) > 0 ? Next.THIS_NODE : Next.NEXT_MERGER);
     }
 }

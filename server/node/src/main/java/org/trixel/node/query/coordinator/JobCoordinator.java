@@ -1,28 +1,18 @@
 package org.trixel.node.query.coordinator;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Federation;
-import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
-import org.trixel.node.query.plan.OneSitePolicy;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.OneAtATime;
 import org.trixel.node.rpc.PeerNetwork;
@@ -32,10 +22,8 @@ import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.UsageCounters;
-import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.FetchRequest;
-import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SubmitRequest;
@@ -52,7 +40,7 @@ import org.trixel.protocol.v1.Usage;
  *       {@link SpeculativeStart} begins steps 3 to 5 at the snapshot that it expects.
  *   <li>The planner derives the {@link JobPlan} for that snapshot, whose estimate must be within the {@link JobLimits}.
  *   <li>The job waits for its turn in the queue. A {@link ChunkDispatcher} then hands the chunks of the result to
- *       mergers, a few at a time.
+ *       the mergers that the {@link MergerPlacement} lists, a few at a time.
  *   <li>A {@link ResultDelivery} passes the mergers' finished values on, at the client's pace.
  * </ol>
  *
@@ -62,7 +50,6 @@ import org.trixel.protocol.v1.Usage;
  */
 public final class JobCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(JobCoordinator.class);
-    private static final int MAX_CHUNKS_AT_ONCE = 16;
 
     /** The most that is buffered for one call to a merger, in blocks that the client has not yet taken. */
     private static final long MAX_RELAY_BYTES = 2 << 20;
@@ -115,15 +102,19 @@ public final class JobCoordinator {
     private void computeAhead(JobPlan plan) {
         try (var _ = admission.admitAhead(plan);
                 var _ = admission.hold(plan)) {
-            MergeRequest template = MergeRequest.newBuilder().setKeepOnly(true).build();
+            MergeRequest template = MergeRequest.newBuilder()
+                    .setJob(plan.reference())
+                    .setKeepOnly(true)
+                    .build();
+            ChunkDispatcher dispatcher = new ChunkDispatcher(
+                    network,
+                    placement(plan, /* isResumed= */ false),
+                    () -> Optional.of(() -> {}),
+                    new JobTrafficCounter(network, plan.record().getId()));
+            IntStream chunks = IntStream.range(0, plan.chunks().size());
             queue.runAhead(
                     plan.record().getUser(),
-                    () -> mergeAll(
-                            plan,
-                            template,
-                            Set.of(),
-                            new JobTrafficCounter(network, plan.record().getId()),
-                            _ -> _ -> {}));
+                    () -> runInTurn(plan, AHEAD_TIMEOUT, () -> dispatcher.mergeAll(chunks, template, _ -> _ -> {})));
         } catch (TrixelException e) {
             LOG.info(
                     "Job {} will be computed when it is fetched: {}",
@@ -223,93 +214,34 @@ public final class JobCoordinator {
         Set<Integer> delivered = Set.copyOf(request.getDoneChunksList());
         ResultDelivery delivery = new ResultDelivery(
                 replies, traffic, limitsOnDelivery(plan), plan.chunks().size(), delivered);
-        mergeAll(
-                plan,
-                MergeRequest.newBuilder()
-                        .setTimeoutMillis(request.getTimeoutMillis())
-                        .build(),
-                delivered,
-                traffic,
-                delivery::newAttempt);
-    }
-
-    private void mergeAll(
-            JobPlan plan,
-            MergeRequest template,
-            Set<Integer> skipped,
-            JobTrafficCounter traffic,
-            IntFunction<Consumer<JobFrame>> attempts) {
-        Duration timeout = template.getKeepOnly() ? AHEAD_TIMEOUT : Duration.ofMillis(template.getTimeoutMillis());
-        try (var _ = leases.begin(plan.id())) {
-            queue.run(share(plan), timeout, () -> mergeNow(plan, template, skipped, traffic, attempts));
-        }
-    }
-
-    private void mergeNow(
-            JobPlan plan,
-            MergeRequest template,
-            Set<Integer> skipped,
-            JobTrafficCounter traffic,
-            IntFunction<Consumer<JobFrame>> attempts) {
+        MergeRequest template = MergeRequest.newBuilder()
+                .setJob(plan.reference())
+                .setTimeoutMillis(request.getTimeoutMillis())
+                .build();
         long relayBytes = Math.min(plan.estimate().resultBytes(), MAX_RELAY_BYTES);
-        List<Member> mergers = mergers(plan);
-        boolean staysAtSite = OneSitePolicy.appliesTo(plan);
-        ChunkDispatcher chunkDispatcher = new ChunkDispatcher(
-                        network,
-                        mergers,
-                        () -> offloadMerger(plan),
-                        () -> relays.tryHold(new Object(), relayBytes),
-                        traffic)
-                .orAt(sitesBesides(mergers.getFirst().site()));
-        try (TaskGroup taskGroup = new TaskGroup(Math.min(MAX_CHUNKS_AT_ONCE, chunkDispatcher.count() + 1))) {
-            IntStream.range(0, plan.chunks().size())
-                    .filter(chunk -> !skipped.contains(chunk))
-                    .forEach(chunk -> {
-                        MergeRequest request = template.toBuilder()
-                                .setJob(plan.reference())
-                                .setChunk(chunk)
-                                .setStayAtSite(staysAtSite)
-                                .build();
-                        taskGroup.start(() -> chunkDispatcher.merge(request, () -> attempts.apply(chunk)));
-                    });
-            taskGroup.awaitAll();
+        ChunkDispatcher dispatcher = new ChunkDispatcher(
+                network,
+                placement(plan, request.getIsResumed()),
+                () -> relays.tryHold(new Object(), relayBytes),
+                traffic);
+        IntStream chunks = IntStream.range(0, plan.chunks().size()).filter(chunk -> !delivered.contains(chunk));
+        runInTurn(
+                plan,
+                Duration.ofMillis(request.getTimeoutMillis()),
+                () -> dispatcher.mergeAll(chunks, template, delivery::newAttempt));
+    }
+
+    private void runInTurn(JobPlan plan, Duration timeout, Runnable work) {
+        try (var _ = leases.begin(plan.id())) {
+            queue.run(share(plan), timeout, work);
         }
     }
 
-    private Collection<List<Member>> sitesBesides(String site) {
-        return catalog.federation().members().stream()
-                .filter(node -> !node.site().equals(site))
-                .collect(Collectors.groupingBy(Member::site, TreeMap::new, Collectors.toList()))
-                .values();
+    private MergerPlacement placement(JobPlan plan, boolean isResumed) {
+        return MergerPlacement.of(plan, isResumed, network.self(), catalog.federation(), limits, siteOffload);
     }
 
     private static JobShare share(JobPlan plan) {
         return plan.share(plan.estimate().cells());
-    }
-
-    /**
-     * A small job would lose more on the link than it gains, and a detached job's chunks are cached at its home site.
-     */
-    private Optional<Member> offloadMerger(JobPlan plan) {
-        return share(plan).isSmall() || plan.record().getDetached()
-                ? Optional.empty()
-                : siteOffload.mergerFor(plan.estimate());
-    }
-
-    /**
-     * The nodes that take the job's chunks in turn. A submitted job's are those that have kept its chunks, unless
-     * bringing them here would pass the limit: then it is computed again at this site.
-     */
-    private List<Member> mergers(JobPlan plan) {
-        Federation federation = catalog.federation();
-        Member home = federation.member(plan.record().getHome());
-        boolean fromHome = plan.record().getDetached()
-                && !federation.hasLeft(home)
-                && (network.isAtThisSite(home) || plan.estimate().resultBytes() < limits.crossSiteBytes() / 2);
-        Member first = fromHome ? home : network.self();
-        List<Member> site = new ArrayList<>(federation.membersAt(first.site()));
-        Collections.rotate(site, -site.indexOf(first));
-        // A node that is joining may not have seen itself in the catalog yet.
-        return site.isEmpty() ? List.of(first) : site;
     }
 }

@@ -229,6 +229,7 @@ public final class MemoryBudget {
         private int units;
         private boolean isClosed;
         private long checkedAt = System.nanoTime();
+        private long reassuredAt = checkedAt;
         private long workedNanos;
 
         Reservation(JobShare share, int units, boolean isDemoted, Duration quantum) {
@@ -265,6 +266,9 @@ public final class MemoryBudget {
             long now = System.nanoTime();
             workedNanos += Math.min(now - checkedAt, MAX_CHECK_GAP_NANOS);
             checkedAt = now;
+            if (now - reassuredAt > QUANTUM.toNanos()) {
+                reassureWaiters();
+            }
             if (workedNanos > quantum.toNanos() && isWanted()) {
                 throw new Preempted(this, units, /* isDemoted= */ true);
             }
@@ -273,6 +277,12 @@ public final class MemoryBudget {
         @Override
         public void progressed() {
             workedNanos = 0;
+            reassureWaiters();
+        }
+
+        @Override
+        public void reassureWaiters() {
+            reassuredAt = System.nanoTime();
             inCommon.progressed();
             inReserve.progressed();
             inDemoted.progressed();
@@ -306,7 +316,8 @@ public final class MemoryBudget {
         /**
          * Large jobs may wait for long in a line that moves; small ones should not. A small one may hold both kinds.
          */
-        private boolean isInTheWay() {
+        @Override
+        public boolean isInTheWay() {
             return (inReserve.holdsAny() && reserve.longestWait().compareTo(STANDSTILL) >= 0)
                     || (inCommon.holdsAny() && isStuck(common))
                     || (isDemoted && isStuck(demoted));

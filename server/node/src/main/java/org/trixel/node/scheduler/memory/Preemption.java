@@ -19,4 +19,13 @@ public interface Preemption {
 
     /** For a task that decides for itself when to stop: whether others have waited too long for its memory. */
     boolean isWanted();
+
+    /** Likewise, for a task that is doing nothing, and so gives way even to its own user's. */
+    boolean isInTheWay();
+
+    /**
+     * For such a task to call while it works, or while its turn runs out. Those that wait for its memory count that as
+     * progress, as they do each {@link #check}.
+     */
+    void reassureWaiters();
 }

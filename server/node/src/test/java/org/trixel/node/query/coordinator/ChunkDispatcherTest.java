@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -32,12 +33,11 @@ class ChunkDispatcherTest {
         });
         ChunkDispatcher dispatcher = new ChunkDispatcher(
                 network,
-                List.of(B1, B2, A2),
-                Optional::empty,
+                new MergerPlacement(network.self(), List.of(B1, B2, A2), Optional.empty(), Optional::empty),
                 () -> Optional.of(() -> {}),
                 new JobTrafficCounter(network));
 
-        assertThatThrownBy(() -> dispatcher.merge(MergeRequest.getDefaultInstance(), () -> _ -> {}))
+        assertThatThrownBy(() -> dispatcher.mergeAll(IntStream.of(0), MergeRequest.getDefaultInstance(), _ -> _ -> {}))
                 .hasMessageContaining("stopped answering");
 
         assertThat(calls).as("the first merger, and this node").hasValue(2);

@@ -21,6 +21,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.compute.ChunkScan;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
@@ -52,6 +55,7 @@ import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.PieceCutter;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Answer;
@@ -61,7 +65,6 @@ import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.ScanRequest;
-import org.trixel.testing.KnownBug;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 import org.trixel.testing.fixtures.ArraySource;
 
@@ -170,14 +173,7 @@ class StalledMergeTest {
 
     @Test
     void anEndlessScanOfASubmittedJobIsStoppedAndItsFetchHearsThatItWorks() {
-        holder = (_, replies) -> {
-            while (true) {
-                replies.accept(JobFrame.newBuilder()
-                        .setProgress(Progress.getDefaultInstance())
-                        .build());
-                InterruptibleWaits.sleep(Duration.ofMillis(100));
-            }
-        };
+        holder = StalledMergeTest::workForEver;
         Future<?> merge = begin(MAP.toBuilder().setDetached(true).build(), Duration.ZERO, frames::add);
         Threads.until(() -> frames.size() >= 4);
         assertThat(frames).allMatch(JobFrame::hasProgress);
@@ -238,24 +234,92 @@ class StalledMergeTest {
         assertThat(frames).hasSize(told);
     }
 
-    @Test
-    void knownBugALargeMergeTimesOutBehindADemotedEndlessOne() {
+    @ParameterizedTest
+    @ValueSource(strings = {"honest", ""})
+    void noJobTimesOutBehindAMergeWhoseScanHangs(String user) {
         holder = (_, _) -> InterruptibleWaits.sleep(FOR_EVER);
         var _ = begin(MAP, FOR_EVER, frames::add);
-        AtomicInteger scansOfFirstTurn = new AtomicInteger();
-        takeAllMemory(() -> scansOfFirstTurn.set(scans.get()));
-        Threads.until(() -> scans.get() > scansOfFirstTurn.get());
+        awaitSecondTurn();
+
+        JobShare honest = new JobShare(user, Threads.LARGE);
+        Future<?> wait = calls.compute(() -> memory.computeWithAccount(honest, 32 * MIB, _ -> true));
+
+        assertHasSignsUntil(honest, wait::isDone);
+    }
+
+    @Test
+    void noJobTimesOutBehindItsOwnUsersMergeThatNobodyReads() {
+        var _ = begin(MAP, FOR_EVER, _ -> InterruptibleWaits.sleep(FOR_EVER));
+        awaitSecondTurn();
+
+        JobShare next = new JobShare(MAP.getUser(), Threads.LARGE);
+        Future<?> wait = calls.compute(
+                () -> memory.computePreemptibly(next, 16 * MIB, /* startsDemoted= */ true, (_, _) -> true));
+
+        assertHasSignsUntil(next, wait::isDone);
+    }
+
+    @Test
+    void aJobHasSignsOfProgressWhileItWaitsBehindOneThatComputes() {
+        holder = StalledMergeTest::workForEver;
+        var _ = begin(MAP, FOR_EVER, frames::add);
+        awaitSecondTurn();
 
         JobShare honest = new JobShare("honest", Threads.LARGE);
-        Future<?> wait = calls.compute(() -> memory.computeWithAccount(honest, 32 * MIB, _ -> true));
-        long stepsSeen;
-        do {
-            stepsSeen = honest.steps();
-            // As long as its client would wait, with a timeout of 1 s.
-            InterruptibleWaits.sleep(Duration.ofSeconds(6));
-        } while (!wait.isDone() && honest.steps() > stepsSeen);
+        var _ = calls.compute(() -> memory.computeWithAccount(honest, 32 * MIB, _ -> true));
 
-        KnownBug.breaks("B36", "a job has signs of progress until it gets its memory", wait.isDone());
+        assertHasSignsUntil(honest, () -> honest.steps() >= 3);
+    }
+
+    @Test
+    void aHungMergeThatGaveItsMemoryBackStillTimesOut() {
+        holder = (_, _) -> InterruptibleWaits.sleep(FOR_EVER);
+        Future<?> merge = begin(MAP, Duration.ofSeconds(6), frames::add);
+
+        takeAllMemory(() -> {});
+
+        assertThatThrownBy(() -> InterruptibleWaits.join(merge)).hasMessageContaining("trixels 128");
+    }
+
+    /** As a holder does that asks in vain for the halo of its tile. */
+    @Test
+    void theEffortOfAskingForALostTileDoesNotPutOffTheTimeout() {
+        holder = (_, _) -> {};
+        Future<?> merge = begin(MAP, Duration.ofSeconds(4), frames::add);
+        Threads.until(
+                () -> frames.stream().anyMatch(frame -> frame.getProgress().hasObstacle()) || merge.isDone());
+        holder = StalledMergeTest::workForEver;
+        int told = frames.size();
+
+        assertThatThrownBy(() -> InterruptibleWaits.join(merge))
+                .hasMessageContainingAll("After waiting 4s", "trixels 128");
+        assertThat(frames.stream().skip(told))
+                .allMatch(frame -> frame.getProgress().hasObstacle());
+    }
+
+    private static void workForEver(ScanRequest request, Consumer<JobFrame> replies) {
+        while (true) {
+            replies.accept(JobFrame.newBuilder()
+                    .setProgress(Progress.getDefaultInstance())
+                    .build());
+            InterruptibleWaits.sleep(Duration.ofMillis(100));
+        }
+    }
+
+    private void awaitSecondTurn() {
+        int scansOfFirstTurn = scans.get();
+        takeAllMemory(() -> {});
+        Threads.until(() -> scans.get() > scansOfFirstTurn && memory.waiting() == 0);
+    }
+
+    /** No gap between two signs may be as long as a client would wait, with a timeout of 1 s. */
+    private static void assertHasSignsUntil(JobShare waiter, BooleanSupplier isDone) {
+        while (!isDone.getAsBoolean()) {
+            long stepsSeen = waiter.steps();
+            IdleTimeout client = new IdleTimeout(Duration.ofSeconds(6));
+            Threads.until(() -> isDone.getAsBoolean() || waiter.steps() > stepsSeen || client.isOver());
+            assertThat(client.isOver()).as("its client has given up").isFalse();
+        }
     }
 
     /** Returns once the merge has its memory. */

@@ -3,6 +3,7 @@ package org.trixel.node.scheduler.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -83,6 +84,31 @@ class PreemptionTest {
         threads.start(() -> budget.with(waiter, TASK_BYTES, () -> {}), () -> waiter.steps() >= 2);
 
         assertThat(budget.waiting()).isEqualTo(1);
+    }
+
+    @Test
+    void soDoesWaitingBehindALongStepOfTheSameUser() {
+        JobShare first = new JobShare("user", Threads.LARGE);
+        JobShare second = new JobShare("user", Threads.LARGE);
+        for (JobShare job : List.of(first, second)) {
+            threads.start(
+                    () -> budget.computePreemptibly(
+                            job,
+                            2 * TASK_BYTES,
+                            /* startsDemoted= */ true,
+                            (_, preemption) -> {
+                                starts.incrementAndGet();
+                                while (true) {
+                                    InterruptibleWaits.sleep(Duration.ofMillis(1));
+                                    preemption.check();
+                                }
+                            }),
+                    () -> starts.get() > 0);
+        }
+
+        Threads.until(() -> second.steps() >= 2);
+
+        assertThat(starts).hasValue(1);
     }
 
     @Test

@@ -1,0 +1,117 @@
+package org.trixel.node.query.coordinator;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
+import org.trixel.node.query.plan.JobPlan;
+import org.trixel.node.query.plan.OneSitePolicy;
+import org.trixel.protocol.v1.MergeRequest;
+
+/**
+ * The one policy for where a job's chunks are merged. The nodes of one site <em>own</em> the chunks round-robin, from
+ * the job's home on, so every coordinator at that site finds the same owner. For each chunk this class lists whom to
+ * ask, in order, and the {@link ChunkDispatcher} goes down the list. Thread-safe.
+ *
+ * @param owners chunk <i>i</i> belongs to the <i>i</i>th of these, going round
+ * @param wholeSites if the chunks should each be computed within one site, the nodes of each other site
+ * @param quieterMerger for each chunk, a node at another site to try first, if any
+ */
+record MergerPlacement(
+        Member self,
+        List<Member> owners,
+        Optional<Collection<List<Member>>> wholeSites,
+        Supplier<Optional<Member>> quieterMerger) {
+    /** On what terms a merger is asked. */
+    enum Terms {
+        /** It uses the holders at its own site alone, and does not wait for a tile that they lack. */
+        WITHIN_SITE,
+        /** It uses any holder. It is asked only to save time, so it does not wait for a tile. */
+        OFFLOADED,
+        /** It uses any holder, and waits for a tile until the job's timeout. */
+        ANYWHERE;
+
+        MergeRequest applyTo(MergeRequest request) {
+            return switch (this) {
+                case WITHIN_SITE -> request.toBuilder().setStayAtSite(true).build();
+                case OFFLOADED -> request.toBuilder().clearTimeoutMillis().build();
+                case ANYWHERE -> request;
+            };
+        }
+    }
+
+    /** Mergers that would ask the same holders. If one of them lacks a tile, so would the rest. */
+    record Candidates(List<Member> mergers, Terms terms) {}
+
+    /** @param isResumed whether an earlier coordinator has failed, which was most likely the job's home */
+    static MergerPlacement of(
+            JobPlan plan,
+            boolean isResumed,
+            Member self,
+            Federation federation,
+            JobLimits limits,
+            SiteOffload offload) {
+        boolean isCached = plan.record().getDetached();
+        Member home = federation.member(plan.record().getHome());
+        boolean isHomeNear = home.site().equals(self.site());
+        // Cached chunks are brought from another site, unless that would come near the limit.
+        boolean fromHome = isCached
+                ? isHomeNear || plan.estimate().resultBytes() < limits.crossSiteBytes() / 2
+                : isHomeNear && !isResumed;
+        Member first = fromHome && !federation.hasLeft(home) ? home : self;
+        List<Member> site = federation.membersAt(first.site());
+        // A small job would lose more on the link than it gains.
+        boolean mayOffload = !isCached && !plan.share(plan.estimate().cells()).isSmall();
+        return new MergerPlacement(
+                self,
+                // A node that is joining may not have seen itself in the catalog yet.
+                site.isEmpty() ? List.of(first) : rotated(site, site.indexOf(first)),
+                OneSitePolicy.appliesTo(plan) ? Optional.of(sitesBesides(first.site(), federation)) : Optional.empty(),
+                () -> mayOffload ? offload.mergerFor(plan.estimate()) : Optional.empty());
+    }
+
+    List<Candidates> forChunk(int chunk) {
+        return list(chunk, quieterMerger.get());
+    }
+
+    /** For a hedged request, which must not begin with the straggler. */
+    List<Candidates> forLateChunk(int chunk) {
+        return list(chunk + 1, Optional.empty());
+    }
+
+    private List<Candidates> list(int turn, Optional<Member> quieter) {
+        // This node is the last resort: if it fails, so does the client's call.
+        List<Member> near = Stream.concat(
+                        rotated(owners, turn).stream().takeWhile(node -> !node.equals(self)), Stream.of(self))
+                .toList();
+        List<Candidates> list = new ArrayList<>();
+        quieter.ifPresent(node ->
+                list.add(new Candidates(List.of(node), wholeSites.isPresent() ? Terms.WITHIN_SITE : Terms.OFFLOADED)));
+        wholeSites.ifPresent(sites -> {
+            list.add(new Candidates(near, Terms.WITHIN_SITE));
+            sites.forEach(site -> list.add(new Candidates(rotated(site, turn), Terms.WITHIN_SITE)));
+        });
+        list.add(new Candidates(near, Terms.ANYWHERE));
+        return list;
+    }
+
+    private static List<Member> rotated(List<Member> nodes, int first) {
+        List<Member> rotated = new ArrayList<>(nodes);
+        Collections.rotate(rotated, -first);
+        return rotated;
+    }
+
+    private static Collection<List<Member>> sitesBesides(String site, Federation federation) {
+        return federation.members().stream()
+                .filter(node -> !node.site().equals(site))
+                .collect(Collectors.groupingBy(Member::site, TreeMap::new, Collectors.toList()))
+                .values();
+    }
+}

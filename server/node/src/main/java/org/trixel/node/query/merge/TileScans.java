@@ -1,0 +1,147 @@
+package org.trixel.node.query.merge;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.UnsafeByteOperations;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.compute.task.TooManyGroups;
+import org.trixel.job.group.Chunk;
+import org.trixel.job.join.Join;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.node.query.plan.JobPlan;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.ReplicaLocator;
+import org.trixel.node.rpc.ScatterGather;
+import org.trixel.node.rpc.StragglerDetector;
+import org.trixel.node.rpc.TileReplicaLocator;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.ScanRequest;
+
+/** A merger's calls to the holders of one chunk's tiles: whom it asks, and for what. Thread-safe. */
+final class TileScans {
+    /** Until some node has finished its part, the others are late only if the whole job runs slower than this. */
+    private static final long MIN_CELLS_A_MILLISECOND = 2_000;
+
+    private final MergerResources node;
+    private final MergeOrder order;
+    private final JobPlan plan;
+    private final Chunk chunk;
+    private final JobTrafficCounter traffic;
+
+    TileScans(MergerResources node, MergeOrder order, Chunk chunk, JobTrafficCounter traffic) {
+        this.node = node;
+        this.order = order;
+        this.chunk = chunk;
+        this.traffic = traffic;
+        plan = order.plan();
+    }
+
+    Chunk chunk() {
+        return chunk;
+    }
+
+    /** Prepares to have tiles scanned. Each is covered by exactly one of the partials that {@code use} is given. */
+    ScatterGather<Tile> scanning(byte[] quantileQuery, MemoryAccount account, BiConsumer<byte[], List<Tile>> use) {
+        ScanRequest template = request()
+                .setQuantileQuery(UnsafeByteOperations.unsafeWrap(quantileQuery))
+                .build();
+        return asking(template, replicas(account), order.timeout(), use)
+                .balancedBy(
+                        order.share().isSmall() ? node.smallJobRequests() : node.largeJobRequests(), Tile::hashCode);
+    }
+
+    /** Prepares to ask, for so long, until some node can scan each tile. */
+    ScatterGather<Tile> probing(Duration time) {
+        return asking(request().build(), replicas(this::batchesOf), time, (_, _) -> {})
+                .dividedBy(this::leavesOf);
+    }
+
+    /** A tile may have been split since it was listed, and then its holders let go of it. */
+    List<Tile> leavesOf(Tile tile) {
+        return node.catalog().tileMap().leaves(tile, chunk::mayTouch);
+    }
+
+    /** The leaves for which every node that may be asked is suspect. */
+    List<Tile> withoutLiveHolder(List<Tile> tiles, MemoryAccount account) {
+        PeerNetwork network = node.network();
+        ReplicaLocator<Tile> replicas = replicas(account);
+        return tiles.stream()
+                .flatMap(tile -> leavesOf(tile).stream())
+                .filter(leaf -> replicas.best(leaf, network, holder -> !network.isSuspect(holder))
+                        .isEmpty())
+                .toList();
+    }
+
+    /** Never a submitted job, which must be able to finish at a whole site when its limit is used up. */
+    boolean isWorthSpreading() {
+        int siteNodes = node.catalog()
+                .federation()
+                .membersAt(node.network().self().site())
+                .size();
+        return order.share().isSmall()
+                && !plan.record().getDetached()
+                && MultiSiteScanPolicy.pays(
+                        plan.estimate(),
+                        plan.job().driver().schema().geometry() instanceof RectilinearGrid,
+                        Lists.transform(plan.job().joins(), Join::match),
+                        node.cpu().cores() * Math.max(1, siteNodes),
+                        node.limits());
+    }
+
+    private ScatterGather<Tile> asking(
+            ScanRequest template, ReplicaLocator<Tile> replicas, Duration timeout, BiConsumer<byte[], List<Tile>> use) {
+        ScatterGather.Task<Tile> task = (holder, tiles, answers) -> ask(holder, template, tiles, answer -> {
+            List<Integer> items = answer.getItemsList();
+            byte[] partial = answer.getContent().toByteArray();
+            answers.accept(items, () -> use.accept(partial, Lists.transform(items, tiles::get)));
+        });
+        Duration lateAfter = Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND);
+        return new ScatterGather<>(node.network(), replicas, task, new IdleTimeout(timeout), traffic::countRetry)
+                .hedgedBy(new StragglerDetector(lateAfter, node.cpu()::isOverloaded));
+    }
+
+    private void ask(Member holder, ScanRequest template, List<Tile> tiles, Consumer<Answer> partials) {
+        ScanRequest request = template.toBuilder()
+                .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
+                .build();
+        traffic.ask(holder, PeersGrpc.getScanMethod(), request, frame -> {
+            if (frame.hasTooManyGroups()) {
+                throw new TooManyGroups(plan.job().groupsPerChunk());
+            }
+            partials.accept(frame.getPartial());
+        });
+    }
+
+    private ScanRequest.Builder request() {
+        return ScanRequest.newBuilder()
+                .setJob(plan.reference())
+                .addAllChunk(Longs.asList(chunk.toLongs()))
+                .setStayAtSite(order.staysAtSite())
+                .setJobCells(plan.estimate().cells());
+    }
+
+    private ReplicaLocator<Tile> replicas(MemoryAccount account) {
+        return replicas(tile -> account.call(() -> batchesOf(tile)));
+    }
+
+    private ReplicaLocator<Tile> replicas(Function<Tile, List<StoredBatch>> batchesOf) {
+        ReplicaLocator<Tile> all = new TileReplicaLocator<>(node.catalog(), tile -> tile, batchesOf);
+        return order.staysAtSite() ? all.only(node.network()::isAtThisSite) : all;
+    }
+
+    private List<StoredBatch> batchesOf(Tile tile) {
+        return plan.batches(plan.job().driver(), tile.period());
+    }
+}
