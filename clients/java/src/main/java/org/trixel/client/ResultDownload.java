@@ -44,6 +44,7 @@ final class ResultDownload {
     private Usage usage = Usage.getDefaultInstance();
     private OptionalLong snapshot = OptionalLong.empty();
     private int tries;
+    private int resumptions;
     private Optional<SubmitRequest> unconfirmed = Optional.empty();
 
     ResultDownload(JobId job, ResultSink sink, ProgressListener progress, Duration timeout) {
@@ -65,7 +66,10 @@ final class ResultDownload {
         nodes.withFailover(
                 idleTimeout, _ -> idleTimeout.isOver() || jobTimeout.isOver(), node -> fetch(nodes, node, jobTimeout));
         sink.finish();
-        return new JobReport(job, snapshot.orElseThrow(), cellsScanned, unmatched, usage);
+        Usage total = usage.toBuilder()
+                .setRetriedTasks(usage.getRetriedTasks() + resumptions)
+                .build();
+        return new JobReport(job, snapshot.orElseThrow(), cellsScanned, unmatched, total);
     }
 
     private void fetch(FailoverNodes nodes, NodeConnection node, JobTimeout jobTimeout) {
@@ -97,7 +101,6 @@ final class ResultDownload {
                 .addAllDoneChunks(doneChunks)
                 .setIsResumed(tries++ > 0)
                 .setTimeoutMillis(timeout.toMillis())
-                .setWantsProgressSigns(true)
                 .setAgeMillis(age.elapsed().toMillis())
                 .setCatalogTimeoutMillis(millis);
         unconfirmed.ifPresent(
@@ -107,7 +110,7 @@ final class ResultDownload {
 
     private void accept(ResultFrame frame, JobTimeout jobTimeout) {
         boolean isRepeat = frame.hasLayout() && snapshot.isPresent();
-        usage = UsageCounters.max(UsageCounters.sum(usage, frame.getUsage()), frame.getTotal());
+        usage = UsageCounters.max(usage, frame.getTotal());
         switch (frame.getContentCase()) {
             case LAYOUT -> begin(frame.getLayout());
             case BLOCK -> sink.accept(ResultWire.decode(frame.getBlock()));
@@ -132,9 +135,7 @@ final class ResultDownload {
             snapshot = OptionalLong.of(layout.getSnapshot());
             sink.begin(ResultWire.decode(layout));
         } else {
-            usage = usage.toBuilder()
-                    .setRetriedTasks(usage.getRetriedTasks() + 1)
-                    .build();
+            resumptions++;
         }
     }
 

@@ -5,7 +5,7 @@ import org.trixel.protocol.v1.Traffic;
 import org.trixel.protocol.v1.Usage;
 
 /**
- * Adds up the {@link Usage} counters that ride back on a job's replies: the bytes sent within and between sites, and
+ * Adds up a job's {@link Usage} counters: the bytes sent within and between sites, and
  * the tasks that were retried.
  */
 public final class UsageCounters {
@@ -20,15 +20,16 @@ public final class UsageCounters {
                 .build();
     }
 
-    /** Joins two counts of the same bytes, each of which may have missed some. The retries are the first's. */
+    /** Joins two counts of the same bytes, each of which may have missed some. */
     public static Usage max(Usage a, Usage b) {
         return a.toBuilder()
                 .setCrossSite(max(a.getCrossSite(), b.getCrossSite()))
                 .setWithinSite(max(a.getWithinSite(), b.getWithinSite()))
+                .setRetriedTasks(Math.max(a.getRetriedTasks(), b.getRetriedTasks()))
                 .build();
     }
 
-    public static Traffic max(Traffic a, Traffic b) {
+    private static Traffic max(Traffic a, Traffic b) {
         return combine(a, b, Math::max);
     }
 
@@ -36,7 +37,7 @@ public final class UsageCounters {
         return traffic.getRaw() + traffic.getHalo() + traffic.getPartial() + traffic.getResult() + traffic.getControl();
     }
 
-    public static Traffic sum(Traffic a, Traffic b) {
+    private static Traffic sum(Traffic a, Traffic b) {
         return combine(a, b, Long::sum);
     }
 

@@ -2,8 +2,13 @@ package org.trixel.node.rpc;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -14,27 +19,36 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.UsageCounters;
 import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.LedgerRow;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.protocol.v1.Traffic;
 import org.trixel.protocol.v1.Usage;
 
 /**
  * Meters a job's traffic: every request and reply of a job leaves a node through here. It counts each message's bytes
  * by their kind (raw, halo, partial, result or control), and by whether they cross between sites. It refuses to send
- * raw cells to another site, or more than the job's limit. The counts are piggybacked on the replies, and so reach the
- * client. Those of a call that is broken off do not, so all are also kept in the {@link JobTrafficLedger}. Thread-safe.
+ * raw cells to another site, or more than the job's limit. It writes the counts in the {@link JobTrafficLedger}, and passes
+ * the rows that its callees send on to its caller. An instance serves one call. Thread-safe.
  */
 public final class JobTrafficCounter {
     /** gRPC's prefix to each message. TLS and TCP add a little more, which is not counted. */
     private static final int FRAMING_BYTES = 5;
+
+    private static final Usage GAP = Usage.newBuilder().setHasGaps(true).build();
 
     /** Takes back the rest of the reply that this thread is sending. */
     private static final ScopedValue<LongConsumer> ON_UNSENT = ScopedValue.newInstance();
 
     private final PeerNetwork network;
     private final String job;
-    private Usage unreported = Usage.getDefaultInstance();
-    private long crossSiteBytes;
+
+    /** Looked up each time, since the ledger forgets the jobs that it has not heard of for longest. */
+    private final Supplier<JobAccount> account;
+
+    /** By writer: the rows that callees have sent since the last reply to the caller. */
+    private final Map<Long, LedgerRow> untold = new LinkedHashMap<>();
+
     private final AtomicLong repliesHeard = new AtomicLong();
 
     /** Where to report the first bytes between sites, until that is done. */
@@ -49,6 +63,9 @@ public final class JobTrafficCounter {
     public JobTrafficCounter(PeerNetwork network, String job) {
         this.network = network;
         this.job = job;
+        account = job.isEmpty()
+                ? Suppliers.ofInstance(new JobAccount())
+                : () -> network.jobTraffic().account(job);
     }
 
     public String job() {
@@ -63,50 +80,76 @@ public final class JobTrafficCounter {
     }
 
     /**
-     * Sends a request, and takes on the counts that come with its replies. {@link ProgressSigns} are only {@link
+     * Sends a request, and takes on the rows that come with its replies. {@link ProgressSigns} are only {@link
      * #repliesHeard heard}, except a merger's, which are for the client.
      */
     public <Q extends MessageLite> void ask(
             Member to, MethodDescriptor<Q, JobFrame> method, Q request, Consumer<JobFrame> replies) {
         count(to, control(request));
+        call(to, method, request, replies);
+    }
+
+    /** As {@link #ask}. A scan's request may be large, so to another site it takes this node's row, in case this dies. */
+    public void scan(Member to, ScanRequest request, Consumer<JobFrame> replies) {
+        count(to, control(request));
+        ScanRequest sent = network.isAtThisSite(to)
+                ? request
+                : request.toBuilder().setSender(account.get().ownRow()).build();
+        call(to, PeersGrpc.getScanMethod(), sent, replies);
+    }
+
+    /** For the callee of {@link #scan}. */
+    public void received(ScanRequest request) {
+        if (request.hasSender()) {
+            account.get().witness(request.getSender());
+        }
+    }
+
+    private <Q> void call(Member to, MethodDescriptor<Q, JobFrame> method, Q request, Consumer<JobFrame> replies) {
         tellOfFirstCrossing();
         notingGaps(() -> network.stream(to, method, request, frame -> {
-            add(frame.getUsage());
-            countReceived(to, () -> classify(frame.toBuilder()));
+            hear(frame);
+            if (frame.getLedgerCount() == 0) {
+                // During a rolling upgrade, some nodes tell their counts only to a tally.
+                noteGap();
+            } else if (!network.isAtThisSite(to)) {
+                account.get().witness(frame.getLedger(0));
+            }
             repliesHeard.incrementAndGet();
             tellOfFirstCrossing();
-            boolean hasOnlyCounts = frame.getContentCase() == JobFrame.ContentCase.CONTENT_NOT_SET;
-            if (!hasOnlyCounts && (!frame.hasProgress() || method.equals(PeersGrpc.getMergeMethod()))) {
+            boolean hasOnlyRows = frame.getContentCase() == JobFrame.ContentCase.CONTENT_NOT_SET;
+            if (!hasOnlyRows && (!frame.hasProgress() || method.equals(PeersGrpc.getMergeMethod()))) {
                 replies.accept(frame);
             }
         }));
     }
 
+    /** Takes on the rows of a reply, even one that was stored long ago. */
+    public synchronized void hear(JobFrame frame) {
+        JobAccount known = account.get();
+        frame.getLedgerList().forEach(row -> untold.put(row.getWriter(), known.hear(row)));
+    }
+
     /** Otherwise, if this node died before its next reply, nobody at its site would know to tally the other sites. */
     private void tellOfFirstCrossing() {
-        if (crossSiteBytes() > 0) {
+        if (toTellOfCrossing.get() != null && crossSiteBytes() > 0) {
             Optional.ofNullable(toTellOfCrossing.getAndSet(null))
                     .ifPresent(caller -> caller.accept(JobFrame.newBuilder()));
         }
-    }
-
-    /** Records a request that may be large, in case its sender dies. */
-    public void received(Member caller, MessageLite request) {
-        countReceived(caller, () -> control(request));
     }
 
     public long repliesHeard() {
         return repliesHeard.get();
     }
 
-    /** Wraps the replies to a caller, so that each is counted and carries the counts so far. Any thread may send. */
+    /** Wraps the replies to a caller, so that each is counted and carries the latest rows. Any thread may send. */
     public Consumer<JobFrame.Builder> replyingTo(Member caller, Consumer<JobFrame> replies) {
         Consumer<JobFrame.Builder> out = new OneAtATime<>(frame -> {
-            Traffic traffic = classify(frame);
+            Traffic traffic = classify(frame.clearUsage().clearLedger());
             count(caller, traffic);
+            JobFrame reply = frame.addAllLedger(takeRows()).setUsage(GAP).build();
             ScopedValue.where(ON_UNSENT, bytes -> refund(traffic, bytes))
-                    .run(() -> notingGaps(
-                            () -> replies.accept(frame.setUsage(drain()).build())));
+                    .run(() -> notingGaps(() -> replies.accept(reply)));
         });
         if (network.isAtThisSite(caller)) {
             toTellOfCrossing.set(out);
@@ -114,60 +157,46 @@ public final class JobTrafficCounter {
         return out;
     }
 
+    private synchronized List<LedgerRow> takeRows() {
+        List<LedgerRow> rows = new ArrayList<>(List.of(account.get().ownRow()));
+        untold.remove(rows.getFirst().getWriter());
+        rows.addAll(untold.values());
+        untold.clear();
+        return rows;
+    }
+
     /** A call that answered for less than it was asked may have sent more after its last reply. */
     public void countRetry() {
-        add(Usage.newBuilder().setRetriedTasks(1).build());
-        noteGap();
+        account.get().add(GAP.toBuilder().setRetriedTasks(1).build());
     }
 
-    /** Notes that some of the job's counts may never come back with a reply. */
+    /** Notes that some of the job's rows may never come back with a reply. */
     public void noteGap() {
-        account().ifPresent(JobTrafficLedger.Account::noteGap);
+        account.get().add(GAP);
     }
 
-    public synchronized void add(Usage usage) {
-        unreported = UsageCounters.sum(unreported, usage);
-        crossSiteBytes += UsageCounters.total(usage.getCrossSite());
-        if (usage.getHasGaps()) {
-            noteGap();
-        }
+    /** What the job has cost, as far as this node has heard. */
+    public Usage total() {
+        return account.get().total();
     }
 
-    /** What has been counted since the last call. */
-    public synchronized Usage drain() {
-        Usage usage = unreported.toBuilder().setHasGaps(hasGaps()).build();
-        unreported = Usage.getDefaultInstance();
-        return usage;
+    /** Those of the {@link #total}. */
+    public long crossSiteBytes() {
+        return account.get().crossSiteBytes();
     }
 
-    /** Drained or not. */
-    public synchronized long crossSiteBytes() {
-        return crossSiteBytes;
-    }
-
-    /** If the counts have gaps: all the job's bytes, as every node that answers has recorded them. */
-    public Optional<Usage> tallyIfIncomplete() {
-        return account().filter(JobTrafficLedger.Account::hasGaps).map(account -> account.tally(this::add));
+    /** Asks every node for its rows. */
+    public void tally() {
+        network.jobTraffic().tally(job, _ -> true);
     }
 
     /** Likewise, for a job that no other site can have begun. It costs the links nothing unless the job has used them. */
-    public Optional<Usage> tallyFromThisSiteIfIncomplete() {
-        return crossSiteBytes() > 0
-                ? tallyIfIncomplete()
-                : account()
-                        .filter(JobTrafficLedger.Account::hasGaps)
-                        .map(account -> account.tallyFromThisSite(this::add));
-    }
-
-    private boolean hasGaps() {
-        return account().filter(JobTrafficLedger.Account::hasGaps).isPresent();
-    }
-
-    /** Looked up each time, since the ledger forgets the jobs that it has not heard of for longest. */
-    private Optional<JobTrafficLedger.Account> account() {
-        return job.isEmpty()
-                ? Optional.empty()
-                : Optional.of(network.jobTraffic().account(job));
+    public void tallyFromThisSite() {
+        boolean hasCrossed = crossSiteBytes() > 0;
+        network.jobTraffic().tally(job, node -> hasCrossed || network.isAtThisSite(node));
+        if (!hasCrossed && crossSiteBytes() > 0) {
+            network.jobTraffic().tally(job, node -> !network.isAtThisSite(node));
+        }
     }
 
     private void notingGaps(Runnable call) {
@@ -182,26 +211,18 @@ public final class JobTrafficCounter {
     private void count(Member to, Traffic traffic) {
         if (!network.isAtThisSite(to)) {
             checkState(traffic.getRaw() == 0, "Raw cells may not go to %s, which is at another site", to);
-            account().ifPresent(account -> notingGaps(() -> account.charge(traffic, this::add)));
+            if (!job.isEmpty()) {
+                notingGaps(() -> network.jobTraffic().charge(job, traffic));
+            }
             network.repairRateLimiter().recordForegroundBytes(to.site(), UsageCounters.total(traffic));
-            add(Usage.newBuilder().setCrossSite(traffic).build());
         } else if (!to.equals(network.self())) {
-            Usage usage = Usage.newBuilder().setWithinSite(traffic).build();
-            account().ifPresent(account -> account.add(usage));
-            add(usage);
-        }
-    }
-
-    private void countReceived(Member from, Supplier<Traffic> traffic) {
-        if (!network.isAtThisSite(from)) {
-            account().ifPresent(account -> account.addReceived(from, traffic.get()));
+            account.get().add(Usage.newBuilder().setWithinSite(traffic).build());
         }
     }
 
     /** A message to another site is of one kind. */
     private void refund(Traffic message, long unsentBytes) {
-        Traffic unsent = UsageCounters.combine(message, message, (bytes, _) -> Math.min(bytes, unsentBytes));
-        account().ifPresent(account -> account.refund(unsent));
+        account.get().refund(UsageCounters.combine(message, message, (bytes, _) -> Math.min(bytes, unsentBytes)));
     }
 
     static int sizeOf(MessageLite message) {
@@ -213,7 +234,7 @@ public final class JobTrafficCounter {
     }
 
     private static Traffic classify(JobFrame.Builder frame) {
-        int bytes = sizeOf(frame.clearUsage().build());
+        int bytes = sizeOf(frame.build());
         int raw = frame.getPartial().getRawBytes();
         Traffic.Builder traffic = switch (frame.getContentCase()) {
             case PARTIAL -> Traffic.newBuilder().setRaw(raw).setPartial(bytes - raw);

@@ -19,7 +19,7 @@ import org.trixel.protocol.v1.Usage;
 
 class JobTrafficCounterTest {
     private final FakeNetwork network = new FakeNetwork();
-    private final JobTrafficCounter jobTrafficCounter = new JobTrafficCounter(network);
+    private final JobTrafficCounter jobTrafficCounter = new JobTrafficCounter(network, "job");
     private final List<JobFrame> sent = new ArrayList<>();
 
     private static JobFrame.Builder partial(int rawBytes) {
@@ -43,27 +43,27 @@ class JobTrafficCounterTest {
         jobTrafficCounter.replyingTo(FakeNetwork.B1, sent::add).accept(partial(0));
         jobTrafficCounter.replyingTo(FakeNetwork.A1, sent::add).accept(partial(600));
 
-        assertThat(sent.get(0).getUsage().getWithinSite().getRaw()).isEqualTo(600);
-        assertThat(sent.get(0).getUsage().getWithinSite().getPartial()).isBetween(400L, 420L);
-        assertThat(
-                        sent.get(0).getUsage().hasCrossSite()
-                                ? UsageCounters.total(sent.get(0).getUsage().getCrossSite())
-                                : 0)
-                .isZero();
-        assertThat(sent.get(1).getUsage().getCrossSite().getPartial()).isBetween(1000L, 1020L);
-        assertThat(sent.get(2).getUsage()).isEqualTo(Usage.getDefaultInstance());
+        List<Usage> rows =
+                sent.stream().map(frame -> frame.getLedger(0).getSent()).toList();
+        assertThat(rows.get(0).getWithinSite().getRaw()).isEqualTo(600);
+        assertThat(rows.get(0).getWithinSite().getPartial()).isBetween(400L, 420L);
+        assertThat(UsageCounters.total(rows.get(0).getCrossSite())).isZero();
+        assertThat(rows.get(1).getCrossSite().getPartial()).isBetween(1000L, 1020L);
+        assertThat(rows.get(2)).isEqualTo(rows.get(1));
     }
 
     @Test
     void whatAFailedCallSentIsStillCounted() {
         network.routes.stream(PeersGrpc.getScanMethod(), PEER, (_, _, replies) -> {
-            new JobTrafficCounter(network).replyingTo(FakeNetwork.B1, replies).accept(partial(0));
+            new JobTrafficCounter(network, "job")
+                    .replyingTo(FakeNetwork.B1, replies)
+                    .accept(partial(0));
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "gone");
         });
         assertThatThrownBy(() -> jobTrafficCounter.ask(
                 FakeNetwork.B1, PeersGrpc.getScanMethod(), ScanRequest.getDefaultInstance(), _ -> {}));
 
-        Usage usage = jobTrafficCounter.drain();
+        Usage usage = jobTrafficCounter.total();
         assertThat(usage.getCrossSite().getPartial()).isGreaterThan(1000);
         assertThat(usage.getCrossSite().getControl()).isPositive();
     }

@@ -22,10 +22,14 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.protocol.v1.Answer;
+import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.ScanRequest;
+import org.trixel.protocol.v1.Traffic;
+import org.trixel.protocol.v1.TrafficReport;
+import org.trixel.protocol.v1.Usage;
 
 class JobTrafficLedgerTest {
     private static final String JOB = "job";
@@ -67,7 +71,16 @@ class JobTrafficLedgerTest {
         }
 
         long talliedPartialBytes() {
-            return ledger.account(JOB).tally(_ -> {}).getCrossSite().getPartial();
+            return tallied().getCrossSite().getPartial();
+        }
+
+        Usage tallied() {
+            ledger.tally(JOB, _ -> true);
+            return known();
+        }
+
+        Usage known() {
+            return ledger.account(JOB).total();
         }
 
         @Override
@@ -160,22 +173,73 @@ class JobTrafficLedgerTest {
                 .hasMessage("gone");
 
         assertThat(frames).isEmpty();
-        assertThat(coordinator
-                        .tallyFromThisSiteIfIncomplete()
-                        .orElseThrow()
-                        .getCrossSite()
-                        .getPartial())
-                .isBetween(10_000L, 10_020L);
+        assertThat(coordinator.total().getHasGaps()).isTrue();
+        coordinator.tallyFromThisSite();
+        assertThat(coordinator.total().getCrossSite().getPartial()).isBetween(10_000L, 10_020L);
     }
 
     @Test
     void onlyACallThatIsBrokenOffCostsATally() {
         a1.scanAt(B1, _ -> {});
-        assertThat(new JobTrafficCounter(a1, JOB).tallyIfIncomplete()).isEmpty();
+        assertThat(a1.known().getHasGaps()).isFalse();
         assertThatThrownBy(() -> a2.scanAt(B1, _ -> {
             throw new TrixelException(ErrorCode.CANCELLED, "broken off");
         }));
         a1.scanAt(A2, _ -> {});
-        assertThat(new JobTrafficCounter(a1, JOB).tallyIfIncomplete()).isPresent();
+        assertThat(a1.known().getHasGaps()).isTrue();
+    }
+
+    @Test
+    void rowsReachTheCoordinatorThroughItsMergersAndCountOnceInAnyOrder() {
+        a2.routes.stream(PeersGrpc.getMergeMethod(), PEER, RpcRoutes.forPeers((caller, _, replies) -> {
+            JobTrafficCounter merger = new JobTrafficCounter(a2, JOB);
+            Consumer<JobFrame.Builder> out = merger.replyingTo(caller, replies);
+            List.of(B1, B2).forEach(holder -> merger.scan(holder, ScanRequest.getDefaultInstance(), _ -> {}));
+            out.accept(JobFrame.newBuilder().setDone(ChunkDone.getDefaultInstance()));
+        }));
+        JobTrafficCounter coordinator = new JobTrafficCounter(a1, JOB);
+        List<JobFrame> frames = new ArrayList<>();
+        for (int chunk = 0; chunk < 3; chunk++) {
+            coordinator.ask(A2, PeersGrpc.getMergeMethod(), MergeRequest.getDefaultInstance(), frames::add);
+        }
+        Usage heard = coordinator.total();
+        frames.reversed().forEach(coordinator::hear);
+
+        assertThat(coordinator.total()).isEqualTo(heard);
+        assertThat(heard.getCrossSite().getPartial())
+                .isBetween(60_000L, 60_120L)
+                .isEqualTo(a1.talliedPartialBytes());
+    }
+
+    @Test
+    void theRequestOfAMergerThatDiedIsCounted() {
+        b1.routes.stream(
+                PeersGrpc.getScanMethod(), PEER, (_, request, _) -> new JobTrafficCounter(b1, JOB).received(request));
+        ScanRequest large = ScanRequest.newBuilder()
+                .setQuantileQuery(ByteString.copyFrom(new byte[REPLY_BYTES]))
+                .build();
+        new JobTrafficCounter(a1, JOB).scan(B1, large, _ -> {});
+        alive.remove(A1);
+
+        assertThat(a2.tallied().getCrossSite().getControl()).isBetween(10_000L, 10_200L);
+    }
+
+    @Test
+    void aNodeThatKeepsNoRowsIsCountedByATally() {
+        Usage sent = Usage.newBuilder()
+                .setCrossSite(Traffic.newBuilder().setPartial(REPLY_BYTES))
+                .build();
+        b1.routes.unary(
+                PeersGrpc.getScanMethod(),
+                PEER,
+                _ -> JobFrame.newBuilder().setUsage(sent).build());
+        b1.routes.unary(
+                PeersGrpc.getReportTrafficMethod(),
+                PEER,
+                _ -> TrafficReport.newBuilder().setSent(sent).build());
+        a1.scanAt(B1, _ -> {});
+
+        assertThat(a1.known().getHasGaps()).isTrue();
+        assertThat(List.of(a1.talliedPartialBytes(), a1.talliedPartialBytes())).containsOnly((long) REPLY_BYTES);
     }
 }

@@ -17,6 +17,7 @@ import org.trixel.node.query.plan.PlanMemory;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.v1.Chunking;
 import org.trixel.protocol.v1.Explanation;
 import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.LayoutProto;
@@ -36,7 +37,7 @@ public final class JobAdmission {
     /** Its objects in a layout. Their strings are the job's and the dataset's own. */
     private static final long BYTES_PER_ENTRY = 128;
 
-    private static final long BYTES_PER_DONE_CHUNK = 80;
+    private static final long BYTES_PER_LISTED_CHUNK = 80;
 
     private static final int MAX_USER = 128;
 
@@ -127,20 +128,24 @@ public final class JobAdmission {
 
     /**
      * Counts the memory that a fetch keeps for as long as its client takes: the result's layout, and the chunks that it
-     * has already.
+     * lists.
      */
-    MemoryPool.Hold holdFetch(JobPlan plan, int doneChunks) {
+    MemoryPool.Hold holdFetch(JobPlan plan, int listedChunks) {
         return memory.hold(
                 new Object(),
                 BYTES_PER_AXIS_VALUE * plan.job().axisValues()
                         + BYTES_PER_ENTRY * plan.job().entries().size()
-                        + BYTES_PER_DONE_CHUNK * doneChunks);
+                        + BYTES_PER_LISTED_CHUNK * listedChunks);
     }
 
     /** Encodes the result's axes and entries. The caller must have called {@link #holdFetch}. */
     LayoutProto layout(JobPlan plan) {
         return memory.step(
                 plan.record().getUser(), () -> ResultWire.encode(plan.job().layout(plan.snapshot())));
+    }
+
+    Chunking chunking(JobPlan plan) {
+        return memory.step(plan.record().getUser(), () -> ChunkSelection.describe(plan.chunks()));
     }
 
     public Explanation explain(SubmitRequest request) {

@@ -2,7 +2,6 @@ package org.trixel.node.query.coordinator;
 
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -10,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
@@ -21,7 +21,6 @@ import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.MemoryPool;
-import org.trixel.protocol.UsageCounters;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.MergeRequest;
@@ -124,16 +123,15 @@ public final class JobCoordinator {
     }
 
     /**
-     * Streams a job's result: its layout, and then the blocks of each chunk that the client does not have yet. If the
-     * request carries a submission, the job is confirmed first.
+     * Streams a job's result: its layout, and then the blocks of each chunk that is asked for. Any node serves any
+     * chunk of any job. If the request carries a submission, the job is confirmed first.
      */
     public void fetch(FetchRequest request, Consumer<ResultFrame> client) {
         Consumer<ResultFrame> replies = new OneAtATime<>(client);
-        try (ProgressSigns signs = new ProgressSigns(admission::planningSteps, progress -> {
-            if (request.getWantsProgressSigns()) {
-                replies.accept(ResultFrame.newBuilder().setProgress(progress).build());
-            }
-        })) {
+        try (ProgressSigns signs = new ProgressSigns(
+                admission::planningSteps,
+                progress -> replies.accept(
+                        ResultFrame.newBuilder().setProgress(progress).build()))) {
             fetch(request, replies, signs);
         }
     }
@@ -155,10 +153,12 @@ public final class JobCoordinator {
                     ? admission.confirm(request.getSubmission(), begin)
                     : admission.admitted(new JobId(request.getJob()), wait);
             try (var _ = admission.hold(plan);
-                    var _ = admission.holdFetch(plan, request.getDoneChunksCount())) {
-                replies.accept(ResultFrame.newBuilder()
-                        .setLayout(admission.layout(plan))
-                        .build());
+                    var _ = admission.holdFetch(
+                            plan,
+                            request.getDoneChunksCount() + request.getOnly().getIndicesCount())) {
+                if (!request.getOmitLayout()) {
+                    sendLayout(plan, request, replies);
+                }
                 signs.follow(share(plan)::steps);
                 if (!early.finish(plan.record())) {
                     early.close();
@@ -169,33 +169,39 @@ public final class JobCoordinator {
         }
     }
 
-    /** Makes up for the counts that were lost with calls that were broken off. */
+    private void sendLayout(JobPlan plan, FetchRequest request, Consumer<ResultFrame> replies) {
+        ResultFrame.Builder frame = ResultFrame.newBuilder().setLayout(admission.layout(plan));
+        if (request.hasOnly()) {
+            frame.setChunking(admission.chunking(plan));
+        }
+        replies.accept(frame.build());
+    }
+
+    /** A result may be fetched in thousands of calls that name chunks, and those must not each cost a tally. */
     private void sendTotal(
             JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
-        if (request.getIsResumed()) {
-            traffic.noteGap();
+        boolean lacksRows = !request.hasOnly() && traffic.total().getHasGaps();
+        Member home = catalog.federation().member(plan.record().getHome());
+        if (request.getIsResumed() || (lacksRows && !network.isAtThisSite(home))) {
+            traffic.tally();
+        } else if (lacksRows) {
+            traffic.tallyFromThisSite();
         }
-        boolean hasCrossed = traffic.crossSiteBytes() > 0;
-        Optional<Usage> tally = request.getIsResumed() || plan.record().getDetached()
-                ? traffic.tallyIfIncomplete()
-                : traffic.tallyFromThisSiteIfIncomplete();
-        tally.ifPresent(total -> {
-            if (hasCrossed) {
-                limitsOnDelivery(plan).checkCrossSite(UsageCounters.total(total.getCrossSite()));
-            }
-            replies.accept(ResultFrame.newBuilder()
-                    .setUsage(traffic.drain())
-                    .setTotal(total)
-                    .build());
-        });
+        limitsOnDelivery(plan, request).checkCrossSite(traffic.crossSiteBytes());
+        Usage total = traffic.total();
+        replies.accept(ResultFrame.newBuilder()
+                .setTotal(total)
+                .setUsage(Usage.newBuilder().setRetriedTasks(total.getRetriedTasks()))
+                .build());
     }
 
     /**
-     * Only its senders hold a submitted job to the limit on bytes between sites. To refuse its result for bytes that
-     * have crossed already would refuse it for good.
+     * Only its senders hold a job that is fetched later to the limit on bytes between sites. To refuse its result for
+     * bytes that have crossed already would refuse it for good.
      */
-    private JobLimits limitsOnDelivery(JobPlan plan) {
-        return plan.record().getDetached() ? new JobLimits(limits.resultBytes(), Long.MAX_VALUE) : limits;
+    private JobLimits limitsOnDelivery(JobPlan plan, FetchRequest request) {
+        boolean isRun = !plan.record().getDetached() && (request.hasSubmission() || request.getIsResumed());
+        return isRun ? limits : new JobLimits(limits.resultBytes(), Long.MAX_VALUE);
     }
 
     /** Before the job is written, so that overload costs the catalog nothing and pins no version. */
@@ -211,9 +217,11 @@ public final class JobCoordinator {
     }
 
     private void deliver(JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
-        Set<Integer> delivered = Set.copyOf(request.getDoneChunksList());
-        ResultDelivery delivery = new ResultDelivery(
-                replies, traffic, limitsOnDelivery(plan), plan.chunks().size(), delivered);
+        ChunkSelection chunks = new ChunkSelection(request, plan.chunks().size());
+        if (chunks.missing().findAny().isEmpty()) {
+            return;
+        }
+        ResultDelivery delivery = new ResultDelivery(replies, traffic, limitsOnDelivery(plan, request), chunks);
         MergeRequest template = MergeRequest.newBuilder()
                 .setJob(plan.reference())
                 .setTimeoutMillis(request.getTimeoutMillis())
@@ -224,11 +232,10 @@ public final class JobCoordinator {
                 placement(plan, request.getIsResumed()),
                 () -> relays.tryHold(new Object(), relayBytes),
                 traffic);
-        IntStream chunks = IntStream.range(0, plan.chunks().size()).filter(chunk -> !delivered.contains(chunk));
         runInTurn(
                 plan,
                 Duration.ofMillis(request.getTimeoutMillis()),
-                () -> dispatcher.mergeAll(chunks, template, delivery::newAttempt));
+                () -> dispatcher.mergeAll(chunks.missing(), template, delivery::newAttempt));
     }
 
     private void runInTurn(JobPlan plan, Duration timeout, Runnable work) {

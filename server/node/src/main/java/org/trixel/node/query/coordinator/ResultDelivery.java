@@ -23,22 +23,18 @@ final class ResultDelivery {
     private final JobLimits limits;
     private final int chunkCount;
     private final Map<Integer, Double> fractionsUnderWay = new HashMap<>();
-    private final Set<Integer> chunksDone;
+    private final int doneBefore;
+    private final Set<Integer> chunksDone = new HashSet<>();
     private final Map<Integer, Long> sparseBytesByChunk = new HashMap<>();
     private final Consumer<Runnable> inTurn = new OneAtATime<>(Runnable::run);
     private long sparseBytes;
 
-    ResultDelivery(
-            Consumer<ResultFrame> client,
-            JobTrafficCounter traffic,
-            JobLimits limits,
-            int chunkCount,
-            Set<Integer> chunksDone) {
+    ResultDelivery(Consumer<ResultFrame> client, JobTrafficCounter traffic, JobLimits limits, ChunkSelection chunks) {
         this.client = client;
         this.traffic = traffic;
         this.limits = limits;
-        this.chunkCount = chunkCount;
-        this.chunksDone = new HashSet<>(chunksDone);
+        chunkCount = chunks.count();
+        doneBefore = chunks.doneCount();
     }
 
     /** Takes the frames of one merger's attempt at a chunk. Others may run before it, or beside it. */
@@ -71,7 +67,7 @@ final class ResultDelivery {
         switch (frame.getContentCase()) {
             case BLOCK -> send(ResultFrame.newBuilder().setBlock(frame.getBlock()));
             case DONE -> {
-                send(ResultFrame.newBuilder().setDone(frame.getDone()));
+                send(ResultFrame.newBuilder().setDone(frame.getDone()).setTotal(traffic.total()));
                 chunksDone.add(chunk);
                 sendProgress();
             }
@@ -90,7 +86,8 @@ final class ResultDelivery {
 
     private void sendProgress() {
         fractionsUnderWay.keySet().removeIf(chunksDone::contains);
-        double chunks = chunksDone.size()
+        double chunks = doneBefore
+                + chunksDone.size()
                 + fractionsUnderWay.values().stream()
                         .mapToDouble(Double::doubleValue)
                         .sum();
@@ -98,6 +95,6 @@ final class ResultDelivery {
     }
 
     private void send(ResultFrame.Builder frame) {
-        client.accept(frame.setUsage(traffic.drain()).build());
+        client.accept(frame.build());
     }
 }

@@ -54,7 +54,7 @@ final class AheadChunks {
                     onStart.run();
                     compute(order.withoutWaiting(), file).ifPresent(tiles -> {
                         lack.set(tiles);
-                        throw tiles.error();
+                        throw tiles.cause().errorAfter(Duration.ZERO);
                     });
                 });
         return new Ahead(kept, Optional.ofNullable(lack.get()));

@@ -61,7 +61,7 @@ final class ChunkTask {
         this.traffic = traffic;
         this.out = out;
         share = order.share();
-        progress = new MergeProgress(() -> node.cpu().stepsOf(share) + traffic.repliesHeard());
+        progress = new MergeProgress(() -> node.cpu().stepsOf(share), traffic::repliesHeard);
         parts.add(order.plan().chunks().get(order.index()));
         order.plan().job().joins().forEach(join -> counts.putUnmatched(join.alias(), 0));
     }
@@ -148,7 +148,7 @@ final class ChunkTask {
             waited = waited.plus(probed.elapsed());
             return areBack
                     ? Optional.empty()
-                    : Optional.of(new MergeOutcome.LacksTiles(lack.tiles(), furthest, waited, wait.error(), turn));
+                    : Optional.of(new MergeOutcome.LacksTiles(lack.tiles(), furthest, waited, wait.cause(), turn));
         }
     }
 
@@ -162,16 +162,16 @@ final class ChunkTask {
         }
 
         /** It leaves out the tiles that are back, unless there were too many to ask for. */
-        TrixelException error() {
+        UnavailableTiles cause() {
             List<Tile> tiles = probes.unanswered();
             return tiles.isEmpty() || lack.tiles().size() == MergeOutcome.LacksTiles.MAX_TILES
-                    ? lack.error()
-                    : UnavailableTiles.tiles(tiles, order.plan().job(), order.timeout());
+                    ? lack.cause()
+                    : UnavailableTiles.lacking(tiles, order.plan().job());
         }
 
         @Override
         public Optional<TrixelException> obstacle() {
-            return Optional.of(error());
+            return Optional.of(cause().errorAfter(order.timeout()));
         }
 
         @Override

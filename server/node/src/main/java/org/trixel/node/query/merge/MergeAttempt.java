@@ -1,5 +1,6 @@
 package org.trixel.node.query.merge;
 
+import org.trixel.job.Job;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -64,8 +65,7 @@ final class MergeAttempt implements MergeProgress.Wait {
         } catch (TileListing.ListingChanged _) {
             return new MergeOutcome.Outdated();
         } catch (MergePasses.TilesUnanswered e) {
-            return lack(
-                    e.tiles(), UnavailableTiles.tiles(e.tiles(), order.plan().job(), order.timeout()));
+            return lack(e.tiles(), UnavailableTiles.lacking(e.tiles(), order.plan().job()));
         }
     }
 
@@ -73,12 +73,13 @@ final class MergeAttempt implements MergeProgress.Wait {
         // A starved node hears everyone late, and work done twice would only starve it more.
         long stretch = Math.round(health.factor());
         Duration worked = worked().dividedBy(stretch);
-        Duration idle = progress.idle();
+        Duration waited = progress.scansIdle();
         boolean lacksTiles = lacksTiles();
         // The other half of the timeout is for finding out whether the tiles are back.
-        boolean isStuck = (lacksTiles && idle.compareTo(order.timeout().dividedBy(2)) >= 0)
-                || (lacksTiles && turn.isOverForLack(worked, idle.dividedBy(stretch)))
-                || (preemption.isInTheWay() && turn.isOverForIdling(worked, idle.dividedBy(stretch)));
+        boolean isStuck = (lacksTiles && waited.compareTo(order.timeout().dividedBy(2)) >= 0)
+                || (lacksTiles && turn.isOverForLack(worked, waited.dividedBy(stretch)))
+                || (preemption.isInTheWay()
+                        && turn.isOverForIdling(worked, progress.idle().dividedBy(stretch)));
         boolean isTooLong = preemption.isWanted()
                 && turn.isOver(worked, passes.stalled().dividedBy(stretch), passes.fraction(), lacksTiles);
         if (!isStuck && !isTooLong) {
@@ -89,18 +90,18 @@ final class MergeAttempt implements MergeProgress.Wait {
                         passes.unanswered().stream().sorted())
                 .distinct()
                 .toList();
-        return obstacle()
+        return awaited()
                 .filter(_ -> (isStuck || lacksTiles) && !tiles.isEmpty())
-                .map(error -> lack(tiles, error))
+                .map(cause -> lack(tiles, cause))
                 .or(() -> Optional.of(preempted()));
     }
 
-    private MergeOutcome lack(List<Tile> tiles, TrixelException error) {
+    private MergeOutcome lack(List<Tile> tiles, UnavailableTiles cause) {
         return new MergeOutcome.LacksTiles(
                 tiles.stream().limit(MergeOutcome.LacksTiles.MAX_TILES).toList(),
                 passes.fraction(),
-                progress.idle(),
-                error,
+                progress.scansIdle(),
+                cause,
                 turn.next(worked(), /* lackedTiles= */ true).morePatient());
     }
 
@@ -115,15 +116,17 @@ final class MergeAttempt implements MergeProgress.Wait {
         return held.elapsed().minus(passes.stalled());
     }
 
-    @Override
-    public Optional<TrixelException> obstacle() {
+    private Optional<UnavailableTiles> awaited() {
+        Job job = order.plan().job();
         List<Tile> lacking = passes.lacking();
         return lacking.isEmpty()
-                ? Optional.of(passes.unanswered())
-                        .filter(tiles -> !tiles.isEmpty())
-                        .map(tiles ->
-                                UnavailableTiles.unanswered(tiles, order.plan().job()))
-                : Optional.of(UnavailableTiles.tiles(lacking, order.plan().job(), order.timeout()));
+                ? Optional.of(passes.unanswered()).filter(tiles -> !tiles.isEmpty()).map(tiles -> UnavailableTiles.unanswered(tiles, job))
+                : Optional.of(UnavailableTiles.lacking(lacking, job));
+    }
+
+    @Override
+    public Optional<TrixelException> obstacle() {
+        return awaited().map(tiles -> tiles.errorAfter(order.timeout()));
     }
 
     @Override

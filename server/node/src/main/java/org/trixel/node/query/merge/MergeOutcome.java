@@ -30,9 +30,9 @@ sealed interface MergeOutcome {
      * @param tiles those that had no answer, up to {@link #MAX_TILES} of them
      * @param fraction how much of the merge was done
      * @param waited how long the attempt had been without progress
-     * @param error what the job fails with, if it can wait no longer
+     * @param cause what the job fails for, if it can wait no longer
      */
-    record LacksTiles(List<Tile> tiles, double fraction, Duration waited, TrixelException error, MergeTurn next)
+    record LacksTiles(List<Tile> tiles, double fraction, Duration waited, UnavailableTiles cause, MergeTurn next)
             implements MergeOutcome {
         /** Thousands of merges may be waiting, and their lists are in no budget. */
         static final int MAX_TILES = 256;

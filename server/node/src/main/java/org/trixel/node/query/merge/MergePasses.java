@@ -171,10 +171,6 @@ final class MergePasses {
         if (frame.hasBlock()) {
             hasSentABlock = true;
         }
-        advanced();
-    }
-
-    private void advanced() {
         stalled.restart();
         progress.advanced();
     }
@@ -217,6 +213,7 @@ final class MergePasses {
             ScatterGather<Tile> scatter = scans.scanning(quantileQuery, account, this::add)
                     .spreadIf(merge.needsOnePass() && scans.isWorthSpreading())
                     .dividedBy(this::leavesOf);
+            progress.scansAdvanced();
             wave = Optional.of(scatter);
             TilesUnanswered.throwIfAny(scatter.run(tiles));
         }
@@ -241,7 +238,8 @@ final class MergePasses {
             bands.merged(tiles);
             double reached = merge.progress((double) covered.addAndGet(tiles.size()) / expected.get());
             fraction = reached;
-            advanced();
+            stalled.restart();
+            progress.scansAdvanced();
             if (sinceReport.elapsed().compareTo(PROGRESS_INTERVAL) >= 0) {
                 sinceReport.restart();
                 blockSender.add(() -> List.of(

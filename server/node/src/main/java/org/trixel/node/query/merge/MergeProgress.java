@@ -1,5 +1,6 @@
 package org.trixel.node.query.merge;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -22,16 +23,18 @@ final class MergeProgress {
         }
     }
 
-    private final LongSupplier effort;
+    private final Effort own;
+    private final Effort holders;
     private volatile Wait wait = Optional::empty;
-    private long effortSeen;
     private long steps;
-    private Stopwatch sinceLook = new Stopwatch();
-    private Stopwatch sinceStep = new Stopwatch();
 
-    /** @param effort a count that changes whenever this node or another works on the merge */
-    MergeProgress(LongSupplier effort) {
-        this.effort = effort;
+    /**
+     * @param own a count that changes whenever this node works on the merge
+     * @param holders one that changes whenever a holder is heard from
+     */
+    MergeProgress(LongSupplier own, LongSupplier holders) {
+        this.own = new Effort(own);
+        this.holders = new Effort(holders);
     }
 
     void waitsFor(Wait wait) {
@@ -42,31 +45,58 @@ final class MergeProgress {
         return wait.obstacle();
     }
 
+    /** The merge has got its memory, or has sent a frame. */
     synchronized void advanced() {
-        steps++;
-        sinceStep = new Stopwatch();
-        sinceLook = sinceStep;
+        own.stepped(new Stopwatch());
+    }
+
+    /** A partial has come, or the next tiles are being asked for. */
+    synchronized void scansAdvanced() {
+        holders.stepped(new Stopwatch());
     }
 
     /** A count that grows whenever the merge advances. */
     synchronized long steps() {
-        look();
+        own.look();
+        holders.look();
         return steps;
     }
 
     /** How long ago it last advanced. */
     synchronized Duration idle() {
-        look();
-        return sinceStep.elapsed();
+        own.look();
+        return Comparators.min(own.sinceStep.elapsed(), scansIdle());
     }
 
-    private void look() {
-        long now = effort.getAsLong();
-        if (now != effortSeen && !wait.lacksTiles()) {
-            steps++;
-            sinceStep = sinceLook;
+    /** How long ago its scans last did. */
+    synchronized Duration scansIdle() {
+        holders.look();
+        return holders.sinceStep.elapsed();
+    }
+
+    private final class Effort {
+        private final LongSupplier count;
+        private long seen;
+        private Stopwatch sinceLook = new Stopwatch();
+        private Stopwatch sinceStep = sinceLook;
+
+        Effort(LongSupplier count) {
+            this.count = count;
         }
-        effortSeen = now;
-        sinceLook = new Stopwatch();
+
+        void look() {
+            long now = count.getAsLong();
+            if (now != seen && !wait.lacksTiles()) {
+                stepped(sinceLook);
+            }
+            seen = now;
+            sinceLook = new Stopwatch();
+        }
+
+        void stepped(Stopwatch since) {
+            steps++;
+            sinceStep = since;
+            sinceLook = since;
+        }
     }
 }

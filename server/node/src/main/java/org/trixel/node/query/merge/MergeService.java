@@ -54,7 +54,7 @@ public final class MergeService {
                     var _ = aheadChunks.computeOnce(order, () -> {});
                 } else {
                     send(order, traffic, out, signs).ifPresent(lack -> {
-                        throw lack.error();
+                        throw lack.cause().errorAfter(order.timeout());
                     });
                 }
             }
@@ -79,14 +79,11 @@ public final class MergeService {
         return ahead.lack().map(task::goOnFrom).orElseGet(task::run);
     }
 
-    /** What the chunk cost goes with its last frame, so that a replay that is broken off does not count it twice. */
-    private boolean replay(ChunkResultCache.Chunk chunk, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
-        JobTrafficCounter cost = new JobTrafficCounter(node.network());
+    /** The rows in its frames say what the chunk cost, even if the ledger has forgotten the job since. */
+    private static boolean replay(
+            ChunkResultCache.Chunk chunk, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
         return chunk.replay(frame -> {
-            cost.add(frame.getUsage());
-            if (frame.hasDone()) {
-                traffic.add(cost.drain());
-            }
+            traffic.hear(frame);
             out.accept(frame.toBuilder());
         });
     }

@@ -26,7 +26,6 @@ import org.trixel.node.rpc.TileReplicaLocator;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.Answer;
-import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.ScanRequest;
 
 /** A merger's calls to the holders of one chunk's tiles: whom it asks, and for what. Thread-safe. */
@@ -64,7 +63,7 @@ final class TileScans {
 
     /** Prepares to ask, for so long, until some node can scan each tile. */
     ScatterGather<Tile> probing(Duration time) {
-        return asking(request().build(), replicas(this::batchesOf), time, (_, _) -> {})
+        return asking(request().setIsProbe(true).build(), replicas(this::batchesOf), time, (_, _) -> {})
                 .dividedBy(this::leavesOf);
     }
 
@@ -116,7 +115,7 @@ final class TileScans {
         ScanRequest request = template.toBuilder()
                 .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
                 .build();
-        traffic.ask(holder, PeersGrpc.getScanMethod(), request, frame -> {
+        traffic.scan(holder, request, frame -> {
             if (frame.hasTooManyGroups()) {
                 throw new TooManyGroups(plan.job().groupsPerChunk());
             }

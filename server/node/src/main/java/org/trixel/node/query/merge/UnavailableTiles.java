@@ -15,22 +15,37 @@ import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
 
 /**
- * Builds the error of a job whose tiles no node could scan before its timeout. The message names their trixels and
- * times, since the user may be able to do without them.
+ * Tiles that no node has scanned for a job, as its error will name them: by their trixels and times, since the user may
+ * be able to do without them.
+ *
+ * @param haveFailed whether their holders have failed to scan them, rather than not answered
  */
-final class UnavailableTiles {
+record UnavailableTiles(String names, Job job, boolean haveFailed) {
     private static final int MAX_PERIODS_NAMED = 6;
     private static final int MAX_TRIXELS_NAMED = 24;
 
-    private UnavailableTiles() {}
+    static UnavailableTiles lacking(List<Tile> tiles, Job job) {
+        return new UnavailableTiles(name(tiles, job), job, /* haveFailed= */ true);
+    }
 
-    static TrixelException tiles(List<Tile> tiles, Job job, Duration waited) {
+    static UnavailableTiles unanswered(List<Tile> tiles, Job job) {
+        return new UnavailableTiles(name(tiles, job), job, /* haveFailed= */ false);
+    }
+
+    TrixelException errorAfter(Duration waited) {
+        if (!haveFailed) {
+            return new TrixelException(
+                    ErrorCode.DATA_UNAVAILABLE,
+                    "Within the job's timeout, no node has got on with %s. Their holders may be frozen, hung, or full of"
+                            + " other jobs: see 'trixel status', or allow a longer --timeout.",
+                    names);
+        }
         return new TrixelException(
                 ErrorCode.DATA_UNAVAILABLE,
                 "After waiting %s, no node that answers has all the cells that the job needs for %s. See 'trixel status'"
                         + " and bring those nodes back, or leave these places and times out.%s",
                 Durations.format(waited.toMillis()),
-                name(tiles, job),
+                names,
                 mayLackSummaries(job)
                         ? " If no one site has all of a trixel that is joined, 'halo: exchange' may help."
                         : "");
@@ -40,15 +55,6 @@ final class UnavailableTiles {
     private static boolean mayLackSummaries(Job job) {
         return job.joins().stream()
                 .anyMatch(join -> join.match() instanceof Match.InTrixel && !job.exchangesHalo(join));
-    }
-
-    /** For tiles whose holders have neither answered nor failed. */
-    static TrixelException unanswered(List<Tile> tiles, Job job) {
-        return new TrixelException(
-                ErrorCode.DATA_UNAVAILABLE,
-                "Within the job's timeout, no node has got on with %s. Their holders may be frozen, hung, or full of"
-                        + " other jobs: see 'trixel status', or allow a longer --timeout.",
-                name(tiles, job));
     }
 
     private static String name(List<Tile> tiles, Job job) {

@@ -124,7 +124,7 @@ public final class ScanService {
         try (var _ = lists.hold(request.getTilesCount())) {
             JobTrafficCounter traffic =
                     new JobTrafficCounter(network, request.getJob().getId());
-            traffic.received(caller, request);
+            traffic.received(request);
             Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
             try (ProgressSigns signs = ProgressSigns.toPeer(cpu::steps, out)) {
                 Task task = new Task(caller, request, traffic, out);
@@ -148,6 +148,7 @@ public final class ScanService {
         private final Chunk chunk;
         private final byte[] quantileQuery;
         private final boolean mayShareValues;
+        private final boolean isProbe;
         private final JobShare share;
         private final JobTrafficCounter traffic;
         private final Consumer<JobFrame.Builder> out;
@@ -163,6 +164,7 @@ public final class ScanService {
             chunk = plan.job().chunk(Longs.toArray(request.getChunkList()));
             quantileQuery = request.getQuantileQuery().toByteArray();
             mayShareValues = network.isAtThisSite(caller);
+            isProbe = request.getIsProbe();
             share = plan.share(request.getJobCells());
             summaries = trixelSummaryService.new Gatherer(plan, !request.getStayAtSite(), traffic);
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
@@ -174,7 +176,7 @@ public final class ScanService {
          * Waits for memory first. An ordinary small job seldom fills its partial or its caches, so it counts for less.
          */
         void runLane() {
-            long bytes = ChunkScan.bytesNeeded(plan.job()) + PARTIAL_BYTES;
+            long bytes = isProbe ? 0 : ChunkScan.bytesNeeded(plan.job()) + PARTIAL_BYTES;
             boolean isLight = share.isSmall() && bytes <= 2 * PARTIAL_BYTES;
             memory.withPreemptibleAccount(share, isLight ? bytes / 4 : bytes, new Lane()::scanTiles);
         }
@@ -249,6 +251,10 @@ public final class ScanService {
                 TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
                 loader.attempt(() -> input(tile, loader)).ifPresent(input -> {
                     covered.add(item);
+                    if (isProbe) {
+                        send(new Partial(new byte[0], 0));
+                        return;
+                    }
                     loader.attempt(() -> cpu.compute(
                                     share,
                                     () -> account.call(

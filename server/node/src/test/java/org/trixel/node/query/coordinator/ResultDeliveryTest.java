@@ -3,12 +3,12 @@ package org.trixel.node.query.coordinator;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.trixel.node.rpc.FakeNetwork;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.protocol.v1.BlockProto;
+import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobFrame;
 
 class ResultDeliveryTest {
@@ -19,8 +19,11 @@ class ResultDeliveryTest {
     @Test
     void aBlockThatIsSentAgainCountsOnceAgainstTheLimit() {
         JobLimits threeValues = new JobLimits(3 * Double.BYTES, Long.MAX_VALUE);
-        ResultDelivery delivery =
-                new ResultDelivery(_ -> {}, new JobTrafficCounter(new FakeNetwork()), threeValues, 2, Set.of());
+        ResultDelivery delivery = new ResultDelivery(
+                _ -> {},
+                new JobTrafficCounter(new FakeNetwork()),
+                threeValues,
+                new ChunkSelection(FetchRequest.getDefaultInstance(), 2));
         Consumer<JobFrame> slow = delivery.newAttempt(0);
         Consumer<JobFrame> rival = delivery.newAttempt(0);
         Consumer<JobFrame> otherChunk = delivery.newAttempt(1);
@@ -38,7 +41,10 @@ class ResultDeliveryTest {
     void soDoesOneThatItsMergerSendsAgainInALaterTurn() {
         JobLimits twoValues = new JobLimits(2 * Double.BYTES, Long.MAX_VALUE);
         Consumer<JobFrame> merger = new ResultDelivery(
-                        _ -> {}, new JobTrafficCounter(new FakeNetwork()), twoValues, 1, Set.of())
+                        _ -> {},
+                        new JobTrafficCounter(new FakeNetwork()),
+                        twoValues,
+                        new ChunkSelection(FetchRequest.getDefaultInstance(), 1))
                 .newAttempt(0);
 
         merger.accept(ONE_VALUE.toBuilder().setValuesDone(0).build());

@@ -10,6 +10,7 @@ import static org.trixel.node.rpc.FakeNetwork.B1;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,11 +94,18 @@ class SiteOffloadTest {
         });
         JobTrafficCounter jobTrafficCounter = new JobTrafficCounter(network);
         List<JobFrame> frames = new ArrayList<>();
-        new ChunkDispatcher(network, List.of(A1), () -> Optional.of(B1), () -> Optional.of(() -> {}), jobTrafficCounter)
-                .merge(MergeRequest.newBuilder().setTimeoutMillis(60_000).build(), () -> frames::add);
+        new ChunkDispatcher(
+                        network,
+                        new MergerPlacement(A1, List.of(A1), Optional.empty(), () -> Optional.of(B1)),
+                        () -> Optional.of(() -> {}),
+                        jobTrafficCounter)
+                .mergeAll(
+                        IntStream.of(0),
+                        MergeRequest.newBuilder().setTimeoutMillis(60_000).build(),
+                        _ -> frames::add);
         assertThat(timeouts).containsExactly(0L, 60_000L);
         assertThat(frames).hasSize(1);
-        assertThat(jobTrafficCounter.drain().getRetriedTasks()).isEqualTo(1);
+        assertThat(jobTrafficCounter.total().getRetriedTasks()).isEqualTo(1);
     }
 
     private static CostEstimate estimate(long cells, long resultBytes, long haloBytes) {
