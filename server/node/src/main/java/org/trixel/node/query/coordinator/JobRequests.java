@@ -11,7 +11,7 @@ import org.trixel.protocol.v1.SubmitRequest;
 
 /** Validates the form of clients' requests about jobs. */
 final class JobRequests {
-    private static final int MAX_DONE_CHUNKS = 1 << 18;
+    private static final int MAX_LISTED_CHUNKS = 1 << 18;
 
     private JobRequests() {}
 
@@ -33,7 +33,8 @@ final class JobRequests {
         } else {
             checkId("job", request.getJob());
         }
-        checkCount("done_chunks", request.getDoneChunksCount(), MAX_DONE_CHUNKS);
+        checkCount("only", request.getOnly().getIndicesCount(), MAX_LISTED_CHUNKS);
+        checkCount("done_chunks", request.getDoneChunksCount(), MAX_LISTED_CHUNKS);
         request.getDoneChunksList().forEach(chunk -> checkArgument(chunk >= 0, "'done_chunks' cannot be negative"));
     }
 }

@@ -1,12 +1,12 @@
 package org.trixel.node.query.merge;
 
-import org.trixel.job.Job;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.trixel.compute.task.TooManyGroups;
+import org.trixel.job.Job;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.scheduler.memory.Preemption;
@@ -65,7 +65,8 @@ final class MergeAttempt implements MergeProgress.Wait {
         } catch (TileListing.ListingChanged _) {
             return new MergeOutcome.Outdated();
         } catch (MergePasses.TilesUnanswered e) {
-            return lack(e.tiles(), UnavailableTiles.lacking(e.tiles(), order.plan().job()));
+            return lack(
+                    e.tiles(), UnavailableTiles.lacking(e.tiles(), order.plan().job()));
         }
     }
 
@@ -120,7 +121,9 @@ final class MergeAttempt implements MergeProgress.Wait {
         Job job = order.plan().job();
         List<Tile> lacking = passes.lacking();
         return lacking.isEmpty()
-                ? Optional.of(passes.unanswered()).filter(tiles -> !tiles.isEmpty()).map(tiles -> UnavailableTiles.unanswered(tiles, job))
+                ? Optional.of(passes.unanswered())
+                        .filter(tiles -> !tiles.isEmpty())
+                        .map(tiles -> UnavailableTiles.unanswered(tiles, job))
                 : Optional.of(UnavailableTiles.lacking(lacking, job));
     }
 

@@ -3,7 +3,6 @@ package org.trixel.node.query.merge;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 
 /** How a {@link MergeAttempt} ended. Whichever it is, the attempt has given back all its memory. */
