@@ -53,10 +53,10 @@ def test_replacing_a_granule_changes_its_neighbours_at_the_new_version_only(mirr
     nowhere = track(tmp_path / "3" / "pass.nc", (99, 0, 0, 100), (np.nan, 0, 0, 100))
     totals = {
         mirror.load("passes", first, track(tmp_path / "other.nc", (-0.1, 0.1, -1, 8), (9, 9, 0, 0)), halo_km=50): 11,
-        mirror.ingest("passes", elsewhere): 12,
+        mirror.ingest("passes", elsewhere, replace=True): 12,
         mirror.delete("passes", granule="other.nc"): 4,
         mirror.delete("passes", granule="never-there.nc"): 4,
-        mirror.ingest("passes", nowhere): 0,
+        mirror.ingest("passes", nowhere, replace=True): 0,
         mirror.ingest("passes", first): 3,
     }
     job = neighbours("shore", "passes", km=50)

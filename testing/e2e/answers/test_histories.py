@@ -36,7 +36,7 @@ def test_every_version_of_a_random_history(mirror, seed, random, job_count):
 
     def replace_granules(_):
         files = worlds[random.integers(3)].sources["orbit"].files
-        mirror.ingest("orbit", *random.choice(files, 2, replace=False))
+        mirror.ingest("orbit", *random.choice(files, 2, replace=False), replace=True)
 
     def delete_granule(_):
         mirror.delete("orbit", granule=random.choice(worlds[0].sources["orbit"].files).name)

@@ -200,7 +200,9 @@ def test_reaching_past_the_halo_by_exchange_and_then_by_widening(mirror, history
 
 def test_ingests_after_the_splits(mirror, history, seed):
     later = World(seed + 2002, mirror.folder / "last").with_grids().with_swaths().sources
-    concurrently(lambda name: mirror.ingest(name, *later[name].files), ["orbit", "even", "pacific", "land"])
+    concurrently(
+        lambda name: mirror.ingest(name, *later[name].files, replace=True), ["orbit", "even", "pacific", "land"]
+    )
     mirror.ingest("product", bounded_product(mirror.folder / "product-2.nc", history.world.random))
     jobs = [
         joined("orbit", "even", match="radius", km=800, within="3h", reduce="sum"),

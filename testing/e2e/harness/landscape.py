@@ -82,7 +82,7 @@ class Landscape:
         if how == "positions":
             track = (track[0], track[1] + (self.random.random(track[1].shape) < 0.01) / 32, track[2])
         granule = pick(self.random, "az") + granule if how == "copy" else granule
-        self.mirror.ingest(self.prefix + name, self._granule(name, granule, track))
+        self.mirror.ingest(self.prefix + name, self._granule(name, granule, track), replace=True)
 
     def _grid_files(self, name, hours, count):
         lat, lon, _ = self.grids[name]

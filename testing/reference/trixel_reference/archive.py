@@ -63,7 +63,8 @@ class Archive:
         dataset.halo_millimetres, dataset.halo_milliseconds = distance, duration
 
     def ingest(self, name, *files, version=None, **hints):
-        """Any hints override the dataset's, for these files."""
+        """Any hints override the dataset's, for these files. `replace=True` lets a namesake replace a granule."""
+        replaces_namesakes = hints.pop("replace", False)
         dataset = self.dataset(name)
         hints = ({"time": None, "timeless": False} if {"time", "timeless"} & set(hints) else {}) | hints
         contents = [read_contents(Path(file), replace(dataset.hints, **hints)) for file in files]
@@ -78,6 +79,7 @@ class Archive:
         for unit in units:
             older = before.get(unit.key, unit)
             require(may_replace(unit.experiment, older.experiment), "a step is there already, of another experiment")
+            require(replaces_namesakes or not unit.is_namesake_of(older), "a granule of that name has other times")
         return {
             "version": self._commit(dataset, {unit.key: unit for unit in units}, version),
             "cells": sum(len(unit.positions) for unit in units),

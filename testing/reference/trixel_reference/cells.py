@@ -24,6 +24,11 @@ class Unit:
     def span(self):
         return int(self.times.min()), int(self.times.max())
 
+    def is_namesake_of(self, stored: "Unit") -> bool:
+        if not isinstance(self.key, str) or not len(stored.positions):
+            return False
+        return not len(self.positions) or self.span[1] < stored.span[0] or stored.span[1] < self.span[0]
+
 
 @dataclass
 class Description:

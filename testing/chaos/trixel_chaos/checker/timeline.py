@@ -156,7 +156,8 @@ class Timeline:
     def _apply(self, archive, write, version):
         if write["kind"] == "delete":
             return archive.delete(write["dataset"], version=version, **write["what"])
-        return archive.ingest(write["dataset"], *(self.folder / file for file in write["files"]), version=version)
+        files = (self.folder / file for file in write["files"])
+        return archive.ingest(write["dataset"], *files, version=version, replace=True)
 
     def _check_each_committed_once(self):
         """Looks for a different write for each version, by augmenting paths."""

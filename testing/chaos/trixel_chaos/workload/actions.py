@@ -56,7 +56,7 @@ class Client:
         if details.get("bad"):
             last = self.shared.folder / files[-1]
             last.write_bytes(last.read_bytes()[:-3000])
-        done = self._write("ingest", dataset, units, *files, files=files, **details)
+        done = self._write("ingest", dataset, units, *files, *dataset.ingest_options, files=files, **details)
         if done["status"] == 0:
             self.shared.ingest_seconds = min(5.0, done["ended"] - done["began"])
         return done

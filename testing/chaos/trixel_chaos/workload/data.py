@@ -31,6 +31,7 @@ class Dataset:
 
     units = range(len(HOURS))
     timeless = False
+    ingest_options = ()
 
 
 @dataclass
@@ -105,6 +106,7 @@ class Storm(Swath):
     """Each granule makes the tiles where it falls hot. Only operators add it to the others."""
 
     units = range(4)
+    ingest_options = ("--replace",)  # A replacement comes at another time.
 
     def _granule(self, folder, unit, random):
         shape = (80, 80)

@@ -25,8 +25,9 @@ final class IngestClient {
         this.datasets = datasets;
     }
 
-    IngestReport ingest(String dataset, List<Function<Dataset, CellSource>> files, ProgressListener progress) {
-        IngestAttempts.Attempt attempt = new StreamedIngest(nodes, timeout, user, files, progress);
+    IngestReport ingest(
+            String dataset, List<Function<Dataset, CellSource>> files, Namesakes namesakes, ProgressListener progress) {
+        IngestAttempts.Attempt attempt = new StreamedIngest(nodes, timeout, user, files, namesakes, progress);
         return new IngestAttempts(mayBeStale -> datasets.describeOne(dataset, mayBeStale), attempt).run();
     }
 

@@ -38,6 +38,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     private final Duration timeout;
     private final String user;
     private final List<Function<Dataset, CellSource>> files;
+    private final Namesakes namesakes;
     private final ProgressListener progress;
     private final IdleTimeout idleTimeout;
     private final Stopwatch attemptAge = new Stopwatch();
@@ -56,11 +57,13 @@ final class StreamedIngest implements IngestAttempts.Attempt {
             Duration timeout,
             String user,
             List<Function<Dataset, CellSource>> files,
+            Namesakes namesakes,
             ProgressListener progress) {
         this.nodes = nodes;
         this.timeout = timeout;
         this.user = user;
         this.files = files;
+        this.namesakes = namesakes;
         this.idleTimeout = new IdleTimeout(timeout);
         this.progress = new FurthestProgress(idleTimeout, progress);
     }
@@ -156,6 +159,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
                 .setGeneration(dataset.generation())
                 .setTimeoutMillis(Math.max(1, timeout.toMillis()))
                 .setMaxCells(maxCells)
+                .setReplace(namesakes == Namesakes.REPLACE)
                 .setUser(user);
     }
 

@@ -172,7 +172,12 @@ public final class TrixelClient implements AutoCloseable {
      * @param files each opens one file for the given dataset; they are opened one at a time, and maybe more than once
      */
     public IngestReport ingest(String dataset, List<Function<Dataset, CellSource>> files, ProgressListener progress) {
-        return ingests.ingest(dataset, files, progress);
+        return ingest(dataset, files, Namesakes.REFUSE, progress);
+    }
+
+    public IngestReport ingest(
+            String dataset, List<Function<Dataset, CellSource>> files, Namesakes namesakes, ProgressListener progress) {
+        return ingests.ingest(dataset, files, namesakes, progress);
     }
 
     /** Returns the version from which the steps are gone. */

@@ -9,14 +9,17 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
@@ -29,6 +32,7 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.tile.UnitExtent;
+import org.trixel.model.time.TimeRange;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.PieceCutter;
@@ -80,6 +84,9 @@ public final class IngestPipeline implements AutoCloseable {
 
     /** The experiment of each of the cutter's units. */
     private final List<Experiment> experiments = new ArrayList<>();
+
+    /** By the index of a swath's unit. */
+    private final Map<Integer, TimeRange> granuleTimes = new HashMap<>();
 
     private final IngestLease lease;
     private final PieceCutter cutter;
@@ -152,6 +159,16 @@ public final class IngestPipeline implements AutoCloseable {
         return cutter.cells();
     }
 
+    /** Gives each granule's name, and the span of its cells' times if it has any. Call {@link #finish} first. */
+    public void forEachGranule(BiConsumer<String, Optional<TimeRange>> action) {
+        List<IngestUnit> units = cutter.units();
+        for (int unit = 0; unit < units.size(); unit++) {
+            if (units.get(unit) instanceof IngestUnit.Granule(String name)) {
+                action.accept(name, Optional.ofNullable(granuleTimes.get(unit)));
+            }
+        }
+    }
+
     /** The cells without a usable position or time. */
     public long dropped() {
         return cutter.dropped();
@@ -184,6 +201,12 @@ public final class IngestPipeline implements AutoCloseable {
         lease.beforeSending();
         SentBatch sent = new SentBatch(batch, extentsToRecord(batch));
         batches.add(sent);
+        if (dataset.schema().geometry() instanceof Geometry.Swath) {
+            for (int place = 0; place < batch.units().length; place++) {
+                granuleTimes.merge(
+                        batch.units()[place], batch.unitExtents().get(place).times(), TimeRange::span);
+            }
+        }
         Queue<Parcel> parcels = parcelsOf(batch);
         AtomicInteger parcelsLeft = new AtomicInteger(parcels.size());
         dispatcher.start(() -> {

@@ -1,13 +1,18 @@
 package org.trixel.catalog.state;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.commands.HintedCopyCommands;
 import org.trixel.catalog.state.commands.LeaseCommands;
@@ -18,11 +23,13 @@ import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.IngestRecord;
+import org.trixel.catalog.v1.UnitRecord;
 import org.trixel.catalog.view.IngestState;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.v1.Receipt;
@@ -78,6 +85,41 @@ public final class IngestRegistry {
         return store.get(CatalogTable.INGEST_IDS.key.and(ingest.toString()), IngestRecord.parser())
                 .filter(record -> !record.getDataset().equals(dataset.toString()))
                 .isPresent();
+    }
+
+    /**
+     * Gives the span of the newest granule of a name that this node knows, or nothing if it has no cell. The function
+     * keeps the last few batches that it read, since a batch may have thousands of granules.
+     */
+    public Function<String, Optional<TimeRange>> timesOfGranules(DatasetId dataset) {
+        LoadingCache<List<Long>, Optional<BatchRecord>> batches = CacheBuilder.newBuilder()
+                .maximumSize(16)
+                .build(CacheLoader.from(key -> record(key.getFirst(), key.getLast())));
+        return granule -> timesOf(
+                CatalogTable.UNITS.key.and(dataset).and(granule),
+                place -> batches.getUnchecked(List.of(place.getSerial(), (long) place.getBatch())));
+    }
+
+    private Optional<TimeRange> timesOf(StoreKey key, Function<UnitRecord.Place, Optional<BatchRecord>> batches) {
+        while (true) {
+            Optional<UnitRecord> unit = store.get(key, UnitRecord.parser());
+            Optional<TimeRange> times = unit.stream()
+                    .flatMap(found -> found.getPlacesList().stream())
+                    .flatMap(place -> batches.apply(place).map(batch -> timesOf(batch, place.getUnit())).stream())
+                    .reduce(TimeRange::span);
+            // A compaction may have moved it between those reads.
+            if (unit.equals(store.get(key, UnitRecord.parser()))) {
+                return times;
+            }
+        }
+    }
+
+    private static TimeRange timesOf(BatchRecord batch, int unit) {
+        return ModelWire.decode(
+                batch.getUnitExtentsCount() == 0
+                        ? batch.getTimes()
+                        : batch.getUnitExtents(Collections.binarySearch(batch.getUnitsList(), unit))
+                                .getTimes());
     }
 
     public void listen(Listener listener) {

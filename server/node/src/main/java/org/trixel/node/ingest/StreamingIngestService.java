@@ -125,7 +125,9 @@ final class StreamingIngestService {
                     .build());
             SlowClientGuard requests = new SlowClientGuard(call, reservation::isContended);
             receiveCells(requests, pipeline, limitsOf(memoryPlan), start.getMaxCells());
-            return commit(requests, pipeline, call, calls);
+            Optional<NamesakeCheck> namesakes =
+                    start.getReplace() ? Optional.empty() : Optional.of(new NamesakeCheck(catalog, dataset, pipeline));
+            return commit(requests, pipeline, namesakes, call, calls);
         }
     }
 
@@ -190,11 +192,13 @@ final class StreamingIngestService {
     private Committed commit(
             SlowClientGuard requests,
             IngestPipeline pipeline,
+            Optional<NamesakeCheck> namesakes,
             DuplexStream<IngestRequest, IngestReply> call,
             NodeIngestCalls calls) {
         while (true) {
             long version = catalog.view().version();
             calls.commitAsOf(version);
+            namesakes.ifPresent(check -> check.run(calls.maxWait()));
             call.reply(IngestReply.newBuilder()
                     .setStaged(IngestReply.Staged.newBuilder()
                             .setAttempt(pipeline.id().toString())

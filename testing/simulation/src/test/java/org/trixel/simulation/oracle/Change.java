@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.trixel.client.IngestReport;
+import org.trixel.client.Namesakes;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
 import org.trixel.model.cells.CellPositions;
@@ -91,7 +92,7 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
         if (isIngest()) {
             List<Function<Dataset, CellSource>> files = new ArrayList<>();
             units.keySet().forEach(unit -> files.add(_ -> file(unit)));
-            IngestReport report = client.ingest(archive.label(), files, ProgressListener.NONE);
+            IngestReport report = client.ingest(archive.label(), files, Namesakes.REPLACE, ProgressListener.NONE);
             return new Receipt(report.version(), report.replaced());
         }
         return new Receipt(isDrop() ? client.dropDataset(archive.label()) : deleteThrough(client), 0);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.IngestReport;
+import org.trixel.client.Namesakes;
 import org.trixel.formats.read.FileReaders;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
@@ -14,6 +15,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
@@ -35,6 +37,9 @@ public final class IngestCommand extends NamedDatasetCommand {
             description = "With the dataset's grid and variables.")
     List<Path> files;
 
+    @Option(names = "--replace", description = "Replaces a granule of the same name even if their times do not meet.")
+    boolean replace;
+
     @Mixin
     ReaderOptions reader;
 
@@ -50,7 +55,8 @@ public final class IngestCommand extends NamedDatasetCommand {
                 files.stream().map(this::opener).toList();
         IngestReport report = request(
                 "Ingesting " + HumanFormat.count(files.size(), "file") + " into " + name,
-                (client, progress) -> client.ingest(name, sources, progress));
+                (client, progress) ->
+                        client.ingest(name, sources, replace ? Namesakes.REPLACE : Namesakes.REFUSE, progress));
         terminal().answer(report, () -> describe(report));
     }
 

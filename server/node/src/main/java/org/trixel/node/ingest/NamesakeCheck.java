@@ -1,0 +1,61 @@
+package org.trixel.node.ingest;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.trixel.catalog.Catalog;
+import org.trixel.ingest.IngestPipeline;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.TimeRange;
+
+/**
+ * Refuses a granule that would replace one whose times it does not meet. Some products give all their files one base
+ * name, and tell them apart by folder.
+ *
+ * <p>It reads this node's replica of the catalog, which may be behind. That loses nothing: a commit that would replace
+ * anything newer than the version seen before the check is a write conflict, and is checked again.
+ */
+record NamesakeCheck(Catalog catalog, Dataset dataset, IngestPipeline pipeline) {
+    private record Namesake(String name, Optional<TimeRange> times, TimeRange stored) {}
+
+    void run(Duration timeout) {
+        if (namesakes().isEmpty()) {
+            return;
+        }
+        // The other may just have been deleted.
+        catalog.sync(timeout);
+        List<Namesake> namesakes = namesakes();
+        if (!namesakes.isEmpty()) {
+            Namesake namesake = namesakes.getFirst();
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Dataset '%s' already has a granule '%s', with %s, and the new one has %s. Nothing was ingested."
+                            + " To keep both, rename the new file, or ingest a link to it under another name. To discard"
+                            + " the stored one, add --replace.",
+                    dataset.name(),
+                    namesake.name(),
+                    describe(namesake.stored()),
+                    namesake.times().map(this::describe).orElse("no cells"));
+        }
+    }
+
+    private List<Namesake> namesakes() {
+        Function<String, Optional<TimeRange>> storedTimes = catalog.ingests().timesOfGranules(dataset.id());
+        List<Namesake> found = new ArrayList<>();
+        pipeline.forEachGranule((name, times) -> storedTimes
+                .apply(name)
+                .filter(stored -> times.filter(stored::overlaps).isEmpty())
+                .ifPresent(stored -> found.add(new Namesake(name, times, stored))));
+        return found;
+    }
+
+    private String describe(TimeRange times) {
+        Calendar calendar = dataset.schema().calendar();
+        return "cells from %s to %s".formatted(calendar.format(times.start()), calendar.format(times.end() - 1));
+    }
+}
