@@ -19,6 +19,7 @@ _NEGATIVELY_PERTURBED = 2
 _MRMS = 209
 _INLAND_WATER = [1, 2]
 _PROCESSES = {6: "error", 7: "error", 9: "climatology", 18: "difference", 20: "increment", 21: "increment"}
+_PROCESSES |= {23: "anomaly"} | dict.fromkeys([*range(5), 8, *range(10, 18), 19, 22, 255])
 _FIRST_LOCAL_NUMBER = 192
 _NONE = 255
 _MISSING = 2**31 - 1  # as ecCodes gives it
@@ -61,6 +62,7 @@ def grib_variables(path, accumulation):
     require(first["discipline"] != _MRMS, "MRMS does not declare its flags")
 
     require(all(m["productDefinitionTemplateNumber"] in (0, 1, 8, 11) for m in messages), "not a plain forecast")
+    require(all(m["typeOfGeneratingProcess"] in _PROCESSES for m in messages), "an unknown generating process")
     require(len({_PROCESSES.get(m["typeOfGeneratingProcess"]) for m in messages}) == 1, "a file has one parameter")
     layers = {(_level(m), _level(m, "Second")) for m in messages}
     require(len(layers) == len(dict(layers)), "different layers begin at one level")

@@ -166,10 +166,7 @@ public final class Grib2File {
 
     /** Forecasts hold overlapping intervals, and a sum over all of them would count the same rain many times. */
     private List<GribField> ofOneLength(List<GribField> fields) {
-        if (!fields.getFirst().isPlain()) {
-            throw new UnreadableFile(
-                    "it is not a plain analysis or forecast. Convert it to NetCDF, with cfgrib for example");
-        }
+        fields.getFirst().checkUnderstood();
         if (fields.getFirst().hasUndeclaredFlags()) {
             throw new UnreadableFile(
                     "it is an MRMS product, which has flags such as -99, -999 or -3 among its values. Convert it to"

@@ -56,19 +56,41 @@ record GribField(
         return parameter
                 + (statistic < 0 || statistic == ACCUMULATION ? "" : "_" + statisticName(statistic))
                 + innerStatistics().map(inner -> "_of_" + statisticName(inner)).collect(Collectors.joining())
-                + processSuffix()
+                + processSuffix().orElse("_process_" + product().getGenProcessType())
                 + (product().getLevelType1() == SURFACE ? "" : "_" + levelName());
     }
 
-    /** These have the parameter number of the quantity itself. */
-    private String processSuffix() {
+    /**
+     * All generating processes have the parameter number of the quantity itself, so those that give something else are
+     * told apart by name. Empty for one that is not understood.
+     */
+    private Optional<String> processSuffix() {
         return switch (product().getGenProcessType()) {
-            case 6, 7 -> "_error";
-            case 9 -> "_climatology";
-            case 18 -> "_difference";
-            case 20, 21 -> "_increment";
-            default -> "";
+            case 0, 1, 2, 3, 4, 8, 10, 11, 12, 13, 14, 15, 16, 17, 19, 22, NONE -> Optional.of("");
+            case 6, 7 -> Optional.of("_error");
+            case 9 -> Optional.of("_climatology");
+            case 18 -> Optional.of("_difference");
+            case 20, 21 -> Optional.of("_increment");
+            case 23 -> Optional.of("_anomaly");
+            default -> Optional.empty();
         };
+    }
+
+    /** Refuses a template or generating process that is not known to give the parameter's values, in its units. */
+    void checkUnderstood() {
+        if (!isPlain()) {
+            throw new UnreadableFile(
+                    "it is not a plain analysis or forecast: its product template is 4.%d, and only 4.0, 4.1, 4.8 and"
+                            + " 4.11 are read. Convert it to NetCDF, with cfgrib for example",
+                    definition.getPDSTemplateNumber());
+        }
+        if (processSuffix().isEmpty()) {
+            throw new UnreadableFile(
+                    "its type of generating process is %d, so its values may be probabilities or the like, and not the"
+                            + " parameter's own. If they are its own, say so with `grib_set -s typeOfGeneratingProcess=2`;"
+                            + " otherwise convert it to NetCDF, with cfgrib for example",
+                    product().getGenProcessType());
+        }
     }
 
     String units() {
