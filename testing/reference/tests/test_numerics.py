@@ -56,7 +56,7 @@ def test_expressions(text, expected):
     np.testing.assert_equal(float(evaluate(parse_expression(text), lambda _: np.float64(NAN))), expected)
 
 
-@pytest.mark.parametrize("text", ["2 ** 3", "1 +", "x", "a.b.c", "abs(1, 2)", "True", "1 if 2 else 3", "'1'", ""])
+@pytest.mark.parametrize("text", ["2 ** 3", "1 +", "a.b.c", "abs(1, 2)", "1 if 2 else 3", "'1'", ""])
 def test_other_python_is_refused(text):
     with pytest.raises(Refused):
         parse_expression(text)

@@ -68,8 +68,9 @@ def _coordinate(variables, name, length, expected):
 
 
 def _keys(name, coordinate):
-    """Coordinates as whole numbers; centres in half microdegrees."""
-    return np.rint(np.asarray(coordinate, np.float64) * (2e6 if name in ("lat", "lon") else 1)).astype(np.int64)
+    """Coordinates as they are compared; centres in whole half microdegrees."""
+    coordinate = np.asarray(coordinate, np.float64)
+    return np.rint(coordinate * 2e6) if name in ("lat", "lon") else coordinate
 
 
 def _on_trixels(entries, ids, common, empty):
@@ -89,7 +90,7 @@ def _compare_table(path, expected, sample):
     seen = set()
     for row in rows:
         keys = tuple(
-            parse_instant(row[name], expected.calendar) if name == "time" else int(_keys(name, float(row[name])))
+            parse_instant(row[name], expected.calendar) if name == "time" else float(_keys(name, float(row[name])))
             for name in places
         )
         _check(keys not in seen, f"the group of {row} is there twice")

@@ -1,5 +1,6 @@
 """Runs a job: visits the driving cells a unit at a time, keeps what the aggregates need, then aggregates it all."""
 
+import itertools
 import math
 from functools import cache
 
@@ -8,13 +9,17 @@ import numpy as np
 from ..numerics.aggregates import aggregate
 from .expressions import evaluate
 from .functions import is_true
-from .matching import Drivers, Partners
+from .groups import Steps
+from .matching import Drivers, Partners, values_at
 from .result import Result
 from .stamps import shift_of
+from .time_fields import time_field
 
 
 def execute(job, snapshot):
     scan = _Scan(job, snapshot)
+    if isinstance(job.time_groups, Steps):
+        job.time_groups.find({unit.key: shift_of(job, unit) for unit in job.driver.units_at(snapshot)})
     for unit in job.driver.units_at(snapshot):
         shift = shift_of(job, unit)
         cells = _driving_cells(job, unit, shift)
@@ -45,7 +50,7 @@ class _Scan:
         self.partner_units = {alias: join.dataset.units_at(snapshot) for alias, join in job.joins.items()}
         self.cells_scanned = 0
         self.unmatched = dict.fromkeys(job.joins, 0)
-        self.time_groups, self.space_groups = [np.arange(0)], [np.arange(0)]
+        self.outer_groups, self.space_groups = [np.arange(0)], [np.arange(0)]
         self.arguments = {argument: [np.empty(0)] for each in job.aggregates for argument in each.arguments}
 
     def visit(self, drivers):
@@ -54,33 +59,57 @@ class _Scan:
         self.cells_scanned += size
         for alias, found in partners.items():
             self.unmatched[alias] += found.unmatched()
+        for values in itertools.product(*job.loops.values()):
+            self._visit_once(drivers, partners, dict(zip(job.loops, values, strict=True)))
+
+    def _visit_once(self, drivers, partners, loop_values):
+        job, size = self.job, len(drivers.cells)
+        plain = loop_values | {"lat": drivers.positions.latitude / 1e6, "lon": drivers.positions.longitude / 1e6}
+
+        def of_cells(expression):
+            return np.broadcast_to(evaluate(expression, lookup), size)
+
+        def level(coordinates, choice):
+            equal = of_cells(choice)[:, None] == np.array(coordinates)
+            return np.where(equal.any(axis=1), equal.argmax(axis=1), -1)
 
         @cache
         def lookup(variable):
+            if variable.alias is None and variable.name in plain:
+                return plain[variable.name]
             if variable.alias is None:
-                return (drivers.positions.latitude if variable.name == "lat" else drivers.positions.longitude) / 1e6
+                return time_field(variable.name, drivers.times - drivers.shift, job.driver.schema.calendar)
+            levels = [level(*each) for each in job.levels[variable]]
             if variable.alias == job.driver_alias:
-                return drivers.unit.values[variable.name][drivers.cells, *job.levels[variable]]
-            return partners[variable.alias].values(variable.name, job.levels[variable])
+                return values_at(drivers.unit, variable.name, drivers.cells, levels)
+            values = partners[variable.alias].values(variable.name, levels)
+            # Under 'reduce: count' too.
+            return np.where(np.min(levels, axis=0) < 0, np.nan, values) if levels else values
 
-        kept = np.flatnonzero(np.broadcast_to(is_true(evaluate(job.where, lookup)), size))
+        is_kept = is_true(of_cells(job.where))
+        times = drivers.times - (0 if isinstance(job.time_groups, Steps) else drivers.shift)
+        outer = np.broadcast_to(job.time_groups.assign(times), size)
+        for by in job.by.values():
+            places = by.assign(of_cells(by.of))
+            is_kept, outer = is_kept & (places >= 0), outer * len(by.labels) + places
+        kept = np.flatnonzero(is_kept)
         members, groups = job.space_groups.assign(drivers.positions[kept])
         kept = kept[members]
         self.space_groups.append(groups)
-        self.time_groups.append(np.broadcast_to(job.time_groups.assign(drivers.times[kept] - drivers.shift), len(kept)))
+        self.outer_groups.append(outer[kept])
         for argument, collected in self.arguments.items():
-            collected.append(np.broadcast_to(evaluate(argument, lookup), size)[kept])
+            collected.append(of_cells(argument)[kept])
 
     def groups(self):
         """Returns the result's dimensions, and each kept cell's row-major index in them."""
         space, in_space = dict(self.job.space_groups.dimensions), np.concatenate(self.space_groups)
         if "trixel" in space:
             space["trixel"], in_space = np.unique(in_space, return_inverse=True)
-        groups = np.concatenate(self.time_groups) * math.prod(map(len, space.values())) + in_space
-        return self.job.time_groups.dimensions | space, groups
+        groups = np.concatenate(self.outer_groups) * math.prod(map(len, space.values())) + in_space
+        return self.job.time_groups.dimensions | {name: by.labels for name, by in self.job.by.items()} | space, groups
 
     def total(self, each, groups, size):
         values, *extra = (np.concatenate(self.arguments[argument]) for argument in each.arguments)
         if each.name == "quantile":
             extra = [evaluate(each.arguments[1], None)]
-        return aggregate(each.name, groups, size, values, *extra)
+        return aggregate(each.name, groups, size, values, *extra, method=each.method)

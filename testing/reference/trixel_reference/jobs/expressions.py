@@ -8,19 +8,19 @@ from functools import reduce
 
 import numpy as np
 
+from ..calendars import DAY, parse_instant
 from ..errors import Refused, require
-from ..numerics.aggregates import finite
+from ..numerics.aggregates import QUANTILE_METHODS, finite
 from .functions import FUNCTIONS, OPERATORS, both
 
 AGGREGATES = {(name, 1) for name in ("count", "min", "max", "sum", "mean", "var", "std")} | {
-    ("mean", 2),
-    ("quantile", 2),
+    (name, 2) for name in ("mean", "quantile", "cov", "slope", "corr", "at_max", "at_min")
 }
 
 
 @dataclass(frozen=True)
 class Variable:
-    alias: str | None  # None for lat and lon
+    alias: str | None  # None for lat, lon, time fields and loop variables
     name: str
 
 
@@ -34,16 +34,23 @@ class Call:
 class Aggregate:
     name: str
     arguments: tuple
+    method: str | None = None  # of a quantile
 
 
-def parse_expression(text):
+def parse_expression(text, calendar=None):
     """Returns a tree of floats, `Variable`s, `Call`s and `Aggregate`s."""
+    text = re.sub(r"""(?<![\w.])date\s*\(\s*(["'])(.*?)\1\s*\)""", lambda call: _date(call[2], calendar), str(text))
     # A leading underscore on every name frees `if`, and variables such as `lambda`, from being Python's keywords.
     escaped = re.sub(r"(?<!\w)(?<!\b\d\.)(?!(?:and|or|not)\b)(?=[A-Za-z_])", "_", " ".join(str(text).split()))
     try:
         return _convert(ast.parse(escaped, mode="eval").body)
     except SyntaxError as error:
         raise Refused(f"cannot read the expression {text!r}") from error
+
+
+def _date(text, calendar):
+    require(calendar, "a timeless driver has no dates")
+    return f"({parse_instant(text, calendar) / DAY!r})"
 
 
 def evaluate(node, lookup):
@@ -65,7 +72,9 @@ def _convert(node):
     match node:
         case ast.Constant(value=int() | float() as number):
             return float(str(number))
-        case ast.Name(id="_lat" | "_lon" as name):
+        case ast.Name(id="_null"):
+            return np.nan
+        case ast.Name(id=name):
             return Variable(None, name[1:])
         case ast.Attribute(value=ast.Name(id=alias), attr=name):
             return Variable(alias[1:], name[1:])
@@ -78,6 +87,9 @@ def _convert(node):
         case ast.Compare(left=left, ops=operators, comparators=others):
             operands = tuple(map(_convert, [left, *others]))
             return _chain(both, (Call(_operator(op), operands[i : i + 2]) for i, op in enumerate(operators)))
+        case ast.Call(func=ast.Name(id="_quantile"), args=[x, q, ast.Constant(value=str() as method)], keywords=[]):
+            require(method[1:] in QUANTILE_METHODS, f"a quantile has no method {method[1:]!r}")
+            return Aggregate("quantile", (_convert(x), _convert(q)), method[1:])
         case ast.Call(func=ast.Name(id=name), args=arguments, keywords=[]):
             return _call(name[1:], tuple(map(_convert, arguments)))
     raise Refused(f"{ast.unparse(node)!r} is not part of the expression language")

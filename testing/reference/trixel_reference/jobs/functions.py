@@ -4,7 +4,7 @@ import ast
 
 import numpy as np
 
-from ..numerics import exponentials, trigonometry
+from ..numerics import arctangent, exponentials, trigonometry
 
 
 def truth(condition, *operands):
@@ -44,10 +44,11 @@ def _on_arrays(function):
     def apply(*arguments):
         arguments = np.broadcast_arrays(*arguments)
         present = ~_any_missing(*arguments)
-        rows = list(zip(*(argument[present].tolist() for argument in arguments), strict=True))
-        known = {row: function(*row) for row in set(rows)}
+        # By their bits, since 0 equals -0.
+        rows = np.stack([argument[present] for argument in arguments], axis=1).astype(np.float64).view(np.int64)
+        distinct, places = np.unique(rows, axis=0, return_inverse=True)
         results = np.full(present.shape, np.nan)
-        results[present] = [known[row] for row in rows]
+        results[present] = np.array([function(*row) for row in distinct.view(np.float64).tolist()])[places]
         return results
 
     return apply
@@ -76,8 +77,10 @@ FUNCTIONS = {
     ("abs", 1): np.abs,
     ("sqrt", 1): np.sqrt,
     ("floor", 1): np.floor,
-    ("least", 2): np.minimum,
-    ("greatest", 2): np.maximum,
+    ("least", 2): lambda a, b: np.where((a == b) & np.signbit(a), a, np.where(a == b, b, np.minimum(a, b))),  # -0 < +0
+    ("greatest", 2): lambda a, b: np.where((a == b) & np.signbit(a), b, np.where(a == b, a, np.maximum(a, b))),
+    ("mod", 2): lambda x, y: x - y * np.floor(x / y),
+    ("atan2", 2): _on_arrays(arctangent.atan2),
     ("if", 3): lambda condition, a, b: np.where(np.isnan(condition), np.nan, np.where(condition != 0, a, b)),
     ("missing", 1): lambda x: np.isnan(x).astype(np.float64),
     ("bits", 3): _on_arrays(_bits),

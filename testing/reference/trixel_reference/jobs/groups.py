@@ -1,31 +1,44 @@
 """Groupings. Each has `dimensions` with their coordinates, and `assign`, which numbers the cells' groups."""
 
+import re
+
 import numpy as np
 
-from ..calendars import DAY, HOUR
+from ..calendars import DAY, HOUR, parse_duration
 from ..errors import require
 from ..geometry.htm import trixel_ids
 from ..geometry.polygons import contains, read_regions
 from ..geometry.sphere import HALF_TURN, POLE, TURN, microdegrees
 from .fields import mapping, number, whole
+from .grid_groups import Kept, parse_grid
 
-_PERIODS = ("hour", "day", "month", "year")
+_PERIODS = ("hour", "day", "month", "season", "year")
 _CYCLES = {"hour_of_day": range(24), "day_of_year": range(1, 367), "month_of_year": range(1, 13)}
 
 
-def parse_groups(document, time, calendar, region, folder):
+def parse_groups(document, time, driver, region, folder, find_dataset):
     """Returns the groupings in time and in space."""
-    mapping(document, "group", optional=("time", "degrees", "trixel", "regions"))
-    require(len(document.keys() - {"time"}) <= 1, "there can be only one grouping in space")
-    return _in_time(document.get("time"), time, calendar), _in_space(document, region, folder)
+    mapping(document, "group", optional=("time", "degrees", "trixel", "regions", "grid", "keep", "by"))
+    require(len(document.keys() - {"time", "keep", "by"}) <= 1, "there can be only one grouping in space")
+    if "grid" in document:
+        in_space = parse_grid(document["grid"], region, find_dataset)
+    else:
+        in_space = _in_space(document, region, folder)
+    in_time = _in_time(document.get("time"), time, driver)
+    return in_time, Kept(in_space, document["keep"]) if "keep" in document else in_space
 
 
-def _in_time(name, time, calendar):
+def _in_time(name, time, driver):
     if name is None:
         return AllTimes()
-    require(name in (*_PERIODS, *_CYCLES), f"there is no time grouping {name!r}")
     require(time, "a timeless driver has no time groups")
-    return Periods(name, calendar, *time) if name in _PERIODS else Cycle(name, calendar)
+    if name == "step":
+        require(driver.geometry != "swath", "a swath has no steps")
+        return Steps(*time)
+    if re.fullmatch(r"0*[1-9]\d*[hd]", str(name)):
+        return EvenPeriods(parse_duration(name), *time)
+    require(name in (*_PERIODS, *_CYCLES), f"there is no time grouping {name!r}")
+    return Periods(name, driver.calendar, *time) if name in _PERIODS else Cycle(name, driver.calendar)
 
 
 def _in_space(document, region, folder):
@@ -58,13 +71,41 @@ class Periods:
         if self.name in ("hour", "day"):
             return times // (HOUR if self.name == "hour" else DAY)
         year, month, _ = self.calendar.date(times // DAY)
+        if self.name == "season":
+            return 4 * year + month // 3
         return year if self.name == "year" else 12 * year + month - 1
 
     def _start(self, numbers):
         if self.name in ("hour", "day"):
             return numbers * (HOUR if self.name == "hour" else DAY)
+        if self.name == "season":
+            is_winter = numbers % 4 == 0
+            return self.calendar.days(numbers // 4 - is_winter, np.where(is_winter, 12, numbers % 4 * 3), 1) * DAY
         year, month = (numbers, 1) if self.name == "year" else (numbers // 12, numbers % 12 + 1)
         return self.calendar.days(year, month, 1) * DAY
+
+
+class EvenPeriods:
+    def __init__(self, length, start, end):
+        self.dimensions = {"time": np.arange(start, end, length)}
+
+    def assign(self, times):
+        return np.searchsorted(self.dimensions["time"], times, side="right") - 1
+
+
+class Steps:
+    """Its coordinate is known only once the snapshot is."""
+
+    def __init__(self, start, end):
+        self.start, self.end = start, end
+        self.dimensions = {"time": np.arange(0)}
+
+    def find(self, shifts):
+        times = [stamp for stamp, shift in shifts.items() if self.start <= stamp - shift < self.end]
+        self.dimensions = {"time": np.array(sorted(times), np.int64)}
+
+    def assign(self, times):
+        return np.searchsorted(self.dimensions["time"], times)
 
 
 class Cycle:

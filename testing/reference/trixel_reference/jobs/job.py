@@ -12,10 +12,12 @@ from .expressions import Aggregate, Variable, evaluate, leaves, parse_expression
 from .fields import mapping, number
 from .groups import parse_groups
 from .join import Join, parse_join, wants_exchange
+from .loops import By, parse_by, parse_loops
 from .region import Region, parse_region
 from .stamps import shifts_of
+from .time_fields import TIME_FIELDS
 
-_OPTIONAL_KEYS = ("join", "time", "region", "where", "group", "select", "halo")
+_OPTIONAL_KEYS = ("join", "time", "region", "where", "group", "select", "halo", "for_each", "reuse")
 
 
 @dataclass
@@ -27,10 +29,12 @@ class Job:
     region: Region
     where: object
     time_groups: object
+    by: dict[str, By]
     space_groups: object
     entries: dict[str, object]
     aggregates: list[Aggregate]
-    levels: dict[Variable, tuple]  # for each variable used, its indexes along further dimensions
+    levels: dict[Variable, list]  # for each variable used and each further dimension: its coordinates, and the choice
+    loops: dict[str, object]
     shifts: tuple[int, ...]  # milliseconds by which its variables take a step that is stamped at its end to be earlier
 
 
@@ -42,15 +46,25 @@ def parse_job(source, find_dataset):
     time = _parse_time(document.get("time"), driver.schema.calendar)
     region = parse_region(document.get("region", {}))
     folder = source.parent if isinstance(source, Path) else Path()
-    groups = parse_groups(document.get("group", {}), time, driver.schema.calendar, region, folder)
-    where = parse_expression(document.get("where", "1"))
-    entries = {name: parse_expression(text) for name, text in mapping(document["compute"], "compute").items()}
-    aggregates = _checked_aggregates(entries, [name for group in groups for name in group.dimensions])
+    calendar = driver.schema.calendar
+    require(str(document.get("reuse", True)).lower() in ("true", "false"), "reuse must be true or false")
     schemas = {alias: driver.schema} | {name: join.dataset.schema for name, join in joins.items()}
-    per_cell = [where, *(argument for aggregate in aggregates for argument in aggregate.arguments)]
-    levels = _resolve_variables(per_cell, schemas, mapping(document.get("select", {}), "select", optional=schemas))
+    loops = parse_loops(document.get("for_each", {}), schemas)
+    in_time, in_space = parse_groups(document.get("group", {}), time, driver.schema, region, folder, find_dataset)
+    by = parse_by(document.get("group", {}).get("by", {}), loops, schemas, calendar)
+    where = parse_expression(document.get("where", "1"), calendar)
+    entries = {name: parse_expression(text, calendar) for name, text in mapping(document["compute"], "compute").items()}
+    dimensions = [*in_time.dimensions, *by, *in_space.dimensions]
+    require(len(set(dimensions)) == len(dimensions), "a 'by' is named like another dimension")
+    aggregates = _checked_aggregates(entries, dimensions)
+    per_cell = [where, *(each.of for each in by.values()), *(x for each in aggregates for x in each.arguments)]
+    names = {"lat", "lon", *loops, *(TIME_FIELDS if calendar else ())}
+    select = _parse_select(mapping(document.get("select", {}), "select", optional=schemas), schemas, names, calendar)
+    levels = _resolve_variables(per_cell, schemas, select, names, loops)
+    driving = getattr(in_space, "driving", None) or region
     shifts = shifts_of(driver, [variable.name for variable in levels if variable.alias == alias])
-    return Job(alias, driver, joins, time, region, where, *groups, entries, aggregates, levels, shifts)
+    groups = in_time, by, in_space
+    return Job(alias, driver, joins, time, driving, where, *groups, entries, aggregates, levels, loops, shifts)
 
 
 class _PlainLoader(yaml.BaseLoader):
@@ -107,22 +121,32 @@ def _checked_aggregates(entries, dimensions):
     return list(dict.fromkeys(leaf for entry in entries.values() for leaf in leaves(entry)))
 
 
-def _resolve_variables(expressions, schemas, select):
-    for alias, chosen in select.items():
-        further = [name for variable in schemas[alias].variables.values() for name in variable.further]
-        mapping(chosen, f"select for {alias!r}", optional=further)
+def _parse_select(document, schemas, names, calendar):
+    """Returns an expression for each alias and dimension."""
+    select = {}
+    for alias, chosen in document.items():
+        further = {name: values for each in schemas[alias].variables.values() for name, values in each.further.items()}
+        for name, text in mapping(chosen, f"select for {alias!r}", optional=further).items():
+            if re.fullmatch(r"[+-]?[\d.]+([eE][+-]?\d+)?", str(text)):
+                select[alias, name] = number(text, name)
+                require(further[name].count(select[alias, name]) == 1, f"{text} is not in {further[name]} just once")
+                continue
+            select[alias, name] = parse_expression(text, calendar)
+            allowed = {Variable(None, each) for each in names}
+            require(set(leaves(select[alias, name])) <= allowed, f"{text!r} cannot select")
+    return select
+
+
+def _resolve_variables(expressions, schemas, select, names, loops):
     levels = {}
     for leaf in (leaf for expression in expressions for leaf in leaves(expression)):
         require(isinstance(leaf, Variable), "an aggregate is inside another, or in 'where'")
-        if leaf.alias is not None:
-            require(leaf.alias in schemas and leaf.name in schemas[leaf.alias].variables, f"there is no {leaf}")
-            further = schemas[leaf.alias].variables[leaf.name].further
-            chosen = mapping(select.get(leaf.alias, {}), f"select for {leaf.alias!r}", required=further)
-            levels[leaf] = tuple(_level(values, number(chosen[name], name)) for name, values in further.items())
+        if leaf.alias is None:
+            require(leaf.name in names, f"there is no {leaf.name}")
+            continue
+        require(leaf.alias in schemas and leaf.name in schemas[leaf.alias].variables, f"there is no {leaf}")
+        levels[leaf] = []
+        for name, values in schemas[leaf.alias].variables[leaf.name].further.items():
+            require((leaf.alias, name) in select or name in loops, f"{leaf} needs a choice of {name!r}")
+            levels[leaf].append((values, select.get((leaf.alias, name), Variable(None, name))))
     return levels
-
-
-def _level(values, chosen):
-    require(chosen in values, f"{chosen} is not one of {values}")
-    require(values.count(chosen) == 1, f"{chosen} is in {values} more than once")
-    return values.index(chosen)

@@ -62,13 +62,21 @@ class Partners:
     def unmatched(self):
         return int((np.bincount(self.drivers, minlength=self.size) == 0).sum())
 
-    def values(self, name, level):
-        found = np.concatenate([np.empty(0), *(pairs.unit.values[name][pairs.cells, *level] for pairs in self.pairs)])
+    def values(self, name, levels):
+        """`levels` has each driving cell's index along each further dimension, or -1."""
+        found = [np.empty(0)]
+        found += [values_at(each.unit, name, each.cells, [at[each.drivers] for at in levels]) for each in self.pairs]
+        found = np.concatenate(found)
         if self.reduce:
             return aggregate(self.reduce, self.drivers, self.size, found)
         values = np.full(self.size, np.nan)
         values[self.drivers] = found
         return values
+
+
+def values_at(unit, name, cells, levels):
+    values = unit.values[name][cells, *levels]
+    return np.where(np.min(levels, axis=0) < 0, np.nan, values) if levels else values
 
 
 def _may_be_eligible(join, drivers, unit):

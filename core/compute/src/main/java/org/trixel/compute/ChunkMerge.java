@@ -18,17 +18,16 @@ import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.quantile.KeyRange;
 import org.trixel.compute.quantile.QuantileQuery;
 import org.trixel.compute.quantile.QuantileSelection;
+import org.trixel.compute.state.AggregateStates;
 import org.trixel.compute.state.CellCounts;
 import org.trixel.compute.state.GroupTable;
-import org.trixel.compute.state.Moments;
 import org.trixel.compute.state.StatePlan;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TooManyGroups;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.job.Job;
-import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
-import org.trixel.job.group.SpaceGroups;
+import org.trixel.job.group.GroupLattice;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
@@ -58,8 +57,7 @@ public final class ChunkMerge {
 
     private final Job job;
     private final Chunk chunk;
-    private final StatePlan plan;
-    private final Map<Expression, Moments> moments;
+    private final AggregateStates states;
     private final List<QuantileSelection> selections;
     private final CellCounts cellCounts;
     /** Only for a sparse chunk. In a dense one, a group's index is its key. */
@@ -74,10 +72,10 @@ public final class ChunkMerge {
         this.job = job;
         this.chunk = chunk;
         MemoryAccount.current().add(MemoryUse.FORMULAS, programBytes(job));
-        plan = new StatePlan(job.aggregates());
-        moments = plan.newMoments();
-        selections = plan.quantiles().stream()
-                .map(quantile -> new QuantileSelection(quantile.q()))
+        StatePlan plan = new StatePlan(job.aggregates());
+        states = new AggregateStates(plan);
+        selections = plan.ranks().stream()
+                .map(rank -> new QuantileSelection(rank.ofCount()))
                 .toList();
         cellCounts = new CellCounts(job.joins().size());
         long bytesPerGroup = bytesPerGroup(job, plan);
@@ -104,7 +102,7 @@ public final class ChunkMerge {
         long bytesPerGroup = bytesPerGroup(job, plan) + (chunk.isSparse() ? TABLE_BYTES_PER_GROUP : 0);
         return programBytes(job)
                 + groups * bytesPerGroup
-                + QuantileQuery.bytesNeeded(groups, plan.quantiles().size());
+                + QuantileQuery.bytesNeeded(groups, plan.ranks().size());
     }
 
     private static long bytesPerGroup(Job job, StatePlan plan) {
@@ -121,7 +119,7 @@ public final class ChunkMerge {
     }
 
     private void grow(int capacity) {
-        moments.values().forEach(state -> state.grow(capacity));
+        states.forEach(state -> state.grow(capacity));
         selections.forEach(selection -> selection.grow(capacity));
     }
 
@@ -140,11 +138,14 @@ public final class ChunkMerge {
         WireReader in = new WireReader(partial);
         in.require(in.readUnsigned() == quantileQuery.pass());
         // Later passes scan the same cells again.
-        (quantileQuery.isFirst() ? cellCounts : new CellCounts(job.joins().size())).merge(in);
+        (quantileQuery.isFirst() && chunk.countsCells()
+                        ? cellCounts
+                        : new CellCounts(job.joins().size()))
+                .merge(in);
         int[] groupIndexes = sparseGroups.readGroupIndexes(in.readLength(), in);
         checkOpen(groupIndexes);
         if (quantileQuery.isFirst()) {
-            moments.values().forEach(state -> state.merge(groupIndexes, in));
+            states.forEach(state -> state.merge(groupIndexes, in));
         }
         int bucketLimit = quantileQuery.bucketLimit(GroupTable.maxGroups(chunk), selections.size());
         for (QuantileSelection selection : selections) {
@@ -171,17 +172,12 @@ public final class ChunkMerge {
      */
     public List<Chunk> bands(int minSpaceGroups) {
         long count = Math.min(MAX_BANDS, chunk.spaceCount() / minSpaceGroups);
-        if (count < 2 || !needsOnePass() || !(chunk.grouping().space() instanceof SpaceGroups.Degrees)) {
+        if (count < 2 || !needsOnePass() || !(chunk.grouping().space() instanceof GroupLattice)) {
             return List.of();
         }
         LongUnaryOperator edge = band -> chunk.firstSpace() + chunk.spaceCount() * band / count;
         return LongStream.range(0, count)
-                .mapToObj(band -> new Chunk(
-                        chunk.grouping(),
-                        chunk.firstPeriod(),
-                        chunk.endPeriod(),
-                        edge.applyAsLong(band),
-                        edge.applyAsLong(band + 1)))
+                .mapToObj(band -> chunk.withSpace(edge.applyAsLong(band), edge.applyAsLong(band + 1)))
                 .toList();
     }
 
@@ -193,10 +189,12 @@ public final class ChunkMerge {
         makeRoom();
         List<Supplier<ResultBlock>> blocks = new ArrayList<>();
         for (int period = band.firstPeriod(); period < band.endPeriod(); period++) {
-            int from = (int) GroupTable.keyOf(chunk, period, band.firstSpace());
-            int to = from + (int) band.spaceCount();
-            finished.set(from, to);
-            blocks.add(() -> denseBlock(from, to));
+            for (int category = band.firstCategory(); category < band.endCategory(); category++) {
+                int from = (int) chunk.keyOf(period, category, band.firstSpace());
+                int to = from + (int) band.spaceCount();
+                finished.set(from, to);
+                blocks.add(() -> denseBlock(from, to));
+            }
         }
         return blocks;
     }
@@ -249,9 +247,11 @@ public final class ChunkMerge {
                 .sorted()
                 .toArray();
         List<Supplier<ResultBlock>> blocks = new ArrayList<>();
-        for (int next = 0; next < groupCount(); next += groupsPerBlock) {
+        long run = chunk.isSparse() ? groupCount() : chunk.runLength();
+        for (int next = 0; next < groupCount(); ) {
             int from = next;
-            int to = Math.min(groupCount(), from + groupsPerBlock);
+            int to = from + (int) Math.min(groupsPerBlock, run - from % run);
+            next = to;
             blocks.add(() -> chunk.isSparse() ? sparseBlock(Arrays.copyOfRange(keys, from, to)) : denseBlock(from, to));
         }
         return blocks;
@@ -262,14 +262,12 @@ public final class ChunkMerge {
         for (int i = 0; i < groupIndexes.length; i++) {
             groupIndexes[i] = from + i;
         }
-        return new ResultBlock.Dense(chunk.firstGroup() + from, entriesOf(groupIndexes));
+        return new ResultBlock.Dense(chunk.groupOf(from), entriesOf(groupIndexes));
     }
 
     private ResultBlock sparseBlock(long[] keys) {
         return new ResultBlock.Sparse(
-                Arrays.stream(keys)
-                        .mapToInt(key -> chunk.firstPeriod() + (int) (key / chunk.spaceCount()))
-                        .toArray(),
+                Arrays.stream(keys).mapToInt(key -> (int) chunk.sliceOf(key)).toArray(),
                 Arrays.stream(keys)
                         .map(key -> chunk.firstSpace() + key % chunk.spaceCount())
                         .toArray(),
@@ -281,7 +279,7 @@ public final class ChunkMerge {
                 .<IntToDoubleFunction>map(selection -> selection::answer)
                 .toList();
         List<IntToDoubleFunction> aggregates = job.aggregates().stream()
-                .map(aggregate -> plan.finisher(aggregate, moments, selected))
+                .map(aggregate -> states.finisher(aggregate, selected))
                 .toList();
         return EntryEvaluator.evaluate(job.entries(), aggregates, groupIndexes);
     }

@@ -88,6 +88,7 @@ class FastPathPartsTest {
             Job job, Store store, Set<Moments.Part> parts, BiFunction<Job, ScanState, TileScanner> scanners) {
         Chunk chunk = new Grouping(
                         job.timeGroups(),
+                        job.grouping().by(),
                         job.spaceGroups(),
                         job.region(),
                         job.groupsPerChunk(),

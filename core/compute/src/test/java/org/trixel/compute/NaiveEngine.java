@@ -12,15 +12,19 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.TimeField;
+import org.trixel.job.group.GroupLattice;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.join.Join;
 import org.trixel.mesh.Htm;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.time.Calendar;
 
 /** The oracle for the whole engine: one cell at a time, no tiles, every value kept, and sums in {@link BigDecimal}. */
 final class NaiveEngine {
@@ -49,7 +53,7 @@ final class NaiveEngine {
                 group,
                 job.entries().stream()
                         .map(entry -> entry.evaluate(
-                                index -> finite(aggregate(job.aggregates().get(index), cells))))
+                                index -> finite(aggregate(job.aggregates().get(index), cells)) + 0.0))
                         .toList()));
         return Answer.of(job, groups, engine.cellsScanned, engine.unmatched);
     }
@@ -61,30 +65,42 @@ final class NaiveEngine {
         if (!job.time().contains(time) || !job.region().contains(latitude, longitude)) {
             return;
         }
+        if (job.spaceGroups() instanceof GroupLattice lattice && lattice.groupOf(latitude, longitude) < 0) {
+            return;
+        }
         cellsScanned++;
         List<double[]> partners = job.joins().stream()
                 .map(join -> partner(join, latitude, longitude, time))
                 .toList();
-        ToDoubleFunction<Expression.Input> inputs = input -> switch (input) {
-            case Expression.Value(var _, int join, int layer) ->
-                join < 0 ? field.layers().get(layer).value(cell) : partners.get(join)[layer];
-            case Expression.Latitude _ -> latitude / 1e6;
-            default -> longitude / 1e6;
-        };
-        if (job.where().map(where -> Math.abs(where.evaluate(inputs)) > 0).orElse(true)) {
-            int period = job.timeGroups().periodOf(time);
-            forEachGroup(
-                    latitude,
-                    longitude,
-                    space -> kept.computeIfAbsent(new Answer.Group(period, space), _ -> new ArrayList<>())
-                            .add(inputs));
-        }
+        IntStream.range(0, job.formulas().loops().visits()).forEach(visit -> {
+            ToDoubleFunction<Expression.Input> inputs = input -> switch (input) {
+                case Expression.Value(var _, int join, int layer) ->
+                    join < 0 ? field.layers().get(layer).value(cell) : partners.get(join)[layer];
+                case Expression.Latitude _ -> latitude / 1e6;
+                case Expression.OfTime(TimeField timeField) -> timeField.of(time, Calendar.STANDARD);
+                case Expression.LoopVariable variable -> job.formulas().loops().valueOf(variable, visit);
+                default -> longitude / 1e6;
+            };
+            int category = job.grouping().by().categoryOf(inputs);
+            if (category >= 0
+                    && job.where()
+                            .map(where -> Math.abs(where.evaluate(inputs)) > 0)
+                            .orElse(true)) {
+                int slice =
+                        job.timeGroups().periodOf(time) * job.grouping().by().count() + category;
+                forEachGroup(
+                        latitude,
+                        longitude,
+                        space -> kept.computeIfAbsent(new Answer.Group(slice, space), _ -> new ArrayList<>())
+                                .add(inputs));
+            }
+        });
     }
 
     private void forEachGroup(int latitude, int longitude, LongConsumer group) {
         switch (job.spaceGroups()) {
             case SpaceGroups.Whole _ -> group.accept(0);
-            case SpaceGroups.Degrees degrees -> group.accept(degrees.groupOf(latitude, longitude));
+            case GroupLattice lattice -> group.accept(lattice.groupOf(latitude, longitude));
             case SpaceGroups.Trixels(int level) -> group.accept(Htm.idOf(latitude, longitude, level));
             case SpaceGroups.Regions regions -> regions.forEachAt(latitude, longitude, group::accept);
         }
@@ -133,6 +149,12 @@ final class NaiveEngine {
             case Aggregate.Variance _ -> variance(values);
             case Aggregate.StandardDeviation _ -> Math.sqrt(variance(values));
             case Aggregate.Quantile(var _, double q) -> values[(int) Math.max(1, Math.ceil(q * n)) - 1];
+            case Aggregate.InterpolatedQuantile(var _, double q, var method) -> {
+                double h = method.position(q, n);
+                int i = (int) h;
+                yield h == i ? values[i] : values[i] + (h - i) * (values[i + 1] - values[i]);
+            }
+            case Aggregate.OfPairs pairs -> ofPairs(pairs, cells);
             case Aggregate.WeightedMean(Expression x, Expression w) -> {
                 var used = cells.stream()
                         .filter(cell -> Double.isFinite(x.evaluate(cell) * w.evaluate(cell)))
@@ -149,14 +171,54 @@ final class NaiveEngine {
                 .doubleValue());
     }
 
+    private static double ofPairs(Aggregate.OfPairs aggregate, List<ToDoubleFunction<Expression.Input>> cells) {
+        var used = cells.stream()
+                .filter(cell -> aggregate.arguments().stream().allMatch(each -> Double.isFinite(each.evaluate(cell))))
+                .toList();
+        double[] x = used.stream().mapToDouble(aggregate.argument()::evaluate).toArray();
+        double[] y = used.stream().mapToDouble(aggregate.second()::evaluate).toArray();
+        return switch (aggregate) {
+            case Aggregate.Covariance _ -> covariance(x, y);
+            case Aggregate.Slope _ -> quotient(spread(x, y), spread(y, y));
+            case Aggregate.Correlation _ -> covariance(x, y) / (Math.sqrt(variance(x)) * Math.sqrt(variance(y)));
+            case Aggregate.AtMax _ -> leastAt(x, y, Arrays.stream(y).max().orElse(0));
+            case Aggregate.AtMin _ -> leastAt(x, y, Arrays.stream(y).min().orElse(0));
+        };
+    }
+
+    private static double leastAt(double[] values, double[] keys, double key) {
+        return IntStream.range(0, keys.length)
+                .filter(i -> keys[i] == key)
+                .mapToDouble(i -> values[i])
+                .min()
+                .orElse(Double.NaN);
+    }
+
     private static double variance(double[] values) {
-        BigDecimal n = BigDecimal.valueOf(values.length);
-        BigDecimal sum = Arrays.stream(values).mapToObj(BigDecimal::new).reduce(BigDecimal.ZERO, BigDecimal::add);
-        BigDecimal squares = Arrays.stream(values)
-                .mapToObj(value -> new BigDecimal(value).pow(2))
-                .reduce(BigDecimal.ZERO, BigDecimal::add);
-        BigDecimal spread = squares.multiply(n).subtract(sum.pow(2));
-        return spread.divide(n.pow(2), new MathContext(spread.precision() + 80)).doubleValue();
+        return covariance(values, values);
+    }
+
+    private static double covariance(double[] x, double[] y) {
+        return quotient(spread(x, y), BigDecimal.valueOf(x.length).pow(2));
+    }
+
+    private static BigDecimal spread(double[] x, double[] y) {
+        BigDecimal ofX = BigDecimal.ZERO;
+        BigDecimal ofY = BigDecimal.ZERO;
+        BigDecimal products = BigDecimal.ZERO;
+        for (int i = 0; i < x.length; i++) {
+            ofX = ofX.add(new BigDecimal(x[i]));
+            ofY = ofY.add(new BigDecimal(y[i]));
+            products = products.add(new BigDecimal(x[i]).multiply(new BigDecimal(y[i])));
+        }
+        return products.multiply(BigDecimal.valueOf(x.length)).subtract(ofX.multiply(ofY));
+    }
+
+    private static double quotient(BigDecimal above, BigDecimal below) {
+        MathContext digits = new MathContext(above.precision() + below.precision() + 80);
+        return below.signum() == 0
+                ? Double.NaN
+                : finite(above.divide(below, digits).doubleValue());
     }
 
     private static double finite(double value) {

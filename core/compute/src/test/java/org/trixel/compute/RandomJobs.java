@@ -29,6 +29,9 @@ final class RandomJobs {
     private final Map<String, Archive> archives;
     private final List<String> aliases = new ArrayList<>();
 
+    /** The time fields and loop variables of the job in hand. Only an analysis has any. */
+    private final List<String> uniforms = new ArrayList<>();
+
     RandomJobs(Random random, Map<String, Archive> archives) {
         this.random = random;
         this.archives = archives;
@@ -47,6 +50,22 @@ final class RandomJobs {
     }
 
     String next() {
+        uniforms.clear();
+        return job();
+    }
+
+    /** A job with loops, time fields, groups by grid and by value, and aggregates of pairs. */
+    String nextAnalysis() {
+        uniforms.clear();
+        uniforms.addAll(isTimeless() ? List.of("k") : List.of("k", "hour", "day_of_365", "time"));
+        return "for_each: {k: %s}\n".formatted(pick("[1]", "[2, 0.5]", "-1..1")) + job();
+    }
+
+    private boolean drawsAnalysis(int oneIn) {
+        return !uniforms.isEmpty() && random.nextInt(oneIn) == 0;
+    }
+
+    private String job() {
         aliases.clear();
         aliases.add("d");
         StringBuilder text = new StringBuilder("from: d\n").append(joins());
@@ -57,7 +76,7 @@ final class RandomJobs {
                 "region: {south: 20.1, north: 90, west: 171.3, east: -171}\n",
                 "region: {south: -30, north: 25, west: 10, east: 179}\n"));
         text.append(random.nextInt(5) == 0 ? "" : "where: '" + condition(2) + "'\n")
-                .append(group())
+                .append(group(text.indexOf("region") >= 0))
                 .append("compute:\n");
         for (int entry = random.nextInt(1, 5); entry > 0; entry--) {
             String arithmetic = random.nextInt(5) == 0 ? pick(" - ", " / ", " * -") + aggregate() : "";
@@ -103,7 +122,7 @@ final class RandomJobs {
         return requireNonNull(archives.get("d")).dataset().schema().isTimeless();
     }
 
-    private String group() {
+    private String group(boolean hasRegion) {
         String space = pick(
                 "",
                 "degrees: 2.5",
@@ -117,12 +136,29 @@ final class RandomJobs {
         if (!isTimeless() && !space.equals("degrees: 2.5") && random.nextInt(4) == 0) {
             time = pick("time: hour", "time: hour_of_day");
         }
-        String keys = Stream.of(space, time).filter(key -> !key.isEmpty()).collect(Collectors.joining(", "));
+        if (drawsAnalysis(2)) {
+            // A region may hold no cell of a regional grid.
+            String global = "grid: {lat: {start: -90, step: 6, count: 31}, lon: {start: 1, step: 5, count: 72}}";
+            space = pick(hasRegion ? global : pick("grid: p", "grid: q"), "degrees: 7")
+                    + pick("", ", keep: lat", ", keep: lon");
+            time = isTimeless() ? "" : pick("", "time: season", "time: 17h");
+        }
+        String by = drawsAnalysis(2)
+                ? pick("by: {k: each}", "by: {c: {of: '%s', bins: [-1, 0, 1, 280]}, k: each}".formatted(number(0)))
+                : "";
+        String keys = Stream.of(space, time, by).filter(key -> !key.isEmpty()).collect(Collectors.joining(", "));
         return keys.isEmpty() ? "" : "group: {" + keys + "}\n";
     }
 
     private String aggregate() {
         String x = number(random.nextInt(3));
+        if (drawsAnalysis(3)) {
+            return "%s(%s, %s)"
+                    .formatted(pick("cov", "slope", "corr", "at_max", "at_min"), x, number(random.nextInt(2)));
+        }
+        if (drawsAnalysis(10)) {
+            return "quantile(%s, %s, \"%s\")".formatted(x, pick("0", "0.3", "0.99"), pick("linear", "weibull"));
+        }
         return switch (random.nextInt(10)) {
             case 0 -> "mean(%s, %s)".formatted(x, pick("cos(radians(lat))", "lon", number(1)));
             case 1, 2 -> "quantile(%s, %s)".formatted(x, pick("0", "0.1", "0.5", "0.95", "1"));
@@ -145,6 +181,11 @@ final class RandomJobs {
     }
 
     private String number(int depth) {
+        if (drawsAnalysis(5)) {
+            return depth == 0
+                    ? pick(uniforms.toArray(String[]::new))
+                    : "%s(%s, %s)".formatted(pick("mod", "atan2"), number(depth - 1), number(depth - 1));
+        }
         if (depth == 0) {
             return random.nextInt(4) > 0 ? variable() : pick("lat", "lon", "0", "2", "0.1", "1e300");
         }

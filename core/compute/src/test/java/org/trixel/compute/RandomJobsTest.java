@@ -21,6 +21,7 @@ import org.trixel.testing.RandomSearch;
 
 class RandomJobsTest {
     private static final int JOBS_PER_SEED = 6;
+    private static final int ANALYSES_PER_SEED = 3;
 
     private static final Map<String, ShuffledRun.Scans> SCANS = ImmutableMap.of(
             "plain",
@@ -41,8 +42,8 @@ class RandomJobsTest {
         Tiling tiling = new Tiling(random.nextInt(4), List.of(5, 24, 96).get(random.nextInt(3)) * Calendar.HOUR_MILLIS);
         Store store = new Store(archives, tiling, random);
         RandomJobs jobs = new RandomJobs(random, archives);
-        for (int i = 0; i < JOBS_PER_SEED; i++) {
-            String text = jobs.next();
+        for (int i = 0; i < JOBS_PER_SEED + ANALYSES_PER_SEED; i++) {
+            String text = i < JOBS_PER_SEED ? jobs.next() : jobs.nextAnalysis();
             Job job = RandomJobs.bind(text, archives);
             Answer expected = NaiveEngine.run(job, archives);
             SCANS.forEach((name, scans) -> assertThat(

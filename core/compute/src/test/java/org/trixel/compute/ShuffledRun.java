@@ -45,6 +45,7 @@ final class ShuffledRun {
         int groupsPerChunk = random.nextBoolean() ? job.groupsPerChunk() : 4000;
         new Grouping(
                         job.timeGroups(),
+                        job.grouping().by(),
                         job.spaceGroups(),
                         job.region(),
                         groupsPerChunk,

@@ -1,11 +1,13 @@
 package org.trixel.job;
 
+import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.ComputeEntry;
@@ -16,19 +18,15 @@ import org.trixel.job.group.Grouping;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.group.TimeGroups;
 import org.trixel.job.join.Join;
-import org.trixel.job.join.Match;
 import org.trixel.mesh.Box;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
-import org.trixel.model.dataset.Schema;
-import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
-import org.trixel.model.work.YieldPoint;
 
 /**
  * A bound job: its text is parsed, its names are resolved against the datasets, and it is known to make sense for them.
@@ -39,24 +37,31 @@ public final class Job {
     /** Every other character may be a node of an expression. */
     private static final long BYTES_PER_CHARACTER = 24;
 
-    private final String text;
+    /** Of a level that a {@code select} may choose, in the index of its dimension. */
+    private static final long BYTES_PER_LEVEL = 128;
+
+    private final JobSpec spec;
     private final Dataset driver;
     private final List<Join> joins;
+    private final Optional<Dataset> gridDataset;
     private final Set<String> exchangingAliases;
     private final JobFormulas formulas;
     private final Grouping grouping;
     private final int[] driverLayers;
+    private final int driverLayersAtOnce;
     private final int distinctSteps;
     private final long bytesHeld;
 
     Job(
-            String text,
+            JobSpec spec,
             Dataset driver,
             List<Join> joins,
+            Optional<Dataset> gridDataset,
             Set<String> exchangingAliases,
             JobFormulas formulas,
             Grouping grouping) {
-        this.text = text;
+        this.spec = spec;
+        this.gridDataset = gridDataset;
         this.driver = driver;
         this.joins = List.copyOf(joins);
         this.exchangingAliases = exchangingAliases;
@@ -64,7 +69,10 @@ public final class Job {
         this.grouping = grouping;
         driverLayers = formulas.layersOf(Expression.Value.DRIVER);
         distinctSteps = formulas.distinctSteps();
-        bytesHeld = BYTES_PER_CHARACTER * text.length() + grouping.space().bytesHeld();
+        driverLayersAtOnce = formulas.valuesOf(Expression.Value.DRIVER).size();
+        long levels = driverLayers.length
+                + joins.stream().mapToLong(join -> join.layers().length).sum();
+        bytesHeld = BYTES_PER_CHARACTER * spec.text().length() + BYTES_PER_LEVEL * levels + grouping.bytesHeld();
     }
 
     /**
@@ -75,6 +83,25 @@ public final class Job {
     public static Job bind(
             JobSpec spec, @Nullable String regionsGeoJson, Function<String, Optional<Dataset>> datasets) {
         return new JobBinder(spec, datasets).bind(Objects.requireNonNullElse(regionsGeoJson, ""));
+    }
+
+    /** The same job with other periods, as when those are the steps of a snapshot. */
+    public Job withPeriods(TimeGroups periods) {
+        return new Job(spec, driver, joins, gridDataset, exchangingAliases, formulas, grouping.withTime(periods));
+    }
+
+    /** Every dataset that it names, some perhaps twice. */
+    public Stream<Dataset> datasets() {
+        return Streams.concat(Stream.of(driver), joins.stream().map(Join::dataset), gridDataset.stream());
+    }
+
+    /** Whether it uses anything that nodes of the catalog's format 6 cannot read. */
+    public boolean usesAnalyses() {
+        return AnalysisFeatures.areUsedBy(this, spec);
+    }
+
+    public JobFormulas formulas() {
+        return formulas;
     }
 
     public Grouping grouping() {
@@ -116,6 +143,11 @@ public final class Job {
         return driverLayers.clone();
     }
 
+    /** How many of those one visit reads. */
+    public int driverLayersAtOnce() {
+        return driverLayersAtOnce;
+    }
+
     /** Holds the stamps of all driving cells. {@link TimeRange#ALWAYS} if the driver is timeless. */
     public TimeRange time() {
         return grouping.stamps().stampsOf(grouping.time().range());
@@ -154,7 +186,7 @@ public final class Job {
 
     /** How many values the axes of its {@link #layout} have between them. */
     public long axisValues() {
-        return grouping.time().count() + grouping.space().axisValues();
+        return grouping.axisValues();
     }
 
     public TimeGroups timeGroups() {
@@ -189,80 +221,9 @@ public final class Job {
 
     public ResultLayout layout(long snapshot) {
         return new ResultLayout(
-                grouping.axes(), entries().stream().map(this::describe).toList(), text, snapshot);
-    }
-
-    private ResultLayout.Entry describe(ComputeEntry entry) {
-        YieldPoint.offer();
-        Optional<Aggregate> bare = entry.expression() instanceof Expression.Aggregated(int index)
-                ? Optional.of(aggregates().get(index))
-                : Optional.empty();
-        return new ResultLayout.Entry(
-                entry.name(),
-                entry.text(),
-                bare.map(this::unitsOf).orElse(""),
-                bare.filter(Job::isCount).isPresent(),
-                entry.evaluate(index -> isCount(aggregates().get(index)) ? 0 : Double.NaN));
-    }
-
-    /** A count is written as an integer, and is 0 for an empty group, where any other aggregate is missing. */
-    private static boolean isCount(Aggregate aggregate) {
-        return switch (aggregate) {
-            case Aggregate.Count _ -> true;
-            case Aggregate.Min _,
-                    Aggregate.Max _,
-                    Aggregate.Sum _,
-                    Aggregate.Mean _,
-                    Aggregate.WeightedMean _,
-                    Aggregate.Variance _,
-                    Aggregate.StandardDeviation _,
-                    Aggregate.Quantile _ -> false;
-        };
-    }
-
-    private static boolean keepsUnits(Aggregate aggregate) {
-        return switch (aggregate) {
-            case Aggregate.Count _, Aggregate.Variance _ -> false;
-            case Aggregate.Min _,
-                    Aggregate.Max _,
-                    Aggregate.Sum _,
-                    Aggregate.Mean _,
-                    Aggregate.WeightedMean _,
-                    Aggregate.StandardDeviation _,
-                    Aggregate.Quantile _ -> true;
-        };
-    }
-
-    private static boolean keepsUnits(Match match) {
-        return switch (match) {
-            case Match.Cell _, Match.Nearest _, Match.Offset _ -> true;
-            case Match.Reducing reducing ->
-                switch (reducing.reduce()) {
-                    case COUNT -> false;
-                    case SUM, MEAN, MIN, MAX -> true;
-                };
-        };
-    }
-
-    private String unitsOf(Aggregate aggregate) {
-        if (!keepsUnits(aggregate) || !(aggregate.argument() instanceof Expression.Value value)) {
-            return "";
-        }
-        if (value.join() == Expression.Value.DRIVER) {
-            return unitsOf(driver.schema(), value.layer());
-        }
-        Join join = joins.get(value.join());
-        return keepsUnits(join.match()) ? unitsOf(join.dataset().schema(), value.layer()) : "";
-    }
-
-    private static String unitsOf(Schema schema, int layer) {
-        int end = 0;
-        for (Variable variable : schema.variables()) {
-            end += variable.layerCount();
-            if (layer < end) {
-                return variable.units();
-            }
-        }
-        throw new IllegalArgumentException("No variable has layer " + layer);
+                grouping.axes(),
+                entries().stream().map(new EntryDescriber(this)::describe).toList(),
+                spec.text(),
+                snapshot);
     }
 }

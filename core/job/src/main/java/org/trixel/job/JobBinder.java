@@ -3,6 +3,7 @@ package org.trixel.job;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,10 +15,14 @@ import java.util.stream.Collectors;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.FormulaReader;
 import org.trixel.job.expression.JobFormulas;
+import org.trixel.job.expression.Loops;
 import org.trixel.job.expression.NameResolver;
+import org.trixel.job.expression.SetReader;
 import org.trixel.job.group.GroupReader;
 import org.trixel.job.group.Grouping;
 import org.trixel.job.group.StampRule;
+import org.trixel.job.group.ValueGroupReader;
+import org.trixel.job.group.ValueGroups;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.JoinReader;
 import org.trixel.job.text.JobField;
@@ -44,8 +49,11 @@ final class JobBinder {
     Job bind(String regionsGeoJson) {
         Dataset driver = dataset(spec.get("from").text());
         Map<String, Dataset> aliases = aliases(driver);
-        JobFormulas formulas = FormulaReader.read(
-                spec.get("where"), spec.get("compute"), new NameResolver(aliases, spec.get("select")));
+        SetReader sets = new SetReader(aliases);
+        NameResolver names = new NameResolver(aliases, spec.get("select"), Loops.read(spec.get("for_each"), sets));
+        ValueGroups by =
+                new ValueGroupReader(names, sets).read(spec.get("group").get("by"));
+        JobFormulas formulas = FormulaReader.read(spec.get("where"), by.keys(), spec.get("compute"), names);
 
         StampRule stamps = StampRule.of(driver.schema(), formulas.layersOf(Expression.Value.DRIVER));
         List<Join> joins = new ArrayList<>();
@@ -55,16 +63,32 @@ final class JobBinder {
                         joins.add(new JoinReader(field, driver, requireNonNull(aliases.get(alias)), stamps)
                                 .read(alias, formulas.layersOf(joins.size()))));
 
-        GroupReader groups = new GroupReader(spec.get("group"), driver);
-        Grouping grouping = groups.read(spec.get("time"), spec.get("region"), regionsGeoJson, formulas, stamps);
-        for (String dimension : groups.dimensions()) {
-            if (spec.get("compute").members().containsKey(dimension)) {
-                throw spec.get("compute")
-                        .get(dimension)
-                        .refusal("the result has a dimension of that name. Rename the entry.");
+        Optional<Dataset> grid = spec.get("group")
+                .get("grid")
+                .optional()
+                .filter(JobField::isSingleValue)
+                .map(name -> dataset(name.text()));
+        Grouping grouping = new GroupReader(spec.get("group"), driver, grid)
+                .read(spec.get("time"), spec.get("region"), regionsGeoJson, by, formulas, stamps);
+        checkNamesInResult(grouping);
+        // No job keeps summaries of cells for others, so there is nothing to turn off.
+        spec.get("reuse").optional().ifPresent(reuse -> reuse.oneOf("true", "false", "True", "False"));
+        return new Job(spec, driver, joins, grid, exchangingAliases(), formulas, grouping);
+    }
+
+    private void checkNamesInResult(Grouping grouping) {
+        Set<String> dimensions = new HashSet<>(grouping.space().coordinates());
+        grouping.time().dimension().ifPresent(dimensions::add);
+        spec.get("group").get("by").members().forEach((name, field) -> {
+            if (!dimensions.add(name)) {
+                throw field.refusal("the result has another dimension of that name. Rename the grouping.");
             }
-        }
-        return new Job(spec.text(), driver, joins, exchangingAliases(), formulas, grouping);
+        });
+        spec.get("compute").members().forEach((name, field) -> {
+            if (dimensions.contains(name)) {
+                throw field.refusal("the result has a dimension of that name. Rename the entry.");
+            }
+        });
     }
 
     /** {@code halo: exchange} may stand in one join, or at the top for all. */

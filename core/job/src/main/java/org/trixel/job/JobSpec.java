@@ -21,10 +21,21 @@ public final class JobSpec {
     /** Takes YAML or JSON. Only its syntax and its outermost keys are checked here. */
     public static JobSpec parse(String text) {
         JobField root = JobTextParser.read(text)
-                .withKeys("from", "join", "select", "time", "region", "where", "group", "compute", "halo");
+                .withKeys(
+                        "from",
+                        "join",
+                        "select",
+                        "time",
+                        "region",
+                        "where",
+                        "group",
+                        "compute",
+                        "halo",
+                        "for_each",
+                        "reuse");
         root.get("from").required("Name the driving dataset, as in 'from: rain'.");
         root.get("compute").required("Say what to compute, as in 'compute: {total: sum(rain.rate)}'.");
-        root.get("group").withKeys("degrees", "trixel", "regions", "label", "time");
+        root.get("group").withKeys("degrees", "trixel", "regions", "label", "time", "grid", "keep", "by");
         return new JobSpec(text, root);
     }
 

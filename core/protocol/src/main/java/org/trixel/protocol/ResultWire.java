@@ -98,8 +98,10 @@ public final class ResultWire {
     private static void encode(ResultAxis axis, LayoutProto.Axis.Builder message) {
         switch (axis) {
             case ResultAxis.Time time -> {
-                message.getTimeBuilder().setCalendar(time.calendar().name()).addAllStarts(Longs.asList(time.starts()));
-                time.end().ifPresent(message.getTimeBuilder()::setEnd);
+                LayoutProto.Time.Builder times =
+                        time.isWholeIn(Calendar.HOUR_MILLIS) ? message.getTimeBuilder() : message.getInstantsBuilder();
+                times.setCalendar(time.calendar().name()).addAllStarts(Longs.asList(time.starts()));
+                time.end().ifPresent(times::setEnd);
             }
             case ResultAxis.Cycle cycle ->
                 message.getCycleBuilder()
@@ -116,17 +118,27 @@ public final class ResultWire {
                         .setWidth(longitude.width());
             case ResultAxis.Regions regions ->
                 message.getRegionsBuilder().addAllNames(regions.names()).setSha256(regions.sha256());
+            case ResultAxis.Values values ->
+                message.getValuesBuilder().setName(values.name()).addAllLabels(Doubles.asList(values.labels()));
             case ResultAxis.Trixels trixels -> message.setTrixelLevel(trixels.level());
         }
     }
 
+    private static ResultAxis decode(LayoutProto.Time time) {
+        return new ResultAxis.Time(
+                Calendar.valueOf(time.getCalendar()),
+                Longs.toArray(time.getStartsList()),
+                time.hasEnd() ? OptionalLong.of(time.getEnd()) : OptionalLong.empty());
+    }
+
     private static ResultAxis decode(LayoutProto.Axis axis) {
         return switch (axis.getKindCase()) {
-            case TIME ->
-                new ResultAxis.Time(
-                        Calendar.valueOf(axis.getTime().getCalendar()),
-                        Longs.toArray(axis.getTime().getStartsList()),
-                        axis.getTime().hasEnd() ? OptionalLong.of(axis.getTime().getEnd()) : OptionalLong.empty());
+            case TIME -> decode(axis.getTime());
+            case INSTANTS -> decode(axis.getInstants());
+            case VALUES ->
+                new ResultAxis.Values(
+                        axis.getValues().getName(),
+                        Doubles.toArray(axis.getValues().getLabelsList()));
             case CYCLE ->
                 new ResultAxis.Cycle(
                         axis.getCycle().getName(),

@@ -38,8 +38,9 @@ final class HyperslabWriter {
         int[] slab = new int[shape.length];
         int room = Math.min(MAX_SLAB, VALUES_IN_MEMORY / entries);
         for (int dimension = shape.length - 1; dimension >= 0; dimension--) {
-            slab[dimension] = Math.clamp(room, 1, shape[dimension]);
-            room /= shape[dimension];
+            int length = Math.max(1, shape[dimension]);
+            slab[dimension] = Math.clamp(room, 1, length);
+            room /= length;
         }
         return slab;
     }

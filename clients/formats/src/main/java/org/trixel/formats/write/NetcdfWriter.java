@@ -42,7 +42,7 @@ final class NetcdfWriter implements TableWriter {
         int records = hasRecords ? table.dimensions().getFirst().length() : 1;
         int coordinateBytes =
                 hasRecords ? NetcdfSkeleton.bytesOf(table.dimensions().getFirst()) : 0;
-        this.groupsPerRecord = ResultTable.groupCount(table.dimensions()) / records;
+        this.groupsPerRecord = ResultTable.groupCount(table.dimensions()) / Math.max(1, records);
         this.recordBytes = coordinateBytes
                 + groupsPerRecord * Double.BYTES * table.entries().size();
         this.firstValueAt = Files.size(path) - records * recordBytes + coordinateBytes;
@@ -56,7 +56,9 @@ final class NetcdfWriter implements TableWriter {
 
     static NetcdfWriter open(Path path, ResultTable table, long maxFixedBytes) throws IOException {
         checkFits(path, table);
-        boolean hasRecords = ResultTable.groupCount(table.dimensions()) > maxFixedBytes / Double.BYTES;
+        long groups = ResultTable.groupCount(table.dimensions());
+        // A result by step may have no steps, and only the dimension of records can be empty.
+        boolean hasRecords = groups == 0 || groups > maxFixedBytes / Double.BYTES;
         NetcdfSkeleton.write(path, table, hasRecords);
         return new NetcdfWriter(path, table, hasRecords);
     }

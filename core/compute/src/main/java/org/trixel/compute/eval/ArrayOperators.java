@@ -6,7 +6,7 @@ import org.trixel.job.expression.UnaryOperator;
 
 /**
  * The kernels of an {@link ExpressionProgram}: each operator, applied to whole arrays. Each gives what the operator's
- * own {@code apply} gives, except for the sign of a zero, which no result shows. The common ones have no branches, so
+ * own {@code apply} gives, down to the sign of a zero, which atan2 shows. The common ones have no branches, so
  * that the JIT auto-vectorises them: a comparison is the sign of a difference, which is exact and carries NaN along.
  */
 final class ArrayOperators {
@@ -36,7 +36,7 @@ final class ArrayOperators {
     /** Latitudes repeat along a row, and a cosine costs as much as fifty comparisons. */
     private static void applyToEachRun(UnaryOperator operator, double[] x, double[] out, int count) {
         for (int i = 0; i < count; i++) {
-            out[i] = i > 0 && x[i] == x[i - 1] ? out[i - 1] : operator.apply(x[i]);
+            out[i] = i > 0 && Double.compare(x[i], x[i - 1]) == 0 ? out[i - 1] : operator.apply(x[i]);
         }
     }
 
@@ -61,7 +61,10 @@ final class ArrayOperators {
                 for (int i = 0; i < count; i++) out[i] = Math.signum(Math.abs(x[i]) + Math.abs(y[i]));
                 settleMissing(operator, x, y, out, count);
             }
-            case POW -> {
+            case MOD -> {
+                for (int i = 0; i < count; i++) out[i] = finite(x[i] - y[i] * Math.floor(x[i] / y[i]));
+            }
+            case POW, ATAN2 -> {
                 for (int i = 0; i < count; i++) out[i] = operator.apply(x[i], y[i]);
             }
         }

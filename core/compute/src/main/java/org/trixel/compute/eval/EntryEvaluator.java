@@ -28,7 +28,7 @@ public final class EntryEvaluator {
             for (ExpressionProgram.Input input : program.inputs()) {
                 IntToDoubleFunction aggregate = aggregates.get(((Expression.Aggregated) input.expression()).index());
                 for (int i = 0; i < count; i++) {
-                    input.values()[i] = aggregate.applyAsDouble(groupIndexes[first + i]);
+                    input.values()[i] = aggregate.applyAsDouble(groupIndexes[first + i]) + 0.0;
                 }
             }
             program.run(count);

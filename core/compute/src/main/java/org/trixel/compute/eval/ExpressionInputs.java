@@ -45,6 +45,16 @@ public record ExpressionInputs(Set<Expression.Input> inputs) {
         return !isConstant() && inputs.stream().allMatch(ExpressionInputs::isCoordinate);
     }
 
+    /** Whether it depends on the time or the loop variables, and on nothing else. */
+    public boolean isUniform() {
+        return !isConstant() && inputs.stream().allMatch(Expression.Uniform.class::isInstance);
+    }
+
+    /** Whether stored values and the position are all that it depends on. */
+    public boolean areStoredOrPositional() {
+        return inputs.stream().allMatch(input -> input instanceof Expression.Value || isCoordinate(input));
+    }
+
     private static boolean isCoordinate(Expression.Input input) {
         return input instanceof Expression.Latitude || input instanceof Expression.Longitude;
     }

@@ -29,8 +29,12 @@ public final class ExpressionProgram {
     /** A few milliseconds of the slowest operations. */
     private static final int VALUES_PER_PAUSE = 1 << 15;
 
-    /** An expression whose values the caller provides, and where it is to put them. */
-    public record Input(Expression expression, double[] values) {}
+    /**
+     * An expression whose values the caller provides, and where it is to put them.
+     *
+     * @param isUniform whether it depends on the time and the loop variables alone
+     */
+    public record Input(Expression expression, boolean isUniform, double[] values) {}
 
     private final Predicate<Expression> isInput;
     private final Map<Expression, double[]> registers = new HashMap<>();
@@ -45,10 +49,15 @@ public final class ExpressionProgram {
         return new ExpressionProgram(expressions, _ -> false);
     }
 
-    /** The largest parts that depend on the position alone are inputs too, since they are the same at every step. */
+    /**
+     * The largest parts that depend on the position alone are inputs too, since they are the same at every step. So are
+     * the largest uniform parts, which are the same at every position.
+     */
     public static ExpressionProgram withPositionalInputs(List<Expression> expressions) {
-        return new ExpressionProgram(
-                expressions, expression -> ExpressionInputs.of(expression).isPositional());
+        return new ExpressionProgram(expressions, expression -> {
+            ExpressionInputs leaves = ExpressionInputs.of(expression);
+            return leaves.isPositional() || leaves.isUniform();
+        });
     }
 
     private ExpressionProgram(List<Expression> expressions, Predicate<Expression> isInput) {
@@ -103,7 +112,7 @@ public final class ExpressionProgram {
 
     private void compile(Expression expression, double[] out) {
         if (expression instanceof Expression.Input || isInput.test(expression)) {
-            inputs.add(new Input(expression, out));
+            inputs.add(new Input(expression, expression.isUniform(), out));
         } else if (ExpressionInputs.of(expression).isConstant()) {
             Arrays.fill(out, expression.evaluate(_ -> Double.NaN));
         } else if (FusedInstruction.isArithmetic(expression)) {

@@ -64,12 +64,19 @@ record DyadicRational(BigInteger mantissa, int exponent) {
         return Math.scalb((double) (kept * mantissa.signum()), exponent + dropped);
     }
 
-    /** The quotient of two numbers that are not negative, rounded once. */
-    double roundDividedBy(BigInteger divisor) {
+    /** The quotient, rounded once; NaN if the divisor is zero. */
+    double roundDividedBy(DyadicRational divisor) {
+        if (divisor.mantissa.signum() == 0) {
+            return Double.NaN;
+        }
+        BigInteger above = mantissa.abs();
+        BigInteger below = divisor.mantissa.abs();
         // With two bits to spare, one more that says "there was a remainder" rounds as the whole remainder would.
-        int scale = Math.max(0, Double.PRECISION + 3 + divisor.bitLength() - mantissa.bitLength());
-        BigInteger[] division = mantissa.shiftLeft(scale).divideAndRemainder(divisor);
+        int scale = Math.max(0, Double.PRECISION + 3 + below.bitLength() - above.bitLength());
+        BigInteger[] division = above.shiftLeft(scale).divideAndRemainder(below);
         BigInteger quotient = division[1].signum() == 0 ? division[0] : division[0].setBit(0);
-        return new DyadicRational(quotient, exponent - scale).round();
+        return mantissa.signum()
+                * divisor.mantissa.signum()
+                * new DyadicRational(quotient, exponent - divisor.exponent - scale).round();
     }
 }

@@ -1,6 +1,5 @@
 package org.trixel.compute.exact;
 
-import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -19,8 +18,6 @@ import org.trixel.compute.wire.WireWriter;
 public final class ExactSums {
     /** Above this, the rounding error of a product is itself a float64. */
     private static final double MIN_SAFE_PRODUCT = 0x1p-900;
-
-    private static final long MAX_SQUARED_COUNT = 1 << 26;
 
     private static final int HAS_LOW = 1;
     private static final int HAS_WIDE = 2;
@@ -133,7 +130,7 @@ public final class ExactSums {
     }
 
     /** Knuth's two-sum: what {@code sum = a + b} lost by rounding. */
-    private static double errorOfSum(double a, double b, double sum) {
+    static double errorOfSum(double a, double b, double sum) {
         double fromB = sum - a;
         return (a - (sum - fromB)) + (b - fromB);
     }
@@ -174,7 +171,7 @@ public final class ExactSums {
         return wide[index];
     }
 
-    private boolean isWide(int index) {
+    boolean isWide(int index) {
         return index < wide.length && wide[index] != null;
     }
 
@@ -208,44 +205,16 @@ public final class ExactSums {
         return (isWide(index) ? value(index).round() : parts[2 * index] + parts[2 * index + 1]) + 0.0;
     }
 
-    /** The population variance of {@code count} values, rounded once; infinite if it is too large. */
-    public static double variance(ExactSums values, ExactSums squares, int index, long count) {
-        double quick = values.isWide(index) || squares.isWide(index) || count > MAX_SQUARED_COUNT
-                ? Double.NaN
-                : quickVariance(values.parts[2 * index], values.parts[2 * index + 1], squares, index, (double) count);
-        return Double.isNaN(quick) ? plainVariance(values, squares, index, count) : quick;
+    /** With {@link #low}, all of a sum that is not wide. */
+    double high(int index) {
+        return parts[2 * index];
     }
 
-    /**
-     * Without big integers. NaN if two doubles cannot hold the numerator, or the quotient is too near a tie to tell.
-     */
-    private static double quickVariance(double high, double low, ExactSums squares, int index, double count) {
-        ExactSums spread = new ExactSums(1);
-        spread.addProduct(0, count, squares.parts[2 * index]);
-        spread.addProduct(0, -high, high);
-        spread.addProduct(0, count, squares.parts[2 * index + 1]);
-        spread.addProduct(0, -high, low);
-        spread.addProduct(0, -high, low);
-        spread.addProduct(0, -low, low);
-        double divisor = count * count;
-        double quotient = spread.isWide(0) ? Double.NaN : spread.round(0) / divisor;
-        if (!(quotient > 0x1p-800 && quotient < 0x1p800)) {
-            return Double.NaN;
-        }
-        spread.addProduct(0, -quotient, divisor);
-        double rest = spread.round(0) / divisor;
-        double variance = quotient + rest * (1 - 0x1p-40);
-        return variance == quotient + rest * (1 + 0x1p-40) ? variance : Double.NaN;
+    double low(int index) {
+        return parts[2 * index + 1];
     }
 
-    private static double plainVariance(ExactSums values, ExactSums squares, int index, long count) {
-        DyadicRational sum = values.value(index);
-        DyadicRational spread =
-                squares.value(index).times(count).plus(sum.times(sum).times(-1));
-        return spread.roundDividedBy(BigInteger.valueOf(count).pow(2));
-    }
-
-    private DyadicRational value(int index) {
+    DyadicRational value(int index) {
         DyadicRational narrow = DyadicRational.of(parts[2 * index]).plus(DyadicRational.of(parts[2 * index + 1]));
         return isWide(index) ? narrow.plus(wide[index].value()) : narrow;
     }

@@ -1,7 +1,11 @@
 package org.trixel.compute.grid;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.DriverLayers;
@@ -16,19 +20,23 @@ final class CellBatch {
     private final ExpressionProgram program;
     private final ExpressionProgram.Input[] stored;
     private final ExpressionProgram.Input[] positional;
+    private final ExpressionProgram.Input[] uniform;
     private final int[] places = new int[RowBitmaps.LIST_LENGTH];
     private int size;
 
     CellBatch(List<Expression> expressions) {
         program = ExpressionProgram.withPositionalInputs(expressions);
-        stored = inputs(true);
-        positional = inputs(false);
+        stored = inputs(input -> input.expression() instanceof Expression.Value);
+        positional = inputs(input -> ExpressionInputs.of(input.expression()).isPositional());
+        uniform = inputs(ExpressionProgram.Input::isUniform);
+        checkArgument(
+                stored.length + positional.length + uniform.length
+                        == program.inputs().size(),
+                "An input is of an unknown kind");
     }
 
-    private ExpressionProgram.Input[] inputs(boolean areStored) {
-        return program.inputs().stream()
-                .filter(input -> (input.expression() instanceof Expression.Value) == areStored)
-                .toArray(ExpressionProgram.Input[]::new);
+    private ExpressionProgram.Input[] inputs(Predicate<ExpressionProgram.Input> kind) {
+        return program.inputs().stream().filter(kind).toArray(ExpressionProgram.Input[]::new);
     }
 
     ExpressionProgram program() {
@@ -50,11 +58,14 @@ final class CellBatch {
         for (ExpressionProgram.Input input : stored) {
             Expression.Value value = (Expression.Value) input.expression();
             if (value.join() == Expression.Value.DRIVER) {
-                at.driver(value.layer()).read(cells, count, places, input.values(), size);
+                at.driver(value).read(cells, count, places, input.values(), size);
                 hasPlaces = true;
             } else {
                 at.gather(value, cells, input.values(), size);
             }
+        }
+        for (ExpressionProgram.Input input : uniform) {
+            Arrays.fill(input.values(), size, size + count, at.valueOf(input.expression()));
         }
         if (!hasPlaces) {
             RowBitmaps.listPlaces(cells, places, size);

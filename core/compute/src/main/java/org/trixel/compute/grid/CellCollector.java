@@ -14,9 +14,17 @@ final class CellCollector implements GridCollector {
     private final CellBatch batch;
     private final List<GroupRouter.Feed> feeds;
 
+    private final List<GroupRouter.Inflow> inflows;
+
     CellCollector(List<ScanState.Target> targets, GroupRouter router) {
+        this(targets, List.of(), router);
+    }
+
+    /** One that has pairs takes no counted cells. */
+    CellCollector(List<ScanState.Target> targets, List<ScanState.PairTarget> pairs, GroupRouter router) {
         this.router = router;
-        batch = new CellBatch(targets.stream().map(ScanState.Target::argument).toList());
+        batch = new CellBatch(GroupRouter.argumentsOf(targets, pairs));
+        inflows = GroupRouter.inflowsOf(targets, pairs, batch.program());
         feeds = GroupRouter.Feed.of(targets, batch.program());
     }
 
@@ -52,7 +60,7 @@ final class CellCollector implements GridCollector {
     public void flush(GridLayout layout) {
         int count = batch.evaluate(layout);
         if (count > 0) {
-            router.add(batch.places(), count, feeds);
+            router.add(batch.places(), count, inflows);
         }
     }
 }

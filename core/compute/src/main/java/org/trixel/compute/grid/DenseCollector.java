@@ -78,7 +78,7 @@ final class DenseCollector implements GridCollector {
     public void add(GridStep at, long[] kept) {
         if (stepsToLeave > 0) {
             stepsToLeave--;
-        } else if (sparse == null ? addStrips(at, kept) : addIfDense(at, at.driver(sparse.layer()), kept)) {
+        } else if (sparse == null ? addStrips(at, kept) : addIfDense(at, at.driver(sparse), kept)) {
             return;
         }
         others.add(at, kept);

@@ -13,7 +13,7 @@ import org.trixel.piece.codec.BlockBuffer;
  * needed, so a layer that the filter makes unnecessary is never read.
  */
 final class DriverFrame {
-    private final int number;
+
     private final BlockBuffer buffer = new BlockBuffer();
     private final long[] chosen = new long[GridPatch.ROWS];
     private final int[] ranks;
@@ -23,18 +23,19 @@ final class DriverFrame {
     @SuppressWarnings("NullAway.Init") // Set by at().
     private Layer layer;
 
+    private int number;
     private int step;
 
     /** The arrays are scratch space, which the frames of all layers share. */
-    DriverFrame(int number, int[] ranks, double[] decoded) {
-        this.number = number;
+    DriverFrame(int[] ranks, double[] decoded) {
         this.ranks = ranks;
         this.decoded = decoded;
     }
 
     @SuppressWarnings("ReferenceEquality") // The layer belongs to this very patch.
-    DriverFrame at(Patch patch, int step) {
-        if (patch != this.patch) {
+    DriverFrame at(Patch patch, int number, int step) {
+        if (patch != this.patch || number != this.number) {
+            this.number = number;
             layer = patch.layer(number, buffer);
             this.patch = patch;
         }

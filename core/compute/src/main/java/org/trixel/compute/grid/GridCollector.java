@@ -28,13 +28,13 @@ interface GridCollector {
      * Makes the collectors for a job. Arguments that read only one driver layer and the position share a
      * {@link SparseCollector} for that layer. Each product of a driver layer gets a {@link ProductCollector}, and all
      * other arguments share a {@link CellCollector}. Each is wrapped in a {@link DenseCollector} unless it serves a
-     * quantile.
+     * quantile. Aggregates of pairs share a {@link CellCollector} of their own.
      */
-    static List<GridCollector> of(List<ScanState.Target> targets, GroupRouter router) {
+    static List<GridCollector> of(ScanState state, GroupRouter router) {
         Map<Expression.Value, List<ScanState.Target>> byLayer = new LinkedHashMap<>();
         List<GridCollector> collectors = new ArrayList<>();
         List<ScanState.Target> rest = new ArrayList<>();
-        for (ScanState.Target target : targets) {
+        for (ScanState.Target target : state.targets()) {
             Optional<Expression.Value> only = onlyDriverValue(target.argument());
             if (only.isPresent()) {
                 byLayer.computeIfAbsent(only.get(), _ -> new ArrayList<>()).add(target);
@@ -47,12 +47,18 @@ interface GridCollector {
         if (!rest.isEmpty()) {
             collectors.add(DenseCollector.before(new CellCollector(rest, router), null, rest, router));
         }
+        if (!state.pairTargets().isEmpty()) {
+            collectors.add(new CellCollector(List.of(), state.pairTargets(), router));
+        }
         return collectors;
     }
 
     private static Optional<Expression.Value> onlyDriverValue(Expression argument) {
-        List<Expression.Value> values = ExpressionInputs.of(argument).values();
-        return values.size() == 1 && values.getFirst().join() == Expression.Value.DRIVER
+        ExpressionInputs inputs = ExpressionInputs.of(argument);
+        List<Expression.Value> values = inputs.values();
+        return inputs.areStoredOrPositional()
+                        && values.size() == 1
+                        && values.getFirst().join() == Expression.Value.DRIVER
                 ? Optional.of(values.getFirst())
                 : Optional.empty();
     }

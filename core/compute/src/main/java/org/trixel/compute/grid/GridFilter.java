@@ -32,11 +32,20 @@ interface GridFilter {
         if (expressionInputs.isConstant() || expressionInputs.isPositional()) {
             return (at, cells) -> RowBitmaps.select(cells, at.layout().cellsWhere(condition), 0, cells);
         }
+        if (expressionInputs.isUniform()) {
+            return (at, cells) -> {
+                if (!(Math.abs(at.valueOf(condition)) > 0)) {
+                    Arrays.fill(cells, 0);
+                }
+            };
+        }
+        // A partner is tested for many steps at once, which must all read the same layer.
         if (expressionInputs.inputs().size() == 1
-                && expressionInputs.inputs().iterator().next() instanceof Expression.Value value) {
+                && expressionInputs.inputs().iterator().next() instanceof Expression.Value value
+                && (value.join() == Expression.Value.DRIVER || !value.isSelectedPerVisit())) {
             LayerCondition test = new LayerCondition(condition, value);
             return value.join() == Expression.Value.DRIVER
-                    ? (at, cells) -> test.narrow(at.driver(value.layer()).layer(), at.step(), cells)
+                    ? (at, cells) -> test.narrow(at.driver(value).layer(), at.step(), cells)
                     : new PartnerFilter(value.join(), test);
         }
         return switch (withoutLeadingNot(condition)) {

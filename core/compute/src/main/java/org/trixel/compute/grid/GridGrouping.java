@@ -9,6 +9,7 @@ import org.trixel.compute.scan.CellCentres;
 import org.trixel.compute.scan.LocalGroups;
 import org.trixel.compute.scan.PatchGrouping;
 import org.trixel.job.group.Chunk;
+import org.trixel.job.group.GroupLattice;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.piece.GridPatch;
 
@@ -26,8 +27,8 @@ record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, lon
         RectangleAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
         RectangleAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
         return switch (chunk.grouping().space()) {
-            case SpaceGroups.Degrees degrees ->
-                byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), degrees.columns());
+            case GroupLattice groups ->
+                byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), groups.columns());
             case SpaceGroups.Whole _ -> byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), 1);
             case SpaceGroups.Trixels _, SpaceGroups.Regions _ ->
                 cellByCell(chunk, footprint.rows(), rows.latitudes(), columns.longitudes());

@@ -1,11 +1,16 @@
 package org.trixel.compute.grid;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PatchFootprint;
@@ -16,9 +21,12 @@ import org.trixel.compute.scan.PeriodFinder;
 import org.trixel.compute.scan.PositionalValues;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
+import org.trixel.compute.scan.VisitCursor;
 import org.trixel.compute.task.RecentValues;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.group.ValueAxis;
 import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -43,6 +51,8 @@ public final class GridScanner implements TileScanner {
     private final GroupRouter router;
     private final GridFilter filter;
     private final GridCollector[] collectors;
+    private final VisitCursor visit;
+    private final Supplier<PlainScanner> plain;
     private final GridStep at;
     private final RectangleAxes axes;
     private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
@@ -56,10 +66,15 @@ public final class GridScanner implements TileScanner {
     private final long[] kept = new long[GridPatch.ROWS];
     private @Nullable Trixel trixel;
     private int period = PeriodFinder.OUTSIDE;
+    private int category;
 
     public static boolean canScan(Job job) {
         return job.driver().schema().geometry() instanceof RectilinearGrid
-                && job.joins().stream().allMatch(join -> supports(join.match()));
+                && job.joins().stream().allMatch(join -> supports(join.match()))
+                && job.grouping().by().areUniform()
+                && job.formulas().selections().stream()
+                        .flatMap(selection -> selection.coordinates().stream())
+                        .allMatch(Expression::isUniform);
     }
 
     private static boolean supports(Match match) {
@@ -76,9 +91,11 @@ public final class GridScanner implements TileScanner {
         periods = new PeriodFinder(state.chunk());
         router = new GroupRouter(state);
         filter = job.where().map(GridFilter::of).orElse((_, _) -> {});
-        collectors = GridCollector.of(state.targets(), router).toArray(GridCollector[]::new);
+        collectors = GridCollector.of(state, router).toArray(GridCollector[]::new);
         axes = new RectangleAxes(job, state.chunk());
-        at = new GridStep(job.driver().schema().layerCount(), job.joins().size());
+        visit = new VisitCursor(job, state.chunk());
+        at = new GridStep(job, visit);
+        plain = Suppliers.memoize(() -> new PlainScanner(job, state));
     }
 
     @Override
@@ -88,8 +105,13 @@ public final class GridScanner implements TileScanner {
             layouts.clear();
             trixel = tile.tile().trixel();
         }
+        List<Patch> patches = patchPruner.patchesOf(tile);
+        if (!findsAllLayers(patches)) {
+            plain.get().scan(tile);
+            return;
+        }
         Map<PatchFootprint, List<Patch>> stacks = new LinkedHashMap<>();
-        for (Patch patch : patchPruner.patchesOf(tile)) {
+        for (Patch patch : patches) {
             stacks.computeIfAbsent(new PatchFootprint((GridPatch) patch), _ -> new ArrayList<>())
                     .add(patch);
         }
@@ -101,6 +123,26 @@ public final class GridScanner implements TileScanner {
             schedules.clear();
             at.leaveTile();
         }
+    }
+
+    /** Filters and collectors read stored layers, and have no way to read a variable for which none is selected. */
+    private boolean findsAllLayers(List<Patch> patches) {
+        if (job.formulas().selections().isEmpty()) {
+            return true;
+        }
+        Set<long[]> seen = Sets.newIdentityHashSet();
+        return patches.stream()
+                .filter(patch -> seen.add(((GridPatch) patch).stepTimes()))
+                .allMatch(patch -> IntStream.range(0, patch.stepCount())
+                        .allMatch(step -> periods.periodOf(patch, step) == PeriodFinder.OUTSIDE
+                                || findsAllLayersAt(patch, step)));
+    }
+
+    private boolean findsAllLayersAt(Patch patch, int step) {
+        YieldPoint.offer();
+        visit.moveToTimeOf(patch, step, 0);
+        return IntStream.range(0, visit.visits())
+                .allMatch(number -> !visit.moveToVisit(number) || visit.findsAllLayers());
     }
 
     private GridLayout layOut(PatchFootprint footprint) {
@@ -115,30 +157,42 @@ public final class GridScanner implements TileScanner {
         stack.sort(Comparator.comparingLong(patch -> patch.times().start()));
         for (long[] section : layout.sections()) {
             at.enter(layout, section, partners);
-            for (Patch patch : stack) {
-                YieldPoint.offer();
-                scan(
-                        patch,
-                        schedules.computeIfAbsent(
-                                ((GridPatch) patch).stepTimes(),
-                                _ -> StepMatches.of(patch, periods, job.joins(), partners)));
+            for (int number = 0; number < visit.visits(); number++) {
+                // The first visit counts the cells, whatever its category.
+                if (visit.moveToVisit(number) || number == 0) {
+                    for (Patch patch : stack) {
+                        YieldPoint.offer();
+                        scan(patch, matchesOf(patch, partners), number == 0);
+                    }
+                }
             }
-            changePeriod(PeriodFinder.OUTSIDE);
+            changeGroups(PeriodFinder.OUTSIDE, 0);
         }
     }
 
-    private void scan(Patch patch, StepMatches stepMatches) {
+    private StepMatches matchesOf(Patch patch, List<PartnerGrid> partners) {
+        return schedules.computeIfAbsent(
+                ((GridPatch) patch).stepTimes(), _ -> StepMatches.of(patch, periods, job.joins(), partners));
+    }
+
+    private void scan(Patch patch, StepMatches stepMatches, boolean countsCells) {
         at.enter(patch, stepMatches);
         for (int step = 0; step < stepMatches.periods().length; step++) {
-            changePeriod(stepMatches.periods()[step]);
-            if (period != PeriodFinder.OUTSIDE) {
-                scan(step);
+            if (stepMatches.periods()[step] != PeriodFinder.OUTSIDE) {
+                at.moveTo(step);
+                if (countsCells) {
+                    at.count(state.cellCounts());
+                }
+                int next = visit.category();
+                if (next != ValueAxis.NONE) {
+                    changeGroups(stepMatches.periods()[step], next);
+                    collect();
+                }
             }
         }
     }
 
-    private void scan(int step) {
-        at.visit(step, state.cellCounts());
+    private void collect() {
         if (filter.select(at, kept)) {
             for (GridCollector collector : collectors) {
                 collector.add(at, kept);
@@ -146,13 +200,14 @@ public final class GridScanner implements TileScanner {
         }
     }
 
-    private void changePeriod(int next) {
-        if (next != period) {
+    private void changeGroups(int nextPeriod, int nextCategory) {
+        if (nextPeriod != period || nextCategory != category) {
             for (GridCollector collector : collectors) {
                 collector.flush(at.layout());
             }
-            router.enter(at.layout().localGroups(), next);
-            period = next;
+            router.enter(at.layout().localGroups(), nextPeriod, nextCategory);
+            period = nextPeriod;
+            category = nextCategory;
         }
     }
 }

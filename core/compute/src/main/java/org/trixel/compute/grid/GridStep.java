@@ -7,7 +7,9 @@ import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PartnerUpsampler;
 import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.compute.scan.VisitCursor;
 import org.trixel.compute.state.CellCounts;
+import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.piece.Patch;
 
@@ -18,7 +20,9 @@ import org.trixel.piece.Patch;
 final class GridStep {
     private final int[] ranks = new int[RowBitmaps.LIST_LENGTH];
     private final double[] decoded = new double[Patch.MAX_CELLS];
-    /** By layer. */
+    private final VisitCursor visit;
+
+    /** By layer, and then from the end by selection. */
     private final @Nullable DriverFrame[] frames;
 
     private final int[] partnerSteps;
@@ -41,8 +45,12 @@ final class GridStep {
     private int cellCount;
     private int step;
 
-    GridStep(int layers, int joins) {
-        frames = new DriverFrame[layers];
+    GridStep(Job job, VisitCursor visit) {
+        this.visit = visit;
+        int joins = job.joins().size();
+        frames = new DriverFrame
+                [job.driver().schema().layerCount()
+                        + job.formulas().selections().size()];
         partnerSteps = new int[joins];
         cellsOutside = new int[joins];
     }
@@ -84,19 +92,32 @@ final class GridStep {
         return layout;
     }
 
-    DriverFrame driver(int layer) {
-        if (frames[layer] == null) {
-            frames[layer] = new DriverFrame(layer, ranks, decoded);
+    DriverFrame driver(Expression.Value value) {
+        int frame = value.isSelectedPerVisit() ? frames.length - 1 - value.selection() : value.layer();
+        if (frames[frame] == null) {
+            frames[frame] = new DriverFrame(ranks, decoded);
         }
-        return frames[layer].at(patch, step);
+        return frames[frame].at(patch, visit.layerOf(value), step);
     }
 
-    /** Moves to a step, and counts the section's cells as scanned. */
-    void visit(int step, CellCounts cellCounts) {
+    /** The value, at this step and visit, of an expression that is the same for all cells. */
+    double valueOf(Expression uniform) {
+        return visit.valueOf(uniform);
+    }
+
+    void moveTo(int step) {
         this.step = step;
-        cellCounts.addScanned(cellCount);
+        visit.moveToTimeOf(patch, step, 0);
         for (int join = 0; join < partnerSteps.length; join++) {
             partnerSteps[join] = stepMatches.partnerSteps()[join][step];
+        }
+    }
+
+    /** Counts the section's cells as scanned at this step. */
+    void count(CellCounts cellCounts) {
+        cellCounts.addScanned(cellCount);
+        for (int join = 0; join < partnerSteps.length; join++) {
+
             cellCounts.addUnmatched(join, partnerSteps[join] == PartnerGrid.NO_STEP ? cellCount : cellsOutside[join]);
         }
     }
@@ -111,12 +132,12 @@ final class GridStep {
     boolean stretch(Expression.Value value, long[] cells, PartnerUpsampler partnerUpsampler) {
         int join = value.join();
         return layout.rowMap(join)
-                .stretch(partners.get(join), partnerSteps[join], value.layer(), cells, partnerUpsampler);
+                .stretch(partners.get(join), partnerSteps[join], visit.layerOf(value), cells, partnerUpsampler);
     }
 
     /** Writes a partner's value for each cell of a row bitmap, from index {@code at} on. */
     void gather(Expression.Value value, long[] cells, double[] values, int at) {
         int join = value.join();
-        layout.rowMap(join).gather(partners.get(join), partnerSteps[join], value.layer(), cells, values, at);
+        layout.rowMap(join).gather(partners.get(join), partnerSteps[join], visit.layerOf(value), cells, values, at);
     }
 }

@@ -81,7 +81,7 @@ final class ProductCollector implements GridCollector {
 
     @Override
     public void add(GridStep at, long[] kept) {
-        DriverFrame frame = at.driver(factor.layer());
+        DriverFrame frame = at.driver(factor);
         if (RowBitmaps.intersect(kept, frame.nonZero(), chosen) > 0) {
             nonZeros.add(at, chosen);
         }

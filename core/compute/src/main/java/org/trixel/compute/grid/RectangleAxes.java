@@ -7,6 +7,7 @@ import org.trixel.compute.cell.PartnerRows;
 import org.trixel.compute.task.RecentValues;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
+import org.trixel.job.group.GroupLattice;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.mesh.Box;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -112,15 +113,15 @@ final class RectangleAxes {
     }
 
     private int groupRowOf(int latitude) {
-        if (space instanceof SpaceGroups.Degrees degrees) {
-            return degrees.rowOf(latitude);
+        if (space instanceof GroupLattice lattice) {
+            return lattice.rowOf(latitude);
         }
         return region.containsLatitude(latitude) ? 0 : OUTSIDE;
     }
 
     private int groupColumnOf(int longitude) {
-        if (space instanceof SpaceGroups.Degrees degrees) {
-            return degrees.columnOf(longitude);
+        if (space instanceof GroupLattice lattice) {
+            return lattice.columnOf(longitude);
         }
         return region.containsLongitude(longitude) ? 0 : OUTSIDE;
     }

@@ -60,7 +60,7 @@ final class SparseCollector implements GridCollector {
 
     @Override
     public void add(GridStep at, long[] kept) {
-        DriverFrame frame = at.driver(value.layer());
+        DriverFrame frame = at.driver(value);
         if (totals != null && totals.add(at.layout(), frame.layer(), frame.step(), kept)) {
             return;
         }

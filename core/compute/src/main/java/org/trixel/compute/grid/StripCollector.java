@@ -1,5 +1,6 @@
 package org.trixel.compute.grid;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,13 @@ import org.trixel.piece.GridPatch;
  */
 final class StripCollector {
     /** These are worked out one by one, and cost too much to be spent on cells that are not kept. */
-    private static final Set<Object> COSTLY =
-            Set.of(UnaryOperator.EXP, UnaryOperator.LOG, UnaryOperator.SIN, UnaryOperator.COS, BinaryOperator.POW);
+    private static final Set<Object> COSTLY = Set.of(
+            UnaryOperator.EXP,
+            UnaryOperator.LOG,
+            UnaryOperator.SIN,
+            UnaryOperator.COS,
+            BinaryOperator.POW,
+            BinaryOperator.ATAN2);
 
     /** With fewer than one in so many of the strips' cells kept, it is quicker to pick them. */
     private static final int MIN_SHARE = 5;
@@ -81,12 +87,14 @@ final class StripCollector {
 
     private void load(GridStep at, int input, long[] kept, int count) {
         double[] values = inputs[input].values();
-        if (!(inputs[input].expression() instanceof Expression.Value value)) {
+        if (inputs[input].isUniform()) {
+            Arrays.fill(values, at.valueOf(inputs[input].expression()));
+        } else if (!(inputs[input].expression() instanceof Expression.Value value)) {
             strips.copy(at.layout().valuesOf(inputs[input].expression()), values);
         } else if (value.join() != Expression.Value.DRIVER) {
             loadPartner(at, value, kept, values);
         } else {
-            load(at.driver(value.layer()), input, kept, count);
+            load(at.driver(value), input, kept, count);
         }
     }
 
@@ -118,7 +126,7 @@ final class StripCollector {
     @SuppressWarnings("ReferenceEquality") // A layer without packing gives Packing.NONE itself.
     private static boolean isFloat32(GridStep at, Expression argument) {
         if (argument instanceof Expression.Value value && value.join() == Expression.Value.DRIVER) {
-            DriverFrame frame = at.driver(value.layer());
+            DriverFrame frame = at.driver(value);
             return frame.layer().givesFloats(frame.step()) && frame.layer().packing(frame.step()) == Packing.NONE;
         }
         return false;

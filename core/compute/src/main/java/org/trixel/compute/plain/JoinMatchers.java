@@ -1,8 +1,10 @@
 package org.trixel.compute.plain;
 
 import java.util.List;
+import java.util.function.Function;
 import org.trixel.compute.cell.CellMatcher;
 import org.trixel.compute.match.JoinMatcher;
+import org.trixel.compute.match.PartnerReader;
 import org.trixel.compute.match.grid.GridMatcher;
 import org.trixel.compute.match.reduce.TrixelSummary;
 import org.trixel.compute.match.swath.SwathNearest;
@@ -29,10 +31,22 @@ import org.trixel.piece.Patch;
 public final class JoinMatchers {
     private JoinMatchers() {}
 
-    /** The matcher answers only for driving cells in the job's time and region. */
+    /** Makes a join's readers, for any tile of a scan and then for any of its patches. */
+    public static Function<TileInput, Function<Patch, PartnerReader>> readersOf(Job job, Join join) {
+        if (join.match() instanceof Match.Cell) {
+            return tile -> new CellMatcher(job, join, tile)::readerOf;
+        }
+        GatheredPartners gathered = new GatheredPartners(join);
+        return tile -> {
+            JoinMatcher matcher = of(job, join, tile);
+            return patch -> gathered.readerOf(matcher.partnersOf(patch));
+        };
+    }
+
+    /** For a join that searches. The matcher answers only for driving cells in the job's time and region. */
     public static JoinMatcher of(Job job, Join join, TileInput input) {
         return switch (join.match()) {
-            case Match.Cell _ -> new CellMatcher(job, join, input);
+            case Match.Cell _ -> throw new IllegalArgumentException("A cell match needs no search");
             case Match.InTrixel(int level, var _) ->
                 level < input.tile().trixel().level()
                         ? new TrixelSummary(join, input.summariesOf(join))

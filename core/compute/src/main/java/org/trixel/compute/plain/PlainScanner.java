@@ -5,34 +5,33 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.ExpressionProgram;
-import org.trixel.compute.match.JoinMatcher;
+import org.trixel.compute.match.PartnerReader;
 import org.trixel.compute.scan.CellCentres;
-import org.trixel.compute.scan.DriverLayers;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.LocalGroups;
 import org.trixel.compute.scan.PatchGrouping;
 import org.trixel.compute.scan.PatchPruner;
 import org.trixel.compute.scan.PeriodFinder;
-import org.trixel.compute.scan.PositionalValues;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
+import org.trixel.compute.scan.VisitCursor;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
-import org.trixel.job.join.Join;
+import org.trixel.job.group.ValueAxis;
+import org.trixel.job.group.ValueGroups;
 import org.trixel.model.dataset.Geometry;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 
 /**
  * The general path: scans any job on any geometry, without short cuts. For each step of each patch it lists the cells
- * in the chunk, finds their partners with a {@link JoinMatcher}, evaluates {@code where} for them all, and adds the
+ * in the chunk, and finds their partners. Then, for each visit, it evaluates {@code where} for them all, and adds the
  * values of those that pass to their groups.
  *
  * <p>It runs the jobs and patches that {@code GridScanner} and {@code PointScanner} do not support, and tests use it as
@@ -48,20 +47,19 @@ public final class PlainScanner implements TileScanner {
     private final GroupRouter router;
     private final @Nullable ExpressionProgram where;
     private final ExpressionProgram arguments;
-    private final List<GroupRouter.Feed> feeds;
-    private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
-    private final DriverLayers layers = new DriverLayers();
-    private final int[][] layersOfJoin;
-    /** By join, by that join's layer, and by place in the list of cells. */
-    private final double[][][] partnerValues;
+    private final List<GroupRouter.Inflow> inflows;
 
-    private final int[] everyPlace = IntStream.range(0, Patch.MAX_CELLS).toArray();
-    private final int[] keptPlaces = new int[Patch.MAX_CELLS];
+    /** The formulas of the groups by value, if cells of one step may differ in them. */
+    private final @Nullable ExpressionProgram keys;
+
+    private final VisitCursor visit;
+    private final CellInputs inputs;
+    private final List<Function<TileInput, Function<Patch, PartnerReader>>> joins;
     private final int[] keptCells = new int[Patch.MAX_CELLS];
+    private final int[] categories = new int[Patch.MAX_CELLS];
 
     /** What is the same at every step of a patch. */
-    private record Prepared(
-            int[] cells, LocalGroups localGroups, PositionalValues positional, List<JoinMatcher.Partners> partners) {}
+    private record Prepared(int[] cells, LocalGroups localGroups) {}
 
     public PlainScanner(Job job, ScanState state) {
         this.job = job;
@@ -72,38 +70,34 @@ public final class PlainScanner implements TileScanner {
         where = job.where()
                 .map(condition -> ExpressionProgram.withPositionalInputs(List.of(condition)))
                 .orElse(null);
-        arguments = ExpressionProgram.withPositionalInputs(
-                state.targets().stream().map(ScanState.Target::argument).toList());
-        feeds = GroupRouter.Feed.of(state.targets(), arguments);
-        layersOfJoin = job.joins().stream().map(Join::layers).toArray(int[][]::new);
-        long layerCount =
-                Arrays.stream(layersOfJoin).mapToLong(used -> used.length).sum();
-        MemoryAccount.current().add(MemoryUse.FORMULAS, layerCount * Double.BYTES * Patch.MAX_CELLS);
-        partnerValues = Arrays.stream(layersOfJoin)
-                .map(used -> new double[used.length][Patch.MAX_CELLS])
-                .toArray(double[][][]::new);
+        arguments =
+                ExpressionProgram.withPositionalInputs(GroupRouter.argumentsOf(state.targets(), state.pairTargets()));
+        inflows = GroupRouter.inflowsOf(state.targets(), state.pairTargets(), arguments);
+        visit = new VisitCursor(job, state.chunk());
+        inputs = new CellInputs(job, visit);
+        List<Expression> formulas = job.grouping().by().keys();
+        keys = inputs.areSameForAllCells(formulas) ? null : ExpressionProgram.withPositionalInputs(formulas);
+        joins = job.joins().stream()
+                .map(join -> JoinMatchers.readersOf(job, join))
+                .toList();
     }
 
     @Override
     public void scan(TileInput tile) {
-        Supplier<List<JoinMatcher>> matchers = Suppliers.memoize(() -> job.joins().stream()
-                .map(join -> JoinMatchers.of(job, join, tile))
-                .toList());
+        Supplier<List<Function<Patch, PartnerReader>>> matchers = Suppliers.memoize(
+                () -> joins.stream().map(join -> join.apply(tile)).toList());
         for (Patch patch : patchPruner.patchesOf(tile)) {
             YieldPoint.offer();
             CellCentres centres = CellCentres.of(patch);
             PatchGrouping placement = PatchGrouping.of(state.chunk(), centres, patch);
             if (placement.cells().length > 0) {
-                layers.enter(patch);
-                scan(
+                inputs.enter(
                         patch,
-                        new Prepared(
-                                placement.cells(),
-                                placement.localGroups(),
-                                new PositionalValues(positionalPrograms, () -> centres),
-                                matchers.get().stream()
-                                        .map(matcher -> matcher.partnersOf(patch))
-                                        .toList()));
+                        centres,
+                        matchers.get().stream()
+                                .map(matcher -> matcher.apply(patch))
+                                .toList());
+                scan(patch, new Prepared(placement.cells(), placement.localGroups()));
             }
         }
     }
@@ -146,30 +140,64 @@ public final class PlainScanner implements TileScanner {
     }
 
     private void scan(Prepared prepared, int step, int period, int[] cells) {
-        state.cellCounts().addScanned(cells.length);
-        for (int join = 0; join < partnerValues.length; join++) {
-            YieldPoint.offer();
-            int unmatched = prepared.partners().get(join).gather(step, cells, cells.length, partnerValues[join]);
-            state.cellCounts().addUnmatched(join, unmatched);
-        }
-        int kept = keep(prepared, step, cells);
-        if (kept > 0) {
-            evaluate(arguments, prepared, step, keptCells, keptPlaces, kept);
-            router.enter(prepared.localGroups(), period);
-            router.add(keptCells, kept, feeds);
+        inputs.moveTo(step, cells, state.cellCounts());
+        for (int number = 0; number < visit.visits(); number++) {
+            int category = !visit.moveToVisit(number) ? ValueAxis.NONE : keys == null ? visit.category() : 0;
+            if (category != ValueAxis.NONE) {
+                YieldPoint.offer();
+                router.enter(prepared.localGroups(), period, category);
+                add(categorise(keep(cells)));
+            }
         }
     }
 
-    private int keep(Prepared prepared, int step, int[] cells) {
-        if (where != null) {
-            evaluate(where, prepared, step, cells, everyPlace, cells.length);
+    private void add(int kept) {
+        if (kept == 0) {
+            return;
         }
-        double[] condition = where == null ? null : where.output(0);
+        inputs.evaluate(arguments, keptCells, kept);
+        if (keys == null) {
+            router.add(keptCells, kept, inflows);
+        } else {
+            router.addByCategory(keptCells, categories, kept, inflows);
+        }
+    }
+
+    private int keep(int[] cells) {
+        if (where == null) {
+            System.arraycopy(cells, 0, keptCells, 0, cells.length);
+            return cells.length;
+        }
+        inputs.evaluate(where, cells, cells.length);
+        double[] condition = where.output(0);
         int kept = 0;
         for (int place = 0; place < cells.length; place++) {
-            keptPlaces[kept] = place;
             keptCells[kept] = cells[place];
-            kept += condition == null ? 1 : oneIfTrue(condition[place]);
+            kept += oneIfTrue(condition[place]);
+        }
+        return kept;
+    }
+
+    /** Finds the categories of the kept cells, if those may differ, and keeps only the cells in the chunk's. */
+    private int categorise(int count) {
+        if (keys == null || count == 0) {
+            return count;
+        }
+        inputs.evaluate(keys, keptCells, count);
+        Arrays.fill(categories, 0, count, 0);
+        List<ValueAxis> axes = job.grouping().by().axes();
+        for (int number = 0; number < axes.size(); number++) {
+            ValueAxis axis = axes.get(number);
+            double[] values = keys.output(number);
+            for (int place = 0; place < count; place++) {
+                categories[place] = ValueGroups.advance(categories[place], axis, values[place]);
+            }
+        }
+        int kept = 0;
+        for (int place = 0; place < count; place++) {
+            keptCells[kept] = keptCells[place];
+            categories[kept] = categories[place];
+            kept += state.chunk().holdsCategory(categories[place]) ? 1 : 0;
         }
         return kept;
     }
@@ -178,21 +206,5 @@ public final class PlainScanner implements TileScanner {
     private static int oneIfTrue(double condition) {
         long magnitude = Double.doubleToRawLongBits(condition) & Long.MAX_VALUE;
         return (int) ((-magnitude & (magnitude - INFINITY_BITS - 1)) >>> 63);
-    }
-
-    /** The partners of {@code cells[i]} were gathered at {@code places[i]}. */
-    private void evaluate(
-            ExpressionProgram program, Prepared prepared, int step, int[] cells, int[] places, int count) {
-        for (ExpressionProgram.Input input : program.inputs()) {
-            if (!(input.expression() instanceof Expression.Value(var _, int join, int layer))) {
-                DriverLayers.pick(prepared.positional().of(input.expression()), cells, count, input.values());
-            } else if (join == Expression.Value.DRIVER) {
-                layers.read(layer, step, cells, count, input.values());
-            } else {
-                double[] gathered = partnerValues[join][Arrays.binarySearch(layersOfJoin[join], layer)];
-                DriverLayers.pick(gathered, places, count, input.values());
-            }
-        }
-        program.run(count);
     }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.plain.PlainScanner;
@@ -16,6 +17,7 @@ import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
+import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.Expression;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -31,7 +33,7 @@ import org.trixel.piece.PointPatch;
  * values.
  *
  * <p>It hands to {@link PlainScanner} the patches that do not suit it: those that span many periods or steps, or whose
- * partners are widely scattered.
+ * partners are widely scattered. It declines loops, time fields, groups by value and aggregates of pairs.
  */
 public final class PointScanner implements TileScanner {
     private final Job job;
@@ -53,7 +55,12 @@ public final class PointScanner implements TileScanner {
 
     public static boolean canScan(Job job) {
         return !(job.driver().schema().geometry() instanceof RectilinearGrid)
-                && job.joins().stream().allMatch(join -> PartnerLinker.canLink(job, join));
+                && job.joins().stream().allMatch(join -> PartnerLinker.canLink(job, join))
+                && job.formulas().loops().visits() == 1
+                && job.formulas().selections().isEmpty()
+                && job.grouping().by().axes().isEmpty()
+                && job.aggregates().stream().noneMatch(Aggregate.OfPairs.class::isInstance)
+                && ExpressionInputs.of(job.formulas().perVisit().toList()).areStoredOrPositional();
     }
 
     public PointScanner(Job job, ScanState state) {

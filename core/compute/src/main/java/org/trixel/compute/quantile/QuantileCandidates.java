@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.trixel.compute.state.GroupState;
+import org.trixel.compute.state.ValueState;
 import org.trixel.compute.wire.WireWriter;
 
 /**
@@ -12,7 +12,7 @@ import org.trixel.compute.wire.WireWriter;
  * group's {@link KeyRange}. If the merger is at another site the buckets are kept coarse, so that only counts cross,
  * and never cell values.
  */
-public final class QuantileCandidates implements GroupState {
+public final class QuantileCandidates implements ValueState {
     private final IntFunction<@Nullable KeyRange> keyRangeOfGroup;
     private final int bucketLimit;
     private final boolean mayShareValues;

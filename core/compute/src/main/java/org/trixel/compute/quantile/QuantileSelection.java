@@ -1,6 +1,7 @@
 package org.trixel.compute.quantile;
 
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.model.error.ErrorCode;
@@ -15,13 +16,14 @@ public final class QuantileSelection {
     /** A group that needs another pass: the answer has this rank among the {@code count} values in the key range. */
     private record Search(KeyRange keyRange, long rank, long count) {}
 
-    private final double q;
+    private final LongUnaryOperator rankOfCount;
     private @Nullable KeyHistogram[] histograms = {};
     private @Nullable Search[] searches = {};
     private double[] answers = {};
 
-    public QuantileSelection(double q) {
-        this.q = q;
+    /** @param rankOfCount gives the wanted rank, from 1, among so many values */
+    public QuantileSelection(LongUnaryOperator rankOfCount) {
+        this.rankOfCount = rankOfCount;
     }
 
     public void grow(int capacity) {
@@ -58,7 +60,7 @@ public final class QuantileSelection {
                         search.count());
             }
             if (count > 0) {
-                long rank = search != null ? search.rank() : Math.clamp((long) Math.ceil(q * count), 1, count);
+                long rank = search != null ? search.rank() : rankOfCount.applyAsLong(count);
                 narrow(groupIndex, histogram.bucketOfRank(rank), rank);
             }
         }

@@ -2,6 +2,8 @@ package org.trixel.compute.scan;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
 
@@ -10,19 +12,34 @@ import org.trixel.piece.Patch;
  * its values is first needed.
  */
 public final class DriverLayers {
+    /** A job may loop over more levels than fit. The rest are read again at each step. */
+    private static final long MAX_OPEN_BYTES = 32 << 20;
+
     private final Map<Integer, Layer> opened = new HashMap<>();
     private final double[] decoded = new double[Patch.MAX_CELLS];
 
     @SuppressWarnings("NullAway.Init") // Set by enter().
     private Patch patch;
 
+    private long openBytes;
+
     public void enter(Patch patch) {
         this.patch = patch;
         opened.clear();
+        openBytes = 0;
     }
 
     Layer layer(int layer) {
-        return opened.computeIfAbsent(layer, patch::layer);
+        Layer values = opened.get(layer);
+        if (values == null) {
+            values = patch.layer(layer);
+            if (openBytes < MAX_OPEN_BYTES) {
+                openBytes += values.bytesHeld();
+                MemoryAccount.current().raiseTo(MemoryUse.LAYERS, openBytes);
+                opened.put(layer, values);
+            }
+        }
+        return values;
     }
 
     /** Writes the value of {@code cells[i]} at {@code values[i]}. */

@@ -1,11 +1,15 @@
 package org.trixel.compute.scan;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.state.GroupState;
+import org.trixel.compute.state.ValueState;
+import org.trixel.job.expression.Expression;
 import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 
@@ -16,8 +20,17 @@ import org.trixel.piece.Patch;
  * through it.
  */
 public final class GroupRouter {
+    /** A state that is ready to take some cells' values, once it is told their groups. */
+    public interface Inflow {
+        void addTo(int[] groupIndexes, int count);
+    }
+
     /** A state, and the array where a program leaves its values. */
-    public record Feed(GroupState state, double[] values) {
+    public record Feed(ValueState state, double[] values) implements Inflow {
+        @Override
+        public void addTo(int[] groupIndexes, int count) {
+            state.add(groupIndexes, values, count);
+        }
 
         /** For a program whose outputs are the targets' arguments. */
         public static List<Feed> of(List<ScanState.Target> targets, ExpressionProgram program) {
@@ -37,7 +50,9 @@ public final class GroupRouter {
     @SuppressWarnings("NullAway.Init") // Set by enter().
     private LocalGroups localGroups;
 
-    private int period;
+    /** What a space group's number lacks to be its key, in the current period and category. */
+    private long keyOffset;
+
     private boolean knowsAllIndexes;
     private int feedsSincePause;
 
@@ -45,10 +60,39 @@ public final class GroupRouter {
         this.state = state;
     }
 
-    /** Says whose cells come next. It must be called anew after a drain. */
+    /** The expressions that a program must compute for some targets. */
+    public static List<Expression> argumentsOf(List<ScanState.Target> targets, List<ScanState.PairTarget> pairs) {
+        return Stream.concat(
+                        targets.stream().map(ScanState.Target::argument),
+                        pairs.stream()
+                                .flatMap(pair -> Stream.of(
+                                        pair.arguments().first(),
+                                        pair.arguments().second())))
+                .toList();
+    }
+
+    /** For a program whose outputs are the {@link #argumentsOf} the same targets. */
+    public static List<Inflow> inflowsOf(
+            List<ScanState.Target> targets, List<ScanState.PairTarget> pairs, ExpressionProgram program) {
+        List<Inflow> inflows = new ArrayList<>(Feed.of(targets, program));
+        int output = targets.size();
+        for (ScanState.PairTarget pair : pairs) {
+            double[] firsts = program.output(output++);
+            double[] seconds = program.output(output++);
+            inflows.add((groupIndexes, count) -> pair.state().add(groupIndexes, firsts, seconds, count));
+        }
+        return inflows;
+    }
+
+    /** For a job that does not group by value. */
     public void enter(LocalGroups localGroups, int period) {
+        enter(localGroups, period, 0);
+    }
+
+    /** Says whose cells come next. It must be called anew after a drain. */
+    public void enter(LocalGroups localGroups, int period, int category) {
         this.localGroups = localGroups;
-        this.period = period;
+        keyOffset = state.chunk().keyOf(period, category, 0);
         knowsAllIndexes = false;
         int count = localGroups.groups().length;
         if (indexOfLocalGroup.length < count) {
@@ -59,12 +103,29 @@ public final class GroupRouter {
     }
 
     /** Element {@code i} of each feed is the value of {@code cells[i]}. A cell may come more than once. */
-    public void add(int[] cells, int count, List<Feed> feeds) {
+    public void add(int[] cells, int count, List<? extends Inflow> feeds) {
         for (int[] sheet : localGroups.sheets()) {
             pauseIfLong(feeds.size());
             findGroupIndexes(sheet, cells, count);
-            for (Feed feed : feeds) {
-                feed.state().add(groupIndexes, feed.values(), count);
+            for (Inflow feed : feeds) {
+                feed.addTo(groupIndexes, count);
+            }
+        }
+    }
+
+    /** As {@link #add}, after entering category 0, where each cell has its own. Those must be the chunk's. */
+    public void addByCategory(int[] cells, int[] categories, int count, List<Inflow> feeds) {
+        long stride = state.chunk().spaceCount();
+        for (int[] sheet : localGroups.sheets()) {
+            pauseIfLong(feeds.size());
+            for (int i = 0; i < count; i++) {
+                long group = localGroups.groups()[sheet[cells[i]]];
+                groupIndexes[i] = group == PatchGrouping.OUTSIDE
+                        ? GroupState.NO_GROUP
+                        : state.groupIndexOf(keyOffset + categories[i] * stride + group);
+            }
+            for (Inflow feed : feeds) {
+                feed.addTo(groupIndexes, count);
             }
         }
     }
@@ -132,7 +193,7 @@ public final class GroupRouter {
         if (indexOfLocalGroup[localGroup] == UNKNOWN) {
             long group = localGroups.groups()[localGroup];
             indexOfLocalGroup[localGroup] =
-                    group == PatchGrouping.OUTSIDE ? GroupState.NO_GROUP : state.groupIndexOf(period, group);
+                    group == PatchGrouping.OUTSIDE ? GroupState.NO_GROUP : state.groupIndexOf(keyOffset + group);
         }
         return indexOfLocalGroup[localGroup];
     }

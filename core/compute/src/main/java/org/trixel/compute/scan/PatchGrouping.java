@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.trixel.compute.state.LongIndex;
 import org.trixel.job.group.Chunk;
+import org.trixel.job.group.GroupLattice;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.HtmLocator;
@@ -95,7 +96,7 @@ public final class PatchGrouping {
     public static PatchGrouping of(Chunk chunk, CellCentres centres) {
         return switch (chunk.grouping().space()) {
             case SpaceGroups.Whole _ -> of(chunk, centres, (_, _) -> 0);
-            case SpaceGroups.Degrees degrees -> of(chunk, centres, degrees::groupOf);
+            case GroupLattice lattice -> of(chunk, centres, lattice::groupOf);
             case SpaceGroups.Trixels(int level) -> of(chunk, centres, new HtmLocator(level)::idOf);
             case SpaceGroups.Regions regions -> ofRegions(regions, centres, of(chunk, centres, (_, _) -> 0).cells);
         };

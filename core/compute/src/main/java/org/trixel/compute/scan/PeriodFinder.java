@@ -1,6 +1,7 @@
 package org.trixel.compute.scan;
 
 import org.trixel.job.group.Chunk;
+import org.trixel.job.group.StepPeriods;
 import org.trixel.job.group.TimeGroups;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
@@ -24,6 +25,10 @@ public final class PeriodFinder {
 
     /** For a grid's step. */
     public int periodOf(Patch patch, int step) {
+        if (groups instanceof StepPeriods steps) {
+            int found = steps.periodOf(patch.time(step, 0));
+            return found >= chunk.firstPeriod() && found < chunk.endPeriod() ? found : OUTSIDE;
+        }
         return (int) chunk.grouping().stamps().at(patch.unit(step), patch.time(step, 0), this::periodOf);
     }
 

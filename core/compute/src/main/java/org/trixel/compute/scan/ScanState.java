@@ -1,16 +1,19 @@
 package org.trixel.compute.scan;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.trixel.compute.quantile.KeyRange;
 import org.trixel.compute.quantile.QuantileCandidates;
 import org.trixel.compute.quantile.QuantileQuery;
+import org.trixel.compute.state.AggregateStates;
 import org.trixel.compute.state.CellCounts;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.GroupTable;
-import org.trixel.compute.state.Moments;
+import org.trixel.compute.state.PairState;
 import org.trixel.compute.state.StatePlan;
+import org.trixel.compute.state.ValueState;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.wire.WireWriter;
 import org.trixel.job.Job;
@@ -24,23 +27,30 @@ import org.trixel.model.work.MemoryUse;
  * last {@link #drain}, which serialises them as a {@link Partial}.
  *
  * <p>A partial holds the pass; the {@link CellCounts}; the number of groups that are not empty; a column of their keys;
- * and then each state for all of them. The states are the {@link Moments}, in the first pass only, and then the
+ * and then each state for all of them. Those are the {@link AggregateStates}, in the first pass only, and then the
  * quantiles' {@link QuantileCandidates}.
  */
 public final class ScanState {
     /** A state, and the expression whose values it takes. */
-    public record Target(Expression argument, GroupState state) {}
+    public record Target(Expression argument, ValueState state) {}
+
+    public record PairTarget(StatePlan.Pair arguments, PairState state) {}
 
     private final Chunk chunk;
     private final QuantileQuery quantileQuery;
     private final List<Target> targets = new ArrayList<>();
+    private final List<PairTarget> pairTargets = new ArrayList<>();
+
+    /** Where the pairs' states stand among the others, in a partial. */
+    private final int firstRankTarget;
+
     private final CellCounts cellCounts;
     private final GroupTable groups;
     private final WireWriter out = new WireWriter();
 
     public ScanState(Job job, Chunk chunk, byte[] queryBytes, boolean mayShareValues) {
         StatePlan plan = new StatePlan(job.aggregates());
-        int quantiles = plan.quantiles().size();
+        int quantiles = plan.ranks().size();
         this.chunk = chunk;
         if (queryBytes.length > 0) {
             MemoryAccount.current().raiseTo(MemoryUse.GROUPS, QuantileQuery.BYTES_PER_WIRE_BYTE * queryBytes.length);
@@ -48,8 +58,12 @@ public final class ScanState {
         this.quantileQuery = QuantileQuery.parse(queryBytes, quantiles);
         this.cellCounts = new CellCounts(job.joins().size());
         if (quantileQuery.isFirst()) {
-            plan.newMoments().forEach((argument, moments) -> targets.add(new Target(argument, moments)));
+            new AggregateStates(plan)
+                    .forEach(
+                            (argument, moments) -> targets.add(new Target(argument, moments)),
+                            (pair, state) -> pairTargets.add(new PairTarget(pair, state)));
         }
+        firstRankTarget = targets.size();
         int bucketLimit = quantileQuery.bucketLimit(GroupTable.maxGroups(chunk), quantiles);
         for (int quantile = 0; quantile < quantiles; quantile++) {
             KeyRange[] keyRanges =
@@ -58,18 +72,23 @@ public final class ScanState {
                     groupIndex -> keyRanges == null ? KeyRange.ALL : keyRanges[groupIndex],
                     bucketLimit,
                     mayShareValues);
-            targets.add(new Target(plan.quantiles().get(quantile).argument(), candidates));
+            targets.add(new Target(plan.ranks().get(quantile).argument(), candidates));
         }
         groups = new GroupTable(
-                chunk,
-                plan.bytesPerGroup(),
-                capacity -> targets.forEach(target -> target.state().grow(capacity)));
+                chunk, plan.bytesPerGroup(), capacity -> states().forEach(state -> state.grow(capacity)));
         clearGroups();
+    }
+
+    /** In the order in which a partial holds them. */
+    private List<GroupState> states() {
+        List<GroupState> states = new ArrayList<>(Lists.transform(targets, Target::state));
+        states.addAll(firstRankTarget, Lists.transform(pairTargets, PairTarget::state));
+        return states;
     }
 
     /** The next tiles will need about as much room, and these arrays are in the processor's cache. */
     private void clearGroups() {
-        targets.forEach(target -> target.state().clear(groups.size()));
+        states().forEach(state -> state.clear(groups.size()));
         groups.clear();
         MemoryAccount.current().release(MemoryUse.HISTOGRAMS, MemoryUse.WIDE_SUMS);
         // So that a group index is also an index into the query's key ranges.
@@ -86,13 +105,16 @@ public final class ScanState {
         return targets;
     }
 
+    public List<PairTarget> pairTargets() {
+        return pairTargets;
+    }
+
     public CellCounts cellCounts() {
         return cellCounts;
     }
 
     /** {@link GroupState#NO_GROUP} for a group that this pass does not ask about. */
-    int groupIndexOf(int period, long spaceGroup) {
-        long key = GroupTable.keyOf(chunk, period, spaceGroup);
+    int groupIndexOf(long key) {
         return quantileQuery.isFirst() ? groups.add(key) : groups.find(key);
     }
 
@@ -104,8 +126,8 @@ public final class ScanState {
         out.writeUnsigned(groupIndexes.length);
         groups.writeKeys(groupIndexes, out);
         int rawBytes = 0;
-        for (Target target : targets) {
-            rawBytes += target.state().write(groupIndexes, out);
+        for (GroupState state : states()) {
+            rawBytes += state.write(groupIndexes, out);
             // The buffer doubles as it grows, and is then copied.
             MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
         }
@@ -115,7 +137,7 @@ public final class ScanState {
 
     private int[] filledGroupIndexes() {
         boolean[] filled = new boolean[groups.size()];
-        targets.forEach(target -> target.state().markFilled(filled));
+        states().forEach(state -> state.markFilled(filled));
         int[] groupIndexes = new int[filled.length];
         int count = 0;
         for (int groupIndex = 0; groupIndex < filled.length; groupIndex++) {
@@ -131,8 +153,6 @@ public final class ScanState {
 
     public long bytesHeld() {
         return groups.bytesHeld()
-                + targets.stream()
-                        .mapToLong(target -> target.state().bytesHeld())
-                        .sum();
+                + states().stream().mapToLong(GroupState::bytesHeld).sum();
     }
 }

@@ -3,22 +3,16 @@ package org.trixel.compute.state;
 import org.trixel.compute.wire.WireWriter;
 
 /**
- * The accumulators of one expression's values, for many groups, stored by column. A group is addressed by its <i>group
- * index</i>, a small number that {@link GroupTable} hands out. {@link Moments} and {@code QuantileCandidates} are the
- * two kinds. Not thread-safe.
+ * The accumulators behind an aggregate, for many groups, stored by column. A group is addressed by its <i>group
+ * index</i>, a small number that {@link GroupTable} hands out. Each is a {@link ValueState} or a {@link PairState}. Not
+ * thread-safe.
  */
-public interface GroupState {
+public sealed interface GroupState permits ValueState, PairState {
     /** Values with this group index belong to no group. */
     int NO_GROUP = -1;
 
     /** Makes room for the group indexes below {@code capacity}. */
     void grow(int capacity);
-
-    /** Adds {@code values[i]} to the group {@code groupIndexes[i]}. Skips those that are NaN. */
-    void add(int[] groupIndexes, double[] values, int count);
-
-    /** Adds a finite value at least once. */
-    void addRepeated(int groupIndex, double value, long times);
 
     /** Sets the flag of each group that has a value. */
     void markFilled(boolean[] flags);

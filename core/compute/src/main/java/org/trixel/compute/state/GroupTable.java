@@ -11,7 +11,7 @@ import org.trixel.model.work.MemoryUse;
 /**
  * The hash table of a grouped aggregation: maps the key of each group that has been met to a dense <i>group index</i>
  * into the {@link GroupState}s, and grows those as needed. A group's <i>key</i> is its place in the chunk, in row-major
- * order by period and space group.
+ * order by period, category and space group.
  */
 public final class GroupTable {
     /** For the index of the keys, and the columns in which they are written. */
@@ -42,10 +42,6 @@ public final class GroupTable {
     public static int maxGroups(Chunk chunk) {
         long all = chunk.groupCount();
         return Math.toIntExact(chunk.isSparse() ? Math.min(all, chunk.grouping().groupsPerChunk()) : all);
-    }
-
-    public static long keyOf(Chunk chunk, int period, long spaceGroup) {
-        return (period - chunk.firstPeriod()) * chunk.spaceCount() + spaceGroup - chunk.firstSpace();
     }
 
     /**

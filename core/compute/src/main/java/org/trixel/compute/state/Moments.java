@@ -3,6 +3,7 @@ package org.trixel.compute.state;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
+import org.trixel.compute.exact.CentralMoments;
 import org.trixel.compute.exact.ExactSums;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
@@ -10,13 +11,13 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
 /**
- * The mergeable state behind every aggregate but quantiles: for each group, the count of an expression's values, and
+ * The mergeable state behind most aggregates of one value: for each group, the count of an expression's values, and
  * whichever {@link Part}s the job needs. Sums are exact, so states may be merged in any order.
  *
  * <p>The general path calls {@link #add} and {@link #addRepeated}, which compute every part. A fast path computes
  * totals of its own and adds them part by part, so it must first check {@link #needsOnly}.
  */
-public final class Moments implements GroupState {
+public final class Moments implements ValueState, MergedState {
     /** What may be kept besides the count. A new part is computed here alone, until a fast path lists it. */
     public enum Part {
         SUM,
@@ -34,6 +35,7 @@ public final class Moments implements GroupState {
     private long[] counts = {};
     private final ExactSums sums = new ExactSums(0, Moments::chargeWide);
     private final ExactSums squares = new ExactSums(0, Moments::chargeWide);
+    private final CentralMoments spread = new CentralMoments(sums, sums, squares);
     private double[] minima = {};
     private double[] maxima = {};
 
@@ -56,7 +58,7 @@ public final class Moments implements GroupState {
                         .sum();
     }
 
-    private static void chargeWide(long bytes) {
+    static void chargeWide(long bytes) {
         MemoryAccount.current().add(MemoryUse.WIDE_SUMS, bytes);
     }
 
@@ -78,7 +80,7 @@ public final class Moments implements GroupState {
         maxima = padded(maxima, hasMax ? capacity : 0, Double.NEGATIVE_INFINITY);
     }
 
-    private static double[] padded(double[] values, int length, double padding) {
+    static double[] padded(double[] values, int length, double padding) {
         double[] longer = Arrays.copyOf(values, length);
         Arrays.fill(longer, values.length, length, padding);
         return longer;
@@ -213,7 +215,7 @@ public final class Moments implements GroupState {
         return 0;
     }
 
-    /** Adds the states of as many groups as were written together. */
+    @Override
     public void merge(int[] groupIndexes, WireReader in) {
         addCounts(groupIndexes, in.readColumn(groupIndexes.length), groupIndexes.length);
         if (hasSum) {
@@ -254,9 +256,7 @@ public final class Moments implements GroupState {
     }
 
     double variance(int groupIndex) {
-        return isEmpty(groupIndex)
-                ? Double.NaN
-                : finite(ExactSums.variance(sums, squares, groupIndex, counts[groupIndex]));
+        return isEmpty(groupIndex) ? Double.NaN : finite(spread.covariance(groupIndex, counts[groupIndex]));
     }
 
     double standardDeviation(int groupIndex) {

@@ -5,27 +5,39 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.IntToDoubleFunction;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.LongUnaryOperator;
 import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.UnaryOperator;
 
 /**
- * Maps a job's aggregates to the states that compute them, and each merged state back to an aggregate's value.
- * Aggregates of the same expression share one {@link Moments}; each quantile is selected on its own. Scans and mergers
- * both derive the plan from the job, so partials need not describe themselves.
+ * Maps a job's aggregates to the {@link AggregateStates} that compute them. Aggregates of the same expressions share a
+ * state; each value of a given rank is selected on its own. Scans and mergers both derive the plan from the job, so
+ * partials need not describe themselves.
  */
 public final class StatePlan {
     /** A group's key range, in the query and as it is kept, its rank, and its answer. */
     private static final int QUANTILE_BYTES = 128;
 
-    private final Map<Expression, Set<Moments.Part>> parts = new LinkedHashMap<>();
-    private final List<Aggregate.Quantile> quantiles = new ArrayList<>();
+    /** The arguments of a {@link PairState}. */
+    public record Pair(Expression first, Expression second) {}
+
+    /** An order statistic of an expression, whose rank, counted from 1, follows from the number of values. */
+    public record Rank(Expression argument, LongUnaryOperator ofCount) {}
+
+    final Map<Expression, Set<Moments.Part>> parts = new LinkedHashMap<>();
+    final Map<Pair, Set<PairMoments.Side>> squares = new LinkedHashMap<>();
+    final Set<Pair> maxima = new LinkedHashSet<>();
+    private final List<Rank> ranks = new ArrayList<>();
+    private final Map<Aggregate, Integer> firstRanks = new HashMap<>();
 
     public StatePlan(List<Aggregate> aggregates) {
         for (Aggregate aggregate : aggregates) {
@@ -41,7 +53,17 @@ public final class StatePlan {
                     need(productOf(mean), Moments.Part.SUM);
                     need(weightOf(mean), Moments.Part.SUM);
                 }
-                case Aggregate.Quantile quantile -> quantiles.add(quantile);
+                case Aggregate.Covariance pairs -> need(pairOf(pairs));
+                case Aggregate.Slope pairs -> need(pairOf(pairs), PairMoments.Side.SECOND);
+                case Aggregate.Correlation pairs -> need(pairOf(pairs), PairMoments.Side.values());
+                case Aggregate.AtMax pairs -> maxima.add(pairOf(pairs));
+                case Aggregate.AtMin pairs -> maxima.add(pairOf(pairs));
+                case Aggregate.Quantile(var _, double q) -> select(aggregate, count -> Math.ceil(q * count));
+                case Aggregate.InterpolatedQuantile(var _, double q, var method) -> {
+                    need(x);
+                    select(aggregate, count -> Math.floor(method.position(q, count)) + 1);
+                    select(aggregate, count -> Math.ceil(method.position(q, count)) + 1);
+                }
             }
         }
     }
@@ -50,53 +72,51 @@ public final class StatePlan {
         Collections.addAll(parts.computeIfAbsent(argument, _ -> EnumSet.noneOf(Moments.Part.class)), needed);
     }
 
-    private static Expression productOf(Aggregate.WeightedMean mean) {
+    private void need(Pair pair, PairMoments.Side... squared) {
+        Collections.addAll(squares.computeIfAbsent(pair, _ -> EnumSet.noneOf(PairMoments.Side.class)), squared);
+    }
+
+    private void select(Aggregate quantile, DoubleUnaryOperator rank) {
+        firstRanks.putIfAbsent(quantile, ranks.size());
+        ranks.add(new Rank(
+                quantile.argument(), count -> Math.clamp((long) rank.applyAsDouble((double) count), 1, count)));
+    }
+
+    /** The least key is the greatest of the negated keys. */
+    static Pair pairOf(Aggregate.OfPairs aggregate) {
+        return new Pair(
+                aggregate.argument(),
+                aggregate instanceof Aggregate.AtMin
+                        ? new Expression.Unary(UnaryOperator.NEGATE, aggregate.second())
+                        : aggregate.second());
+    }
+
+    static Expression productOf(Aggregate.WeightedMean mean) {
         return new Expression.Binary(BinaryOperator.MULTIPLY, mean.argument(), mean.weight());
     }
 
     /** {@code w + 0 * (x * w)} is exactly the weight, and is missing where the product is. */
-    private static Expression weightOf(Aggregate.WeightedMean mean) {
+    static Expression weightOf(Aggregate.WeightedMean mean) {
         Expression zero = new Expression.Binary(BinaryOperator.MULTIPLY, new Expression.Constant(0), productOf(mean));
         return new Expression.Binary(BinaryOperator.ADD, mean.weight(), zero);
-    }
-
-    /** Empty states, in the order in which a partial holds them. */
-    public Map<Expression, Moments> newMoments() {
-        Map<Expression, Moments> moments = new LinkedHashMap<>();
-
-        parts.forEach((argument, needed) -> moments.put(argument, new Moments(needed)));
-        return moments;
     }
 
     /** The bytes that each group takes in the states' arrays. Wide sums and histograms come on top. */
     public long bytesPerGroup() {
         return parts.values().stream().mapToLong(Moments::bytesPerGroup).sum()
-                + (long) QUANTILE_BYTES * quantiles.size();
+                + squares.values().stream()
+                        .mapToLong(PairMoments::bytesPerGroup)
+                        .sum()
+                + (long) ValueAtMaximum.BYTES_PER_GROUP * maxima.size()
+                + (long) QUANTILE_BYTES * ranks.size();
     }
 
-    public List<Aggregate.Quantile> quantiles() {
-        return quantiles;
+    /** What its quantiles need: one for each, or two if it is interpolated. */
+    public List<Rank> ranks() {
+        return ranks;
     }
 
-    /** Gives an aggregate's value for each group index, NaN if it is missing, from the merged states of this plan. */
-    public IntToDoubleFunction finisher(
-            Aggregate aggregate, Map<Expression, Moments> moments, List<IntToDoubleFunction> selected) {
-        Function<Expression, Moments> stateOf = argument -> requireNonNull(moments.get(argument));
-        Expression x = aggregate.argument();
-        return switch (aggregate) {
-            case Aggregate.Count _ -> stateOf.apply(x)::count;
-            case Aggregate.Min _ -> stateOf.apply(x)::min;
-            case Aggregate.Max _ -> stateOf.apply(x)::max;
-            case Aggregate.Sum _ -> stateOf.apply(x)::sum;
-            case Aggregate.Mean _ -> stateOf.apply(x)::mean;
-            case Aggregate.Variance _ -> stateOf.apply(x)::variance;
-            case Aggregate.StandardDeviation _ -> stateOf.apply(x)::standardDeviation;
-            case Aggregate.WeightedMean mean -> {
-                Moments products = stateOf.apply(productOf(mean));
-                Moments weights = stateOf.apply(weightOf(mean));
-                yield groupIndex -> Moments.finite(products.sum(groupIndex) / weights.sum(groupIndex));
-            }
-            case Aggregate.Quantile quantile -> selected.get(quantiles.indexOf(quantile));
-        };
+    int firstRankOf(Aggregate quantile) {
+        return requireNonNull(firstRanks.get(quantile));
     }
 }

@@ -33,7 +33,7 @@ public final class TileMemory {
     public static void charge(Job job, TileInput tile) {
         MemoryAccount account = MemoryAccount.current();
         account.add(MemoryUse.PATCHES, (long) BYTES_PER_PATCH * tile.driving().size());
-        account.raiseTo(MemoryUse.LAYERS, layerBytes(job.driverLayers().length, tile.driving()));
+        account.raiseTo(MemoryUse.LAYERS, layerBytes(job.driverLayersAtOnce(), tile.driving()));
         for (Join join : job.joins()) {
             List<Patch> partners = tile.partners().getOrDefault(join.alias(), List.of());
             boolean searches = searches(join.match());

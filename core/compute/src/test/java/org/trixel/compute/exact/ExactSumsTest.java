@@ -58,7 +58,7 @@ class ExactSumsTest {
             BigDecimal n = BigDecimal.valueOf(count);
             BigDecimal variance = sumOfSquares.multiply(n).subtract(sum.pow(2)).divide(n.pow(2), new MathContext(3000));
             assertThat(sums.round(0)).as("seed %s", seed).isEqualTo(sum.doubleValue());
-            assertThat(ExactSums.variance(sums, squares, 0, count))
+            assertThat(new CentralMoments(sums, sums, squares).covariance(0, count))
                     .as("seed %s", seed)
                     .isEqualTo(variance.doubleValue());
         }

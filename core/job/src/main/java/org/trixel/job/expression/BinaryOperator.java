@@ -16,7 +16,9 @@ public enum BinaryOperator {
     OR,
     LEAST,
     GREATEST,
-    POW;
+    POW,
+    MOD,
+    ATAN2;
 
     /** Takes and gives finite numbers, or NaN for missing. */
     public double apply(double x, double y) {
@@ -39,6 +41,8 @@ public enum BinaryOperator {
             case LEAST -> Math.min(x, y);
             case GREATEST -> Math.max(x, y);
             case POW -> StrictMath.pow(x, y);
+            case MOD -> x - y * Math.floor(x / y);
+            case ATAN2 -> StrictMath.atan2(x, y);
         };
         return Double.isFinite(result) ? result : Double.NaN;
     }

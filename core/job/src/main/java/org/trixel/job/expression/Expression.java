@@ -1,6 +1,7 @@
 package org.trixel.job.expression;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -35,6 +36,24 @@ public sealed interface Expression {
         };
     }
 
+    /** Whether it, or any part of it, passes a test. */
+    default boolean contains(Predicate<Expression> test) {
+        if (test.test(this)) {
+            return true;
+        }
+        for (Expression operand : operands()) {
+            if (operand.contains(test)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether it is the same for all cells that have one time, at one visit. */
+    default boolean isUniform() {
+        return !contains(part -> part instanceof Input && !(part instanceof Uniform));
+    }
+
     /** A leaf that varies from cell to cell, or from group to group. */
     sealed interface Input extends Expression {}
 
@@ -45,14 +64,31 @@ public sealed interface Expression {
 
     record Longitude() implements Input {}
 
+    /** An input that does not depend on where a cell is, or on what it holds. */
+    sealed interface Uniform extends Input {}
+
+    record OfTime(TimeField field) implements Uniform {}
+
+    /** An index into the job's {@link Loops}. */
+    record LoopVariable(int index) implements Uniform {}
+
     /**
      * A layer of the driving cell, or of its partner.
      *
      * @param join an index into the job's joins, or {@link #DRIVER}
-     * @param layer as the dataset's schema numbers them
+     * @param layer as the dataset's schema numbers them. If each visit chooses its own, it is negative instead: the
+     *     complement of an index into the job's {@link LayerSelection}s.
      */
     record Value(String alias, int join, int layer) implements Input {
         public static final int DRIVER = -1;
+
+        public boolean isSelectedPerVisit() {
+            return layer < 0;
+        }
+
+        public int selection() {
+            return ~layer;
+        }
     }
 
     /** An index into the job's aggregates. The only input that a {@link ComputeEntry} has, and found nowhere else. */

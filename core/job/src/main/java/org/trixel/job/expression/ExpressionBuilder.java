@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.antlr.v4.runtime.Token;
 import org.trixel.job.expression.Expression.Binary;
 import org.trixel.job.expression.Expression.Constant;
 import org.trixel.job.expression.Expression.Unary;
+import org.trixel.job.expression.syntax.FormulaParser;
 import org.trixel.job.expression.syntax.FormulaParser.AtomContext;
 import org.trixel.job.expression.syntax.FormulaParser.CallContext;
 import org.trixel.job.expression.syntax.FormulaParser.ComparisonContext;
@@ -20,6 +22,7 @@ import org.trixel.job.expression.syntax.FormulaParser.ProductContext;
 import org.trixel.job.expression.syntax.FormulaParser.SignedContext;
 import org.trixel.job.expression.syntax.FormulaParser.SumContext;
 import org.trixel.job.text.JobField;
+import org.trixel.model.time.Calendar;
 import org.trixel.model.work.YieldPoint;
 
 /**
@@ -49,6 +52,7 @@ final class ExpressionBuilder {
     /** Whether what is being built is evaluated for each cell, and not for each group. */
     private boolean isPerCell;
 
+    private boolean mayReadVariables = true;
     private boolean hasAggregate;
     private int nodes;
 
@@ -59,7 +63,13 @@ final class ExpressionBuilder {
         this.aggregates = aggregates;
     }
 
-    Expression condition() {
+    /** The formula of a {@code select}. */
+    Expression coordinate() {
+        mayReadVariables = false;
+        return perVisit();
+    }
+
+    Expression perVisit() {
         isPerCell = true;
         return bounded(build(FormulaSyntax.parse(field)));
     }
@@ -125,7 +135,14 @@ final class ExpressionBuilder {
             double number = Double.parseDouble(text);
             return new Constant(Double.isFinite(number) ? number : Double.NaN);
         }
-        Expression input = node.VARIABLE() != null ? variable(text) : coordinate(text);
+        if (node.TEXT() != null) {
+            throw field.refusal("text in quotes can stand only in date(\"2020-06-01\"), or as a quantile's method.");
+        }
+        nameResolver.noteUseOf(text);
+        if (text.equals("null")) {
+            return new Constant(Double.NaN);
+        }
+        Expression input = node.VARIABLE() != null ? variable(text) : nameResolver.resolve(text, field);
         if (!isPerCell) {
             throw field.refusal(
                     "'%s' varies from cell to cell. Put it inside an aggregate, as in mean(%s).", text, text);
@@ -134,41 +151,70 @@ final class ExpressionBuilder {
     }
 
     private Expression variable(String text) {
+        if (!mayReadVariables) {
+            throw field.refusal(
+                    "'%s' cannot choose a level. Use numbers, time fields, loop variables, lat and lon.", text);
+        }
         int dot = text.indexOf('.');
         boolean isQuoted = text.endsWith("\"") || text.endsWith("'");
         String name = isQuoted ? text.substring(dot + 2, text.length() - 1) : text.substring(dot + 1);
         return nameResolver.resolve(text.substring(0, dot), name, field);
     }
 
-    private Expression coordinate(String name) {
-        return switch (name) {
-            case "lat" -> new Expression.Latitude();
-            case "lon" -> new Expression.Longitude();
-            default -> throw field.refusal("'%s' is unknown. Write alias.variable, lat or lon.", name);
-        };
+    private Expression date(CallContext node) {
+        Calendar calendar = nameResolver.calendarFor("date", field);
+        String text = lastText(node)
+                .filter(_ -> node.disjunction().size() == 1)
+                .orElseThrow(() -> field.refusal("date() takes one time in quotes, as in date(\"2020-06-01\")."));
+        return new Constant(TimeField.TIME.of(field.parsed(_ -> calendar.parse(text)), calendar));
+    }
+
+    /** What the quotes hold, if a call's last argument is only a text. */
+    private static Optional<String> lastText(CallContext node) {
+        return node.disjunction().reversed().stream()
+                .limit(1)
+                .filter(last -> last.getStart().getType() == FormulaParser.TEXT
+                        && last.getStart().equals(last.getStop()))
+                .map(last -> last.getText().substring(1, last.getText().length() - 1))
+                .findFirst();
     }
 
     private Expression build(CallContext node) {
         String name = node.NAME().getText();
         FunctionCalls.checkExists(name, field);
+        nameResolver.noteUseOf(name);
+        if (name.equals("date")) {
+            return date(node);
+        }
         if (!FunctionCalls.isAggregate(name)) {
             return FunctionCalls.function(name, arguments(node), field);
         }
         if (isPerCell) {
             throw field.refusal(
-                    "%s() is an aggregate, so it cannot stand in 'where' or inside another aggregate. For two values "
-                            + "of one cell use least() or greatest().",
+                    "%s() is an aggregate, so it cannot stand in 'where', 'select' or 'by', or inside another aggregate. "
+                            + "For two values of one cell use least() or greatest().",
                     name);
         }
         isPerCell = true;
-        Aggregate aggregate = FunctionCalls.aggregate(
-                name, arguments(node).stream().map(this::bounded).toList(), field);
+        Aggregate aggregate = aggregate(name, node);
         isPerCell = false;
         hasAggregate = true;
         if (!aggregates.contains(aggregate)) {
             aggregates.add(aggregate);
         }
         return new Expression.Aggregated(aggregates.indexOf(aggregate));
+    }
+
+    private Aggregate aggregate(String name, CallContext node) {
+        Optional<String> method = lastText(node).filter(_ -> name.equals("quantile"));
+        method.ifPresent(nameResolver::noteUseOf);
+        List<Expression> arguments = node.disjunction().stream()
+                .limit(node.disjunction().size() - (method.isPresent() ? 1L : 0))
+                .map(argument -> bounded(build(argument)))
+                .toList();
+        return name.equals("quantile")
+                ? FunctionCalls.quantile(arguments, method, field)
+                : FunctionCalls.aggregate(name, arguments, field);
     }
 
     private List<Expression> arguments(CallContext node) {

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.trixel.job.text.JobField;
 
@@ -23,7 +24,14 @@ public final class FormulaReader {
 
     private FormulaReader() {}
 
-    public static JobFormulas read(JobField where, JobField compute, NameResolver nameResolver) {
+    /** Reads a formula that is evaluated for each visit. */
+    public static Expression perVisit(JobField field, NameResolver nameResolver) {
+        return new ExpressionBuilder(field, nameResolver, List.of()).perVisit();
+    }
+
+    /** @param groupKeys the formulas of the job's {@code by} */
+    public static JobFormulas read(
+            JobField where, List<Expression> groupKeys, JobField compute, NameResolver nameResolver) {
         if (compute.members().isEmpty() || compute.members().size() > MAX_ENTRIES) {
             throw compute.refusal("give from 1 to %d entries, as in 'total: sum(rain.rate)'.", MAX_ENTRIES);
         }
@@ -37,10 +45,15 @@ public final class FormulaReader {
                 throw compute.refusal("there are more than %d aggregates. Split the job.", MAX_AGGREGATES);
             }
         });
+        Optional<Expression> condition = where.optional().map(field -> perVisit(field, nameResolver));
         JobFormulas formulas = new JobFormulas(
-                where.optional().map(field -> new ExpressionBuilder(field, nameResolver, aggregates).condition()),
+                nameResolver.loops(),
+                nameResolver.selections(),
+                condition,
+                groupKeys,
                 List.copyOf(aggregates),
-                List.copyOf(entries));
+                List.copyOf(entries),
+                nameResolver.usesAnalyses());
         if (formulas.distinctSteps() > MAX_DISTINCT_STEPS) {
             throw compute.refusal(
                     "the formulas have more than %,d different steps in all. Split the job.", MAX_DISTINCT_STEPS);
@@ -48,7 +61,8 @@ public final class FormulaReader {
         return formulas;
     }
 
-    private static void checkName(String name, JobField field) {
+    /** Refuses a name that a result file cannot give to a variable or a dimension. */
+    public static void checkName(String name, JobField field) {
         if (name.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES
                 || !NAME.matcher(name).matches()
                 || name.equalsIgnoreCase("zarr.json")

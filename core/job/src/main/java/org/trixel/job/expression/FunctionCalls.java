@@ -2,6 +2,7 @@ package org.trixel.job.expression;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.trixel.job.text.JobField;
 
 /**
@@ -9,8 +10,8 @@ import org.trixel.job.text.JobField;
  * and makes its {@link Expression} or {@link Aggregate}.
  */
 final class FunctionCalls {
-    private static final List<String> AGGREGATES =
-            List.of("count", "min", "max", "sum", "mean", "var", "std", "quantile");
+    private static final List<String> AGGREGATES = List.of(
+            "count", "min", "max", "sum", "mean", "var", "std", "quantile", "cov", "slope", "corr", "at_max", "at_min");
 
     private static final List<String> FUNCTIONS = List.of(
             "abs",
@@ -26,12 +27,19 @@ final class FunctionCalls {
             "log",
             "pow",
             "sin",
-            "cos");
+            "cos",
+            "mod",
+            "atan2",
+            "date");
 
     private FunctionCalls() {}
 
+    static boolean exists(String name) {
+        return FUNCTIONS.contains(name) || isAggregate(name);
+    }
+
     static void checkExists(String name, JobField place) {
-        if (!FUNCTIONS.contains(name) && !isAggregate(name)) {
+        if (!exists(name)) {
             throw place.refusal(
                     "the function '%s' is unknown. There are %s, and the aggregates %s.",
                     name, String.join(", ", FUNCTIONS), aggregateNames());
@@ -52,7 +60,11 @@ final class FunctionCalls {
                 checkArguments(name, arguments, place, "x");
                 yield new Expression.Unary(UnaryOperator.valueOf(name.toUpperCase(Locale.ROOT)), arguments.getFirst());
             }
-            case "least", "greatest", "pow" -> {
+            case "atan2" -> {
+                checkArguments(name, arguments, place, "y", "x");
+                yield new Expression.Binary(BinaryOperator.ATAN2, arguments.get(0), arguments.get(1));
+            }
+            case "least", "greatest", "pow", "mod" -> {
                 checkArguments(name, arguments, place, "x", "y");
                 yield new Expression.Binary(
                         BinaryOperator.valueOf(name.toUpperCase(Locale.ROOT)), arguments.get(0), arguments.get(1));
@@ -69,25 +81,43 @@ final class FunctionCalls {
         };
     }
 
+    static Aggregate quantile(List<Expression> arguments, Optional<String> method, JobField place) {
+        checkArguments("quantile", arguments, place, "x", "q");
+        double q = fraction(arguments.getLast(), place);
+        if (method.isEmpty()) {
+            return new Aggregate.Quantile(arguments.getFirst(), q);
+        }
+        QuantileMethod known = QuantileMethod.named(method.get())
+                .orElseThrow(() -> place.refusal(
+                        "a quantile has no method '%s'. Use \"linear\", \"hazen\", \"median_unbiased\" or \"weibull\".",
+                        method.get()));
+        return new Aggregate.InterpolatedQuantile(arguments.getFirst(), q, known);
+    }
+
     static Aggregate aggregate(String name, List<Expression> arguments, JobField place) {
-        if (name.equals("quantile")) {
-            checkArguments(name, arguments, place, "x", "q");
-            return new Aggregate.Quantile(arguments.getFirst(), fraction(arguments.getLast(), place));
+        switch (name) {
+            case "cov", "corr" -> checkArguments(name, arguments, place, "x", "y");
+            case "slope" -> checkArguments(name, arguments, place, "y", "x");
+            case "at_max", "at_min" -> checkArguments(name, arguments, place, "x", "key");
+            case String _
+            when name.equals("mean") && arguments.size() > 1 -> checkArguments(name, arguments, place, "x", "weight");
+            default -> checkArguments(name, arguments, place, "x");
         }
-        if (name.equals("mean") && arguments.size() > 1) {
-            checkArguments(name, arguments, place, "x", "weight");
-            return new Aggregate.WeightedMean(arguments.getFirst(), arguments.getLast());
-        }
-        checkArguments(name, arguments, place, "x");
         Expression x = arguments.getFirst();
+        Expression last = arguments.getLast();
         return switch (name) {
             case "count" -> new Aggregate.Count(x);
             case "min" -> new Aggregate.Min(x);
             case "max" -> new Aggregate.Max(x);
             case "sum" -> new Aggregate.Sum(x);
-            case "mean" -> new Aggregate.Mean(x);
+            case "mean" -> arguments.size() > 1 ? new Aggregate.WeightedMean(x, last) : new Aggregate.Mean(x);
             case "var" -> new Aggregate.Variance(x);
             case "std" -> new Aggregate.StandardDeviation(x);
+            case "cov" -> new Aggregate.Covariance(x, last);
+            case "slope" -> new Aggregate.Slope(x, last);
+            case "corr" -> new Aggregate.Correlation(x, last);
+            case "at_max" -> new Aggregate.AtMax(x, last);
+            case "at_min" -> new Aggregate.AtMin(x, last);
             default -> throw new IllegalArgumentException("Not an aggregate: " + name);
         };
     }

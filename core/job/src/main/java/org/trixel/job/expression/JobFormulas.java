@@ -1,50 +1,62 @@
 package org.trixel.job.expression;
 
+import com.google.common.collect.Streams;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * All the formulas of a job. The {@code where} filter and the aggregates' arguments are evaluated for each cell, and
- * the entries for each group, from its aggregates.
+ * All the formulas of a job. The selections, the {@code where} filter, the keys of groups by value and the aggregates'
+ * arguments are evaluated for each visit, and the entries for each group, from its aggregates.
+ *
+ * @param usesAnalyses whether their text has anything that came with the catalog's format 7
  */
-public record JobFormulas(Optional<Expression> where, List<Aggregate> aggregates, List<ComputeEntry> entries) {
-    /** The layers that are read from one join, or from {@link Expression.Value#DRIVER}, ascending. */
+public record JobFormulas(
+        Loops loops,
+        List<LayerSelection> selections,
+        Optional<Expression> where,
+        List<Expression> groupKeys,
+        List<Aggregate> aggregates,
+        List<ComputeEntry> entries,
+        boolean usesAnalyses) {
+    /** The layers that may be read from one join, or from {@link Expression.Value#DRIVER}, ascending. */
     public int[] layersOf(int join) {
         BitSet layers = new BitSet();
-        where.ifPresent(condition -> collectLayers(condition, join, layers));
-        for (Aggregate aggregate : aggregates) {
-            argumentsOf(aggregate).forEach(argument -> collectLayers(argument, join, layers));
+        for (Expression.Value value : valuesOf(join)) {
+            if (value.isSelectedPerVisit()) {
+                selections.get(value.selection()).candidates().forEach(layers::set);
+            } else {
+                layers.set(value.layer());
+            }
         }
         return layers.stream().toArray();
+    }
+
+    /** What one visit reads from one join, or from the driver. */
+    public Set<Expression.Value> valuesOf(int join) {
+        Set<Expression.Value> values = new HashSet<>();
+        perVisit().forEach(formula -> collectValues(formula, join, values));
+        return values;
     }
 
     /** How many different numbers, variables and operations all the formulas have between them. */
     public int distinctSteps() {
         Set<Expression> steps = new HashSet<>();
-        where.ifPresent(condition -> collectSteps(condition, steps));
+        perVisit().forEach(formula -> collectSteps(formula, steps));
         entries.forEach(entry -> collectSteps(entry.expression(), steps));
-        for (Aggregate aggregate : aggregates) {
-            argumentsOf(aggregate).forEach(argument -> collectSteps(argument, steps));
-        }
         return steps.size();
     }
 
-    /** The formulas that an aggregate evaluates for each cell. */
-    private static List<Expression> argumentsOf(Aggregate aggregate) {
-        return switch (aggregate) {
-            case Aggregate.WeightedMean mean -> List.of(mean.argument(), mean.weight());
-            case Aggregate.Count _,
-                    Aggregate.Min _,
-                    Aggregate.Max _,
-                    Aggregate.Sum _,
-                    Aggregate.Mean _,
-                    Aggregate.Variance _,
-                    Aggregate.StandardDeviation _,
-                    Aggregate.Quantile _ -> List.of(aggregate.argument());
-        };
+    /** The formulas that are evaluated for each visit. */
+    public Stream<Expression> perVisit() {
+        return Streams.concat(
+                selections.stream().flatMap(selection -> selection.coordinates().stream()),
+                where.stream(),
+                groupKeys.stream(),
+                aggregates.stream().flatMap(aggregate -> aggregate.arguments().stream()));
     }
 
     private static void collectSteps(Expression expression, Set<Expression> steps) {
@@ -53,12 +65,12 @@ public record JobFormulas(Optional<Expression> where, List<Aggregate> aggregates
         }
     }
 
-    private static void collectLayers(Expression expression, int join, BitSet layers) {
+    private static void collectValues(Expression expression, int join, Set<Expression.Value> values) {
         if (expression instanceof Expression.Value value && value.join() == join) {
-            layers.set(value.layer());
+            values.add(value);
         }
         for (Expression operand : expression.operands()) {
-            collectLayers(operand, join, layers);
+            collectValues(operand, join, values);
         }
     }
 }

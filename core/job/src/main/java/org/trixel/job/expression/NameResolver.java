@@ -2,35 +2,104 @@ package org.trixel.job.expression;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.stream.DoubleStream;
 import org.trixel.job.text.JobField;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
+import org.trixel.model.time.Calendar;
 import org.trixel.model.work.YieldPoint;
 
 /** Resolves {@code alias.variable} to a layer, with the job's {@code select} choosing along further dimensions. */
 public final class NameResolver {
     private static final int MAX_LISTED = 30;
+    private static final Set<String> ANALYSIS_NAMES =
+            Set.of("null", "date", "mod", "atan2", "cov", "slope", "corr", "at_max", "at_min");
 
     private final Map<String, Dataset> datasets;
     private final List<String> aliases;
     private final JobField select;
+    private final Loops loops;
+    private final IdentityHashMap<JobField, Expression> formulas = new IdentityHashMap<>();
+    private final Map<Variable.Dimension, LevelIndex> indexes = new HashMap<>();
+    private final Map<List<String>, Expression.Value> resolved = new HashMap<>();
+    private final List<LayerSelection> selections = new ArrayList<>();
+    private boolean usesAnalyses;
 
     /** @param datasets by alias: the driver first, then the joins in order */
-    public NameResolver(Map<String, Dataset> datasets, JobField select) {
+    public NameResolver(Map<String, Dataset> datasets, JobField select, Loops loops) {
         this.datasets = datasets;
         this.aliases = List.copyOf(datasets.keySet());
         this.select = select.withKeys(aliases.toArray(String[]::new));
+        this.loops = loops;
         select.members().forEach((alias, choices) -> checkChoices(requireNonNull(datasets.get(alias)), choices));
+    }
+
+    public Loops loops() {
+        return loops;
+    }
+
+    /** Those of the variables that have been resolved so far. */
+    List<LayerSelection> selections() {
+        return List.copyOf(selections);
+    }
+
+    /** Notes a name without an alias that a formula has used. */
+    void noteUseOf(String name) {
+        usesAnalyses |= ANALYSIS_NAMES.contains(name)
+                || TimeField.named(name).isPresent()
+                || QuantileMethod.named(name).isPresent();
+    }
+
+    boolean usesAnalyses() {
+        return usesAnalyses || !formulas.isEmpty();
+    }
+
+    /** Resolves a name without an alias. */
+    Expression.Input resolve(String name, JobField place) {
+        Optional<TimeField> field = TimeField.named(name);
+        if (field.isPresent()) {
+            calendarFor(name, place);
+            return new Expression.OfTime(field.get());
+        }
+        return switch (name) {
+            case "lat" -> new Expression.Latitude();
+            case "lon" -> new Expression.Longitude();
+            default ->
+                loops.variable(name)
+                        .orElseThrow(() -> place.refusal(
+                                "'%s' is unknown. Write alias.variable, lat or lon, a time field such as month, or a variable of"
+                                        + " 'for_each'.",
+                                name));
+        };
+    }
+
+    /** The driver's calendar, which a time field or a date needs. */
+    Calendar calendarFor(String name, JobField place) {
+        Dataset driver = requireNonNull(datasets.get(aliases.getFirst()));
+        if (driver.schema().isTimeless()) {
+            throw place.refusal(
+                    "'%s' needs a time, but the driving dataset '%s' is timeless. Remove it.", name, driver.name());
+        }
+        return driver.schema().calendar();
     }
 
     /** @param place where the name is used, for messages */
     Expression.Value resolve(String alias, String name, JobField place) {
+        return resolved.computeIfAbsent(List.of(alias, name), _ -> resolveAnew(alias, name, place));
+    }
+
+    private Expression.Value resolveAnew(String alias, String name, JobField place) {
         YieldPoint.offer();
         Dataset dataset = datasets.get(alias);
         if (dataset == null) {
@@ -44,19 +113,46 @@ public final class NameResolver {
                         dataset.name(),
                         name,
                         list(schema.variables().stream().map(Variable::name).toList())));
-        int layer = 0;
+        int join = aliases.indexOf(alias) - 1;
+        int layer = schema.firstLayer(variable);
+        int stride = variable.layerCount();
+        List<LayerSelection.Pick> picks = new ArrayList<>();
         for (Variable.Dimension dimension : variable.dimensions()) {
-            JobField choice = select.get(alias)
-                    .get(dimension.name())
-                    .required("'%s.%s' has that dimension, so pick one of %s."
-                            .formatted(alias, name, list(dimension.values())));
-            layer = layer * dimension.values().size() + indexOf(choice, dimension);
+            stride /= dimension.values().size();
+            JobField choice = select.get(alias).get(dimension.name());
+            Expression formula = choice.isPresent()
+                    ? formulas.get(choice)
+                    : loops.variable(dimension.name()).orElse(null);
+            if (formula != null) {
+                picks.add(pick(formula, dimension, stride, choice));
+            } else {
+                choice.required("'%s.%s' has that dimension, so pick one of %s. To visit them all, use 'for_each'."
+                        .formatted(alias, name, list(dimension.values())));
+                layer += stride * indexOf(choice, dimension);
+            }
         }
-        return new Expression.Value(alias, aliases.indexOf(alias) - 1, schema.firstLayer(variable) + layer);
+        if (picks.isEmpty()) {
+            return new Expression.Value(alias, join, layer);
+        }
+        selections.add(new LayerSelection(join, layer, List.copyOf(picks)));
+        return new Expression.Value(alias, join, ~(selections.size() - 1));
+    }
+
+    private LayerSelection.Pick pick(Expression formula, Variable.Dimension dimension, int stride, JobField place) {
+        YieldPoint.offer();
+        DoubleStream coordinates = formula instanceof Expression.LoopVariable variable
+                ? loops.setOf(variable).stream()
+                : dimension.values().stream().mapToDouble(Double::doubleValue);
+        LevelIndex index = indexFor(dimension);
+        int[] candidates = coordinates
+                .mapToInt(coordinate -> levelOf(coordinate, index, place))
+                .filter(level -> level != LevelIndex.NONE)
+                .toArray();
+        return new LayerSelection.Pick(formula, index, stride, Ints.asList(candidates));
     }
 
     /** A mistake in {@code select} is refused even if no formula depends on it. */
-    private static void checkChoices(Dataset dataset, JobField choices) {
+    private void checkChoices(Dataset dataset, JobField choices) {
         YieldPoint.offer();
         Map<String, Variable.Dimension> dimensions = dataset.schema().variables().stream()
                 .flatMap(variable -> variable.dimensions().stream())
@@ -67,12 +163,16 @@ public final class NameResolver {
         if (dimensions.isEmpty() && !choices.members().isEmpty()) {
             throw choices.refusal("dataset '%s' has no further dimensions. Remove this selection.", dataset.name());
         }
-        choices.withKeys(dimensions.keySet().toArray(String[]::new))
-                .members()
-                .forEach((name, choice) -> indexOf(choice, requireNonNull(dimensions.get(name))));
+        choices.withKeys(dimensions.keySet().toArray(String[]::new)).members().forEach((name, choice) -> {
+            if (choice.isNumber()) {
+                indexOf(choice, requireNonNull(dimensions.get(name)));
+            } else {
+                formulas.put(choice, new ExpressionBuilder(choice, this, List.of()).coordinate());
+            }
+        });
     }
 
-    private static Variable.Dimension union(List<Variable.Dimension> namesakes) {
+    static Variable.Dimension union(List<Variable.Dimension> namesakes) {
         if (namesakes.stream().allMatch(namesakes.getFirst()::equals)) {
             return namesakes.getFirst();
         }
@@ -84,31 +184,31 @@ public final class NameResolver {
                         .toList());
     }
 
-    private static int indexOf(JobField choice, Variable.Dimension dimension) {
-        double wanted = choice.number();
-        List<Double> values = dimension.values();
-        boolean hasExact = values.stream().anyMatch(value -> value == wanted);
-        int[] matches = IntStream.range(0, values.size())
-                .filter(index -> hasExact ? values.get(index) == wanted : isFloatWrittenAs(values.get(index), wanted))
-                .toArray();
-        if (matches.length == 0) {
-            throw choice.refusal("the dimension has no value %s. Pick one of %s.", choice.text(), list(values));
-        }
-        if (matches.length > 1) {
+    private int indexOf(JobField choice, Variable.Dimension dimension) {
+        int level = levelOf(choice.number(), indexFor(dimension), choice);
+        if (level == LevelIndex.NONE) {
             throw choice.refusal(
-                    "the dimension has %d levels with the value %s. Give the files distinct"
-                            + " coordinates, and create the dataset again.",
-                    matches.length, choice.text());
+                    "the dimension has no value %s. Pick one of %s.", choice.text(), list(dimension.values()));
         }
-        return matches[0];
+        return level;
     }
 
-    /** People see a float32 coordinate as its shortest decimal: 0.1, and not 0.10000000149011612. */
-    private static boolean isFloatWrittenAs(double coordinate, double written) {
-        return coordinate == (float) written && Double.parseDouble(Float.toString((float) written)) == written;
+    private static int levelOf(double coordinate, LevelIndex index, JobField place) {
+        int level = index.levelOf(coordinate);
+        if (level == LevelIndex.REPEATED) {
+            throw place.refusal(
+                    "the dimension has several levels with the value %s. Give the files distinct"
+                            + " coordinates, and create the dataset again.",
+                    coordinate);
+        }
+        return level;
     }
 
-    private static String list(List<?> items) {
+    private LevelIndex indexFor(Variable.Dimension dimension) {
+        return indexes.computeIfAbsent(dimension, _ -> new LevelIndex(dimension.values()));
+    }
+
+    static String list(List<?> items) {
         return items.stream().limit(MAX_LISTED).map(String::valueOf).collect(Collectors.joining(", "))
                 + (items.size() > MAX_LISTED ? " and %d more".formatted(items.size() - MAX_LISTED) : "");
     }

@@ -8,8 +8,8 @@ import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
 /**
- * Grouping by {@code hour}, {@code day}, {@code month} or {@code year}: one period for each that overlaps the job's
- * time range.
+ * Grouping by {@code hour}, {@code day}, {@code month}, {@code season} or {@code year}: one period for each that
+ * overlaps the job's time range.
  */
 public final class CalendarPeriods implements TimeGroups {
     private final CalendarStep step;

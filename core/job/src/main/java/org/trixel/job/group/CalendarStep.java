@@ -12,6 +12,8 @@ enum CalendarStep {
     HOUR,
     DAY,
     MONTH,
+    /** Three months from 1 December, March, June or September. */
+    SEASON,
     YEAR;
 
     long numberOf(long time, Calendar calendar) {
@@ -22,6 +24,7 @@ enum CalendarStep {
                 Calendar.Date date = calendar.dateOf(time);
                 yield date.year() * 12L + date.month() - 1;
             }
+            case SEASON -> Math.floorDiv(MONTH.numberOf(time, calendar) + 1, 3);
             case YEAR -> calendar.dateOf(time).year();
         };
     }
@@ -31,6 +34,7 @@ enum CalendarStep {
             case HOUR -> number * Calendar.HOUR_MILLIS;
             case DAY -> number * Calendar.DAY_MILLIS;
             case MONTH -> calendar.startOf((int) Math.floorDiv(number, 12), Math.floorMod(number, 12) + 1, 1);
+            case SEASON -> MONTH.startOf(3 * number - 1, calendar);
             case YEAR -> calendar.startOf((int) number, 1, 1);
         };
     }
@@ -45,7 +49,7 @@ enum CalendarStep {
         return switch (this) {
             case HOUR -> OptionalLong.of(Calendar.HOUR_MILLIS);
             case DAY -> OptionalLong.of(Calendar.DAY_MILLIS);
-            case MONTH, YEAR -> OptionalLong.empty();
+            case MONTH, SEASON, YEAR -> OptionalLong.empty();
         };
     }
 }

@@ -14,15 +14,29 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 
 /**
- * A part of a result that is computed, delivered and retried on its own: a range of periods by a range of space groups,
- * ends excluded. The coordinator of a job hands each chunk to a merger, which scans the tiles that it
+ * A part of a result that is computed, delivered and retried on its own: a range of periods, of categories and of space
+ * groups, ends excluded. The coordinator of a job hands each chunk to a merger, which scans the tiles that it
  * {@link #mayTouch(Tile) may touch}. A chunk is <i>sparse</i> if the job groups by trixel, and otherwise <i>dense</i>.
  *
- * <p>Every driving cell in the job's time and region belongs to exactly one chunk, which counts it as scanned: the one
- * that holds its period and its space group. With regions only the period decides, since every chunk has them all.
+ * <p>Every driving cell in the job's time and region is counted as scanned by exactly one chunk: the one that holds its
+ * period, its space group and the first category. Regions play no part in that, since every chunk has them all.
  */
-public record Chunk(Grouping grouping, int firstPeriod, int endPeriod, long firstSpace, long endSpace) {
+public record Chunk(
+        Grouping grouping,
+        int firstPeriod,
+        int endPeriod,
+        int firstCategory,
+        int endCategory,
+        long firstSpace,
+        long endSpace) {
     public Chunk {
+        checkArgument(
+                firstCategory >= 0
+                        && firstCategory < endCategory
+                        && endCategory <= grouping.by().count(),
+                "The job has no categories %s to %s",
+                firstCategory,
+                endCategory);
         checkArgument(
                 firstPeriod >= 0
                         && firstPeriod < endPeriod
@@ -41,12 +55,29 @@ public record Chunk(Grouping grouping, int firstPeriod, int endPeriod, long firs
 
     /** The inverse of {@link #toLongs}. */
     public static Chunk of(Grouping grouping, long[] longs) {
-        checkArgument(longs.length == 4, "A chunk has four numbers, not %s", longs.length);
-        return new Chunk(grouping, Math.toIntExact(longs[0]), Math.toIntExact(longs[1]), longs[2], longs[3]);
+        checkArgument(
+                longs.length == (grouping.by().axes().isEmpty() ? 4 : 6),
+                "A chunk cannot have %s numbers",
+                longs.length);
+        return new Chunk(
+                grouping,
+                Math.toIntExact(longs[0]),
+                Math.toIntExact(longs[1]),
+                longs.length == 4 ? 0 : Math.toIntExact(longs[4]),
+                longs.length == 4 ? 1 : Math.toIntExact(longs[5]),
+                longs[2],
+                longs[3]);
     }
 
     public long[] toLongs() {
-        return new long[] {firstPeriod, endPeriod, firstSpace, endSpace};
+        return grouping.by().axes().isEmpty()
+                ? new long[] {firstPeriod, endPeriod, firstSpace, endSpace}
+                : new long[] {firstPeriod, endPeriod, firstSpace, endSpace, firstCategory, endCategory};
+    }
+
+    /** The same periods and categories, in other space groups. */
+    public Chunk withSpace(long first, long end) {
+        return new Chunk(grouping, firstPeriod, endPeriod, firstCategory, endCategory, first, end);
     }
 
     public boolean isSparse() {
@@ -57,19 +88,55 @@ public record Chunk(Grouping grouping, int firstPeriod, int endPeriod, long firs
         return endPeriod - firstPeriod;
     }
 
+    public int categoryCount() {
+        return endCategory - firstCategory;
+    }
+
     public long spaceCount() {
         return endSpace - firstSpace;
     }
 
     /** Empty groups included, so it may be vast for a sparse chunk. Saturates. */
     public long groupCount() {
-        return LongMath.saturatedMultiply(periodCount(), spaceCount());
+        return LongMath.saturatedMultiply((long) periodCount() * categoryCount(), spaceCount());
     }
 
-    /** Where a dense chunk starts in the result's row-major order. Its other groups follow without a gap. */
-    public long firstGroup() {
+    /** A group's <i>key</i> is its place in the chunk, in row-major order. */
+    public long keyOf(int period, int category, long spaceGroup) {
+        return ((long) (period - firstPeriod) * categoryCount() + category - firstCategory) * spaceCount()
+                + spaceGroup
+                - firstSpace;
+    }
+
+    /** A key's place along the result's dimensions before those of space, in row-major order. */
+    public long sliceOf(long key) {
+        long slice = key / spaceCount();
+        return (firstPeriod + slice / categoryCount()) * grouping.by().count()
+                + firstCategory
+                + slice % categoryCount();
+    }
+
+    /** A key's place in a dense result, in row-major order. */
+    public long groupOf(long key) {
         checkState(!isSparse(), "Groups by trixel have no fixed place");
-        return firstPeriod * grouping.space().count() + firstSpace;
+        return sliceOf(key) * grouping.space().count() + firstSpace + key % spaceCount();
+    }
+
+    /** The keys of a dense chunk come in runs of this many, whose groups follow each other in the result. */
+    public long runLength() {
+        if (spaceCount() < grouping.space().count()) {
+            return spaceCount();
+        }
+        return categoryCount() < grouping.by().count() ? categoryCount() * spaceCount() : groupCount();
+    }
+
+    /** Chunks that differ only in their categories scan the same cells, and only the first reports them. */
+    public boolean countsCells() {
+        return firstCategory == 0;
+    }
+
+    public boolean holdsCategory(int category) {
+        return category >= firstCategory && category < endCategory;
     }
 
     /** The job's period that holds a time, or -1 if that time is not this chunk's. */
@@ -92,16 +159,15 @@ public record Chunk(Grouping grouping, int firstPeriod, int endPeriod, long firs
 
     /** Holds all its cells, and perhaps others, even outside the job's region: their groups decide. */
     public Box box() {
-        if (!(grouping.space() instanceof SpaceGroups.Degrees degrees)) {
+        if (!(grouping.space() instanceof GroupLattice lattice)) {
             return grouping.region();
         }
-        int columns = degrees.columns();
+        int columns = lattice.columns();
         int firstRow = (int) (firstSpace / columns);
         int lastRow = (int) ((endSpace - 1) / columns);
         int firstColumn = firstRow == lastRow ? (int) (firstSpace % columns) : 0;
         int endColumn = firstRow == lastRow ? (int) ((endSpace - 1) % columns) + 1 : columns;
-        DegreeRows rows = degrees.latitudes();
-        return degrees.longitudes().bound(rows.edge(firstRow), rows.edge(lastRow + 1), firstColumn, endColumn);
+        return lattice.bound(firstRow, lastRow + 1, firstColumn, endColumn);
     }
 
     /** False only if the tile owns none of this chunk's cells. */
@@ -133,12 +199,18 @@ public record Chunk(Grouping grouping, int firstPeriod, int endPeriod, long firs
         if (periodCount() > 1) {
             int middle = firstPeriod + periodCount() / 2;
             return List.of(
-                    new Chunk(grouping, firstPeriod, middle, firstSpace, endSpace),
-                    new Chunk(grouping, middle, endPeriod, firstSpace, endSpace));
+                    new Chunk(grouping, firstPeriod, middle, firstCategory, endCategory, firstSpace, endSpace),
+                    new Chunk(grouping, middle, endPeriod, firstCategory, endCategory, firstSpace, endSpace));
+        }
+        if (categoryCount() > 1) {
+            int middle = firstCategory + categoryCount() / 2;
+            return List.of(
+                    new Chunk(grouping, firstPeriod, endPeriod, firstCategory, middle, firstSpace, endSpace),
+                    new Chunk(grouping, firstPeriod, endPeriod, middle, endCategory, firstSpace, endSpace));
         }
         long middle = firstSpace + spaceCount() / 2;
-        Chunk lower = new Chunk(grouping, firstPeriod, endPeriod, firstSpace, middle);
-        Chunk upper = new Chunk(grouping, firstPeriod, endPeriod, middle, endSpace);
+        Chunk lower = withSpace(firstSpace, middle);
+        Chunk upper = withSpace(middle, endSpace);
         // If the region lies in one half, that half would fail as the whole did.
         if (spaceCount() > 3 && lower.mayMeetRegion() != upper.mayMeetRegion()) {
             return (lower.mayMeetRegion() ? lower : upper).halves();

@@ -3,6 +3,7 @@ package org.trixel.job.group;
 import com.google.common.math.LongMath;
 import java.util.AbstractList;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.RandomAccess;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
@@ -12,6 +13,9 @@ import org.trixel.model.tile.Tiling;
  * Divides a result into {@link Chunk}s, in row-major order, as a list whose elements are computed on demand. A chunk is
  * some whole periods if one period fits; otherwise a band of rows of one period, or at worst a part of a row. A tile is
  * read once for each chunk that touches it, so cuts in time follow the tiles' time buckets where they can.
+ *
+ * <p>Categories such as levels have layers of their own, so they are cut before space is. Those that depend on the
+ * cells' values would have every cell read again for each cut, so they are cut last.
  */
 final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
     private final Grouping grouping;
@@ -24,20 +28,24 @@ final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
     private final long partLength;
     private final int partsPerStretch;
     private final int chunksInSpace;
+    private final int categoriesPerChunk;
+    private final int chunksPerPeriod;
 
     ChunkList(Grouping grouping, Tiling tiling) {
         this.grouping = grouping;
         int periods = grouping.time().count();
         int fitting = periodsThatFit(grouping);
-        this.periodsPerChunk = fitting >= periods ? periods : alignedPeriods(fitting, tiling);
+        this.periodsPerChunk = fitting >= periods ? Math.max(1, periods) : alignedPeriods(fitting, tiling);
         this.periodsSkipped = fitting < periods && grouping.time() instanceof CalendarPeriods consecutive
                 ? Math.floorMod(consecutive.firstNumber(), periodsPerChunk)
                 : 0;
 
         long spaceCount = grouping.space().count();
-        int maxGroups = grouping.groupsPerChunk();
-        if (grouping.space() instanceof SpaceGroups.Degrees degrees && spaceCount > maxGroups) {
-            this.stretchLength = (long) degrees.columns() * Math.max(1, maxGroups / degrees.columns());
+        this.categoriesPerChunk = categoriesThatFit(grouping);
+        int maxGroups = grouping.groupsPerChunk() / categoriesPerChunk;
+        int columns = rowLength(grouping.space()).orElse(0);
+        if (columns > 0 && spaceCount > maxGroups) {
+            this.stretchLength = (long) columns * Math.max(1, maxGroups / columns);
             this.partLength = Math.min(stretchLength, maxGroups);
         } else {
             this.stretchLength = spaceCount;
@@ -45,18 +53,21 @@ final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
         }
         this.partsPerStretch = (int) Math.ceilDiv(stretchLength, partLength);
         this.chunksInSpace = ResultLimits.checkChunks(Math.ceilDiv(spaceCount, stretchLength) * partsPerStretch);
+        this.chunksPerPeriod = ResultLimits.checkChunks(
+                (long) Math.ceilDiv(grouping.by().count(), categoriesPerChunk) * chunksInSpace);
     }
 
     @Override
     public int size() {
         return ResultLimits.checkChunks(
-                (long) Math.ceilDiv(grouping.time().count() + periodsSkipped, periodsPerChunk) * chunksInSpace);
+                (long) Math.ceilDiv(grouping.time().count() + periodsSkipped, periodsPerChunk) * chunksPerPeriod);
     }
 
     @Override
     public Chunk get(int index) {
         Objects.checkIndex(index, size());
-        int firstPeriod = index / chunksInSpace * periodsPerChunk - periodsSkipped;
+        int firstPeriod = index / chunksPerPeriod * periodsPerChunk - periodsSkipped;
+        int firstCategory = index % chunksPerPeriod / chunksInSpace * categoriesPerChunk;
         int inSpace = index % chunksInSpace;
         long stretch = grouping.space().first() + inSpace / partsPerStretch * stretchLength;
         long part = stretch + inSpace % partsPerStretch * partLength;
@@ -65,14 +76,35 @@ final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
                 grouping,
                 Math.max(0, firstPeriod),
                 Math.min(firstPeriod + periodsPerChunk, grouping.time().count()),
+                firstCategory,
+                firstCategory + Math.min(categoriesPerChunk, grouping.by().count() - firstCategory),
                 part,
                 Math.min(part + partLength, endOfStretch));
+    }
+
+    /** Empty unless space can be cut into rows. */
+    private static OptionalInt rowLength(SpaceGroups space) {
+        return switch (space) {
+            case GroupLattice lattice -> OptionalInt.of(lattice.columns());
+            case SpaceGroups.Whole _, SpaceGroups.Trixels _, SpaceGroups.Regions _ -> OptionalInt.empty();
+        };
+    }
+
+    private static int categoriesThatFit(Grouping grouping) {
+        if (grouping.isSparse()) {
+            return grouping.by().count();
+        }
+        OptionalInt row = grouping.by().areUniform() ? OptionalInt.empty() : rowLength(grouping.space());
+        long uncut = row.isPresent() ? row.getAsInt() : grouping.space().count();
+        return Math.clamp(grouping.groupsPerChunk() / uncut, 1, grouping.by().count());
     }
 
     /** A sparse chunk is sized by the region's area. It can be halved later if that proves too hopeful. */
     private static int periodsThatFit(Grouping grouping) {
         double groups = grouping.space().count() * (grouping.isSparse() ? shareOfSphere(grouping.region()) : 1);
-        return (int) Math.max(1, grouping.groupsPerChunk() / Math.max(1, groups));
+        return (int) Math.max(
+                1,
+                grouping.groupsPerChunk() / Math.max(1, groups) / grouping.by().count());
     }
 
     private static double shareOfSphere(Box box) {

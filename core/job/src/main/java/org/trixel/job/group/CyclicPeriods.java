@@ -1,6 +1,5 @@
 package org.trixel.job.group;
 
-import java.util.Locale;
 import java.util.Optional;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.time.Calendar;
@@ -65,6 +64,6 @@ public record CyclicPeriods(Kind kind, Calendar calendar, TimeRange range) imple
 
     @Override
     public Optional<ResultAxis> axis() {
-        return Optional.of(new ResultAxis.Cycle(kind.name().toLowerCase(Locale.ROOT), kind.firstLabel, kind.length));
+        return Optional.of(new ResultAxis.Cycle(dimension().orElseThrow(), kind.firstLabel, kind.length));
     }
 }

@@ -3,9 +3,8 @@ package org.trixel.job.group;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.JobFormulas;
@@ -15,7 +14,8 @@ import org.trixel.mesh.Box;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.time.Calendar;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.time.TimeRange;
 
 /**
@@ -30,30 +30,28 @@ public final class GroupReader {
 
     private final JobField group;
     private final Dataset driver;
+    private final Optional<Dataset> gridDataset;
 
-    public GroupReader(JobField group, Dataset driver) {
+    /** @param gridDataset the one that {@code grid} names, if it names one */
+    public GroupReader(JobField group, Dataset driver, Optional<Dataset> gridDataset) {
         this.group = group;
         this.driver = driver;
+        this.gridDataset = gridDataset;
     }
 
     public Grouping read(
-            JobField time, JobField region, String regionsGeoJson, JobFormulas formulas, StampRule stamps) {
+            JobField time,
+            JobField region,
+            String regionsGeoJson,
+            ValueGroups by,
+            JobFormulas formulas,
+            StampRule stamps) {
         Box box = box(region);
         TimeRange range = driver.schema().isTimeless() ? TimeRange.ALWAYS : range(time);
-        return new Grouping(timeGroups(range), spaceGroups(box, regionsGeoJson), box, groupsPerChunk(formulas), stamps);
-    }
-
-    /** The names of the result's dimensions. */
-    public List<String> dimensions() {
-        List<String> names = new ArrayList<>();
-        group.get("time")
-                .optional()
-                .map(JobField::text)
-                .ifPresent(name -> names.add(name.contains("_of_") ? name : "time"));
-        group.get("degrees").optional().ifPresent(_ -> names.addAll(List.of("lat", "lon")));
-        group.get("trixel").optional().ifPresent(_ -> names.add("trixel"));
-        group.get("regions").optional().ifPresent(_ -> names.add("region"));
-        return names;
+        TimeGroups periods = TimeGroupReader.read(group.get("time"), driver, range);
+        SpaceGroups space = spaceGroups(box, regionsGeoJson);
+        Box driving = space instanceof GridCells cells ? cells.bound(0, cells.rows(), 0, cells.columns()) : box;
+        return new Grouping(periods, by, merged(space), driving, groupsPerChunk(formulas), stamps);
     }
 
     private TimeRange range(JobField time) {
@@ -95,24 +93,8 @@ public final class GroupReader {
         return Microdegrees.round(edge.isPresent() ? edge.number(-Math.abs(ofWorld), Math.abs(ofWorld)) : ofWorld);
     }
 
-    private TimeGroups timeGroups(TimeRange range) {
-        JobField time = group.get("time");
-        if (!time.isPresent()) {
-            return new TimeGroups.Whole(range);
-        }
-        if (driver.schema().isTimeless()) {
-            throw time.refusal("the driving dataset '%s' is timeless. Remove the grouping by time.", driver.name());
-        }
-        String name = time.oneOf("hour", "day", "month", "year", "hour_of_day", "day_of_year", "month_of_year")
-                .toUpperCase(Locale.ROOT);
-        Calendar calendar = driver.schema().calendar();
-        return name.contains("_OF_")
-                ? new CyclicPeriods(CyclicPeriods.Kind.valueOf(name), calendar, range)
-                : new CalendarPeriods(CalendarStep.valueOf(name), calendar, range);
-    }
-
     private SpaceGroups spaceGroups(Box region, String regionsGeoJson) {
-        List<String> keys = Stream.of("degrees", "trixel", "regions")
+        List<String> keys = Stream.of("degrees", "grid", "trixel", "regions")
                 .filter(key -> group.get(key).isPresent())
                 .toList();
         JobField label = group.get("label");
@@ -128,6 +110,7 @@ public final class GroupReader {
         JobField field = group.get(keys.getFirst());
         return switch (keys.getFirst()) {
             case "degrees" -> new SpaceGroups.Degrees(microdegrees(field), region);
+            case "grid" -> gridCells(field, region);
             case "trixel" -> new SpaceGroups.Trixels(field.wholeNumber(0, Trixel.MAX_LEVEL));
             default -> {
                 RegionFile file = RegionFile.read(
@@ -139,6 +122,30 @@ public final class GroupReader {
                         Hashing.sha256().hashString(geoJson, UTF_8).toString());
             }
         };
+    }
+
+    private SpaceGroups gridCells(JobField field, Box region) {
+        Geometry geometry =
+                gridDataset.map(dataset -> dataset.schema().geometry()).orElseGet(() -> NewGridReader.read(field));
+        if (!(geometry instanceof RectilinearGrid grid)) {
+            throw field.refusal("'%s' is no rectilinear grid. Name one, or use 'degrees'.", field.text());
+        }
+        GridCells cells = new GridCells(grid, region);
+        if (cells.count() == 0) {
+            throw field.refusal("the job's region holds the centre of no cell of this grid. Widen the region.");
+        }
+        return cells;
+    }
+
+    private SpaceGroups merged(SpaceGroups space) {
+        JobField keep = group.get("keep");
+        if (!keep.isPresent()) {
+            return space;
+        }
+        if (!(space instanceof GroupLattice lattice)) {
+            throw keep.refusal("this needs groups in rows and columns. Add 'degrees', or a rectilinear 'grid'.");
+        }
+        return new MergedLattice(lattice, keep.oneOf("lat", "lon").equals("lat"));
     }
 
     private static int microdegrees(JobField degrees) {
@@ -163,7 +170,10 @@ public final class GroupReader {
             case Aggregate.Sum _, Aggregate.Mean _ -> 2;
             case Aggregate.WeightedMean _ -> 4;
             case Aggregate.Variance _, Aggregate.StandardDeviation _ -> 6;
+            case Aggregate.AtMax _, Aggregate.AtMin _ -> 2;
+            case Aggregate.Covariance _, Aggregate.Slope _, Aggregate.Correlation _ -> 12;
             case Aggregate.Quantile _ -> 40;
+            case Aggregate.InterpolatedQuantile _ -> 80;
         };
     }
 }

@@ -1,5 +1,6 @@
 package org.trixel.job.group;
 
+import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import java.util.List;
 import java.util.stream.Stream;
@@ -8,16 +9,19 @@ import org.trixel.model.result.ResultAxis;
 import org.trixel.model.tile.Tiling;
 
 /**
- * A job's "group by": its groups are the product of its periods and its groups in space.
+ * A job's "group by": its groups are the product of its periods, its categories of value and its groups in space.
  *
- * @param region the box to which the job restricts its driving cells
+ * @param region the box to which the job restricts its driving cells. Under {@code grid} it only holds them all.
  * @param groupsPerChunk the most groups that a {@link Chunk} should hold
  * @param stamps gives the time by which a driving step is grouped
  */
-public record Grouping(TimeGroups time, SpaceGroups space, Box region, int groupsPerChunk, StampRule stamps) {
+public record Grouping(
+        TimeGroups time, ValueGroups by, SpaceGroups space, Box region, int groupsPerChunk, StampRule stamps) {
     public Grouping {
-        if (!(space instanceof SpaceGroups.Trixels)) {
-            ResultLimits.checkGroups(time.count(), space.count());
+        if (space instanceof SpaceGroups.Trixels) {
+            ResultLimits.checkCategories((long) time.count() * by.count());
+        } else {
+            ResultLimits.checkGroups(time.count(), LongMath.saturatedMultiply(by.count(), space.count()));
         }
     }
 
@@ -27,11 +31,27 @@ public record Grouping(TimeGroups time, SpaceGroups space, Box region, int group
 
     /** Empty groups included. Saturates. */
     public long count() {
-        return LongMath.saturatedMultiply(time.count(), space.count());
+        return LongMath.saturatedMultiply((long) time.count() * by.count(), space.count());
     }
 
     public List<ResultAxis> axes() {
-        return Stream.concat(time.axis().stream(), space.axes().stream()).toList();
+        Stream<ResultAxis> values = by.axes().stream().map(axis -> new ResultAxis.Values(axis.name(), axis.labels()));
+        return Streams.concat(time.axis().stream(), values, space.axes().stream())
+                .toList();
+    }
+
+    /** How many values its {@link #axes} have between them. */
+    public long axisValues() {
+        return time.count() + by.axes().stream().mapToLong(ValueAxis::length).sum() + space.axisValues();
+    }
+
+    /** Roughly, in the heap. */
+    public long bytesHeld() {
+        return space.bytesHeld() + (time instanceof StepPeriods ? 2L * Long.BYTES * time.count() : 0);
+    }
+
+    public Grouping withTime(TimeGroups periods) {
+        return new Grouping(periods, by, space, region, groupsPerChunk, stamps);
     }
 
     public List<Chunk> chunks(Tiling tiling) {

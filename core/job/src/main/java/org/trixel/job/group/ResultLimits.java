@@ -34,8 +34,19 @@ final class ResultLimits {
         return (int) count;
     }
 
+    /** @param count of the categories, or for a result by trixel of the categories of all periods */
+    static void checkCategories(long count) {
+        if (count > Integer.MAX_VALUE) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The result would have %,d or more groups at each place, and the limit is %,d. Use fewer groups in 'by'.",
+                    count,
+                    Integer.MAX_VALUE);
+        }
+    }
+
     static void checkGroups(int periods, long spaceGroups) {
-        if (spaceGroups > MAX_GROUPS / periods) {
+        if (spaceGroups > MAX_GROUPS / Math.max(1, periods)) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The result would have %,d periods of %,d groups each, and the limit is %,d groups in all. "

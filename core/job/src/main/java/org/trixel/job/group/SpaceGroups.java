@@ -10,8 +10,7 @@ import org.trixel.model.result.ResultAxis;
  * Numbers a job's groups in space, from {@link #first} up to, but not including, {@link #end}: from 0 in the order of
  * the result's axes, except that a trixel's number is its id. Positions are in microdegrees. Immutable.
  */
-public sealed interface SpaceGroups
-        permits SpaceGroups.Whole, SpaceGroups.Degrees, SpaceGroups.Trixels, SpaceGroups.Regions {
+public sealed interface SpaceGroups permits SpaceGroups.Whole, GroupLattice, SpaceGroups.Trixels, SpaceGroups.Regions {
     default long first() {
         return 0;
     }
@@ -23,6 +22,9 @@ public sealed interface SpaceGroups
     }
 
     List<ResultAxis> axes();
+
+    /** The names that its dimensions and their coordinates have in the result. */
+    List<String> coordinates();
 
     /** How many values its axes have between them. */
     default long axisValues() {
@@ -42,13 +44,18 @@ public sealed interface SpaceGroups
         }
 
         @Override
+        public List<String> coordinates() {
+            return List.of();
+        }
+
+        @Override
         public List<ResultAxis> axes() {
             return List.of();
         }
     }
 
-    /** Boxes of equal size in degrees. A group's number is {@code row * columns() + column}. */
-    record Degrees(DegreeRows latitudes, DegreeColumns longitudes) implements SpaceGroups {
+    /** Boxes of equal size in degrees, cut to the job's region. */
+    record Degrees(DegreeRows latitudes, DegreeColumns longitudes) implements GroupLattice {
         public Degrees(int microdegrees, Box region) {
             this(new DegreeRows(microdegrees, region), new DegreeColumns(microdegrees, region));
         }
@@ -58,39 +65,29 @@ public sealed interface SpaceGroups
             return latitudes.size();
         }
 
+        @Override
         public int rows() {
             return latitudes.count();
         }
 
+        @Override
         public int columns() {
             return longitudes.count();
         }
 
-        /** -1 outside the job's region. */
+        @Override
         public int rowOf(int latitude) {
             return latitudes.indexOf(latitude);
         }
 
-        /** -1 outside the job's region. */
+        @Override
         public int columnOf(int longitude) {
             return longitudes.indexOf(longitude);
         }
 
-        /** -1 outside the job's region. */
-        public long groupOf(int latitude, int longitude) {
-            int row = rowOf(latitude);
-            int column = columnOf(longitude);
-            return row < 0 || column < 0 ? -1 : (long) row * columns() + column;
-        }
-
         @Override
-        public long end() {
-            return (long) rows() * columns();
-        }
-
-        @Override
-        public long axisValues() {
-            return (long) rows() + columns();
+        public Box bound(int firstRow, int endRow, int firstColumn, int endColumn) {
+            return longitudes.bound(latitudes.edge(firstRow), latitudes.edge(endRow), firstColumn, endColumn);
         }
 
         @Override
@@ -114,6 +111,11 @@ public sealed interface SpaceGroups
         }
 
         @Override
+        public List<String> coordinates() {
+            return List.of("trixel");
+        }
+
+        @Override
         public List<ResultAxis> axes() {
             return List.of(new ResultAxis.Trixels(level));
         }
@@ -124,6 +126,11 @@ public sealed interface SpaceGroups
         /** Gives each region that holds the position, once. */
         public void forEachAt(int latitude, int longitude, IntConsumer region) {
             index.forEachAt(latitude, longitude, region);
+        }
+
+        @Override
+        public List<String> coordinates() {
+            return List.of("region");
         }
 
         @Override

@@ -1,11 +1,12 @@
 package org.trixel.job.group;
 
+import java.util.Locale;
 import java.util.Optional;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.time.TimeRange;
 
 /** Numbers a job's periods from 0, in the order of its result's time axis. Immutable. */
-public sealed interface TimeGroups permits TimeGroups.Whole, CalendarPeriods, CyclicPeriods {
+public sealed interface TimeGroups permits TimeGroups.Whole, CalendarPeriods, CyclicPeriods, FixedPeriods, StepPeriods {
     /** The job's time range. */
     TimeRange range();
 
@@ -28,6 +29,15 @@ public sealed interface TimeGroups permits TimeGroups.Whole, CalendarPeriods, Cy
     }
 
     Optional<ResultAxis> axis();
+
+    /** The name of its dimension in the result. */
+    default Optional<String> dimension() {
+        return switch (this) {
+            case Whole _ -> Optional.empty();
+            case CyclicPeriods cycle -> Optional.of(cycle.kind().name().toLowerCase(Locale.ROOT));
+            case CalendarPeriods _, FixedPeriods _, StepPeriods _ -> Optional.of("time");
+        };
+    }
 
     /** The job does not group by time. */
     record Whole(TimeRange range) implements TimeGroups {

@@ -36,6 +36,18 @@ public final class JobField {
         return content != null;
     }
 
+    public boolean isList() {
+        return content instanceof List;
+    }
+
+    public boolean isSingleValue() {
+        return content instanceof String;
+    }
+
+    public boolean isNumber() {
+        return content instanceof String text && NUMBER.matcher(text).matches();
+    }
+
     public Optional<JobField> optional() {
         return isPresent() ? Optional.of(this) : Optional.empty();
     }

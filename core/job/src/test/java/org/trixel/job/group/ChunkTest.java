@@ -74,7 +74,7 @@ class ChunkTest {
         } else {
             long next = 0;
             for (Chunk chunk : chunks) {
-                assertThat(chunk.firstGroup()).isEqualTo(next);
+                assertThat(chunk.groupOf(0)).isEqualTo(next);
                 assertThat(chunk.groupCount()).isLessThanOrEqualTo(grouping.groupsPerChunk());
                 next += chunk.groupCount();
             }
@@ -118,7 +118,7 @@ class ChunkTest {
         SpaceGroups space = random.nextInt(4) == 0
                 ? new SpaceGroups.Trixels(random.nextInt(21))
                 : new SpaceGroups.Degrees(random.nextInt(20, 100) * 1_000_000, region);
-        return new Grouping(time, space, region, 1 << random.nextInt(12), StampRule.AS_STAMPED);
+        return new Grouping(time, ValueGroups.NONE, space, region, 1 << random.nextInt(12), StampRule.AS_STAMPED);
     }
 
     private static List<Chunk> halved(List<Chunk> chunks) {

@@ -1,7 +1,9 @@
 package org.trixel.model.result;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.trixel.model.time.Calendar;
 
 /** A dimension of a result, with its coordinate values. */
@@ -12,7 +14,12 @@ public sealed interface ResultAxis {
      *
      * @param end that of the last period; empty if the times are instants
      */
-    record Time(Calendar calendar, long[] starts, OptionalLong end) implements ResultAxis {}
+    record Time(Calendar calendar, long[] starts, OptionalLong end) implements ResultAxis {
+        /** Whether all its times are whole numbers of a unit, in milliseconds. */
+        public boolean isWholeIn(long unit) {
+            return LongStream.concat(Arrays.stream(starts), end.stream()).allMatch(time -> time % unit == 0);
+        }
+    }
 
     /** {@code hour_of_day}, {@code day_of_year} or {@code month_of_year}: whole numbers from {@code first} on. */
     record Cycle(String name, int first, int length) implements ResultAxis {}
@@ -29,6 +36,9 @@ public sealed interface ResultAxis {
      * @param sha256 of the regions' file, in hexadecimal
      */
     record Regions(List<String> names, String sha256) implements ResultAxis {}
+
+    /** Groups by value, each with its label: a member of a set, or the lower edge of a bin. */
+    record Values(String name, double[] labels) implements ResultAxis {}
 
     /** Its values are known only at the end: the ids that any {@link ResultBlock.Sparse} block names, ascending. */
     record Trixels(int level) implements ResultAxis {}

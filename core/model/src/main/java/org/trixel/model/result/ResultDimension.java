@@ -1,13 +1,15 @@
 package org.trixel.model.result;
 
+import java.util.Arrays;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
-import org.trixel.model.time.Calendar;
+import java.util.stream.Stream;
 
 /**
  * A dimension of a result file, with its coordinate values and CF attributes, in the form that all three writers use.
@@ -45,7 +47,8 @@ public record ResultDimension(
 
     public static ResultDimension of(ResultAxis axis) {
         return switch (axis) {
-            case ResultAxis.Time time -> time(time.calendar(), time.starts(), time.end());
+            case ResultAxis.Time time -> time(time);
+            case ResultAxis.Values values -> values(values.name(), values.labels());
             case ResultAxis.Cycle cycle ->
                 whole(
                         cycle.name(),
@@ -79,22 +82,48 @@ public record ResultDimension(
         return whole("trixel", count, type, ids, "HTM id at level " + level);
     }
 
-    /** Every period starts on the hour, and whole numbers decode exactly in every reader. */
-    private static ResultDimension time(Calendar calendar, long[] starts, OptionalLong end) {
-        IntToDoubleFunction hours =
-                i -> (double) Math.floorDiv(i < starts.length ? starts[i] : end.orElseThrow(), Calendar.HOUR_MILLIS);
+    /** In the largest unit that gives whole numbers, which decode exactly in every reader. */
+    private static ResultDimension time(ResultAxis.Time axis) {
+        TimeUnit unit = Stream.of(TimeUnit.HOURS, TimeUnit.SECONDS)
+                .filter(each -> axis.isWholeIn(each.toMillis(1)))
+                .findFirst()
+                .orElse(TimeUnit.MILLISECONDS);
+        long[] starts = axis.starts();
+        IntToDoubleFunction times = i -> (double)
+                Math.floorDiv(i < starts.length ? starts[i] : axis.end().orElseThrow(), unit.toMillis(1));
         return new ResultDimension(
                 "time",
                 starts.length,
-                Type.INT,
-                hours,
-                i -> calendar.format(starts[i]).replace("Z", ""),
+                unit == TimeUnit.HOURS ? Type.INT : Type.LONG,
+                times,
+                i -> axis.calendar().format(starts[i]).replace("Z", ""),
                 new TreeMap<>(Map.of(
-                        "standard_name", "time",
-                        "long_name", "start of the period",
-                        "units", "hours since 1970-01-01 00:00:00",
-                        "calendar", calendar.cfName())),
-                end.isPresent() ? Optional.of(new Bounds(hours, i -> hours.applyAsDouble(i + 1))) : Optional.empty());
+                        "standard_name",
+                        "time",
+                        "long_name",
+                        axis.end().isPresent() ? "start of the period" : "time of the step",
+                        "units",
+                        unit.name().toLowerCase(Locale.ROOT) + " since 1970-01-01 00:00:00",
+                        "calendar",
+                        axis.calendar().cfName())),
+                axis.end().isPresent()
+                        ? Optional.of(new Bounds(times, i -> times.applyAsDouble(i + 1)))
+                        : Optional.empty());
+    }
+
+    private static ResultDimension values(String name, double[] labels) {
+        // The least integers are NetCDF's default fill.
+        if (Arrays.stream(labels).allMatch(label -> label == (int) label && label > Integer.MIN_VALUE + 1)) {
+            return whole(name, labels.length, Type.INT, i -> labels[i], name);
+        }
+        return new ResultDimension(
+                name,
+                labels.length,
+                Type.DOUBLE,
+                i -> labels[i],
+                i -> Double.toString(labels[i]),
+                Map.of("long_name", name),
+                Optional.empty());
     }
 
     /** @param limit gives, for a band's lower edge, the furthest that it can reach */

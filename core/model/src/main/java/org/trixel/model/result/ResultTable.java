@@ -33,9 +33,9 @@ public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions)
         return layout.entries();
     }
 
-    /** For an array or dimension that a file adds. An entry keeps its name, so the addition gives way. */
+    /** For an array or dimension that a file adds. The job's own names stay, so the addition gives way. */
     public String unusedName(String wanted) {
-        return hasEntry(wanted) ? unusedName(wanted + "_") : wanted;
+        return isTaken(wanted) ? unusedName(wanted + "_") : wanted;
     }
 
     public String boundsName(ResultDimension dimension) {
@@ -54,8 +54,11 @@ public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions)
         return isMap ? Optional.of(unusedName("crs")) : Optional.empty();
     }
 
-    private boolean hasEntry(String name) {
-        return entries().stream().anyMatch(entry -> entry.name().equals(name));
+    private boolean isTaken(String name) {
+        return Stream.concat(
+                        entries().stream().map(ResultLayout.Entry::name),
+                        dimensions.stream().map(ResultDimension::name))
+                .anyMatch(name::equals);
     }
 
     public int[] shape() {
@@ -104,9 +107,9 @@ public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions)
         return attributes;
     }
 
-    /** The names of the regions, if they have any and no entry is called {@link ResultDimension#REGION_NAME}. */
+    /** The names of the regions, if they have any and nothing else is called {@link ResultDimension#REGION_NAME}. */
     public Optional<List<String>> regionNames() {
-        if (hasEntry(ResultDimension.REGION_NAME)) {
+        if (isTaken(ResultDimension.REGION_NAME)) {
             return Optional.empty();
         }
         return regions()

@@ -8,6 +8,7 @@ public enum MemoryUse {
     PARSING("reading its text and regions", Remedy.SHORTER_TEXT),
     TEXT("its text", Remedy.SHORTER_TEXT),
     REGIONS("the outlines of its regions", "Simplify the outlines, or split the regions file."),
+    NEW_GRID("the axes of its grid", "Give the grid fewer rows and columns."),
     FORMULAS("evaluating its formulas", "Split the job into several with fewer or shorter formulas."),
     GROUPS("the running totals of its groups", Remedy.FEWER_STATES),
     HISTOGRAMS("the histograms of its quantiles", Remedy.FEWER_STATES),

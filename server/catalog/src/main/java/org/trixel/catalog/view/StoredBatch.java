@@ -79,6 +79,9 @@ public interface StoredBatch {
     /** The times, among these, of its steps that are visible at a snapshot. It reads the whole record again. */
     List<Long> stepsIn(TimeRange times, long snapshot);
 
+    /** Whether it has a step at this time whose bounds lie before it. It reads the whole record again. */
+    boolean hasStepEndingAt(long time);
+
     /**
      * The nodes that keep the piece of a tile, or of a tile around it, as a hinted copy. One may have handed it off
      * since.

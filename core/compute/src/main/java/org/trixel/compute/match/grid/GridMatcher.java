@@ -66,8 +66,7 @@ public final class GridMatcher implements JoinMatcher {
         stacks = PositionStack.of(partners);
         eligibleTimes = EligibleTimes.of(join.eligibility(), partners);
         neighbourhoods = new NeighbourhoodFinder(join);
-        // The greatest of one value is that value.
-        stepTotals = new StepTotals(reduce.orElse(Reduce.MAX), join.layers(), eligibleTimes);
+        stepTotals = new StepTotals(reduce, join.layers(), eligibleTimes);
     }
 
     @Override

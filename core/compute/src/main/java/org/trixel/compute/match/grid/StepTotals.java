@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.trixel.compute.match.reduce.PartnerTotals;
 import org.trixel.compute.match.reduce.RunReducer;
 import org.trixel.compute.match.search.EligibleTimes;
@@ -22,7 +23,7 @@ import org.trixel.piece.Patch;
  * and each step's values are read about once.
  */
 final class StepTotals {
-    private final Reduce reduce;
+    private final Optional<Reduce> reduce;
     private final int[] layers;
     private final EligibleTimes eligibleTimes;
     private final double[] decoded = new double[Patch.MAX_CELLS];
@@ -48,7 +49,7 @@ final class StepTotals {
 
     private record ReadLayers(List<Layer> layers, long bytes) {}
 
-    StepTotals(Reduce reduce, int[] layers, EligibleTimes eligibleTimes) {
+    StepTotals(Optional<Reduce> reduce, int[] layers, EligibleTimes eligibleTimes) {
         this.reduce = reduce;
         this.layers = layers;
         this.eligibleTimes = eligibleTimes;
@@ -65,7 +66,9 @@ final class StepTotals {
     }
 
     PartnerTotals empty(int targets) {
-        return new PartnerTotals(reduce, layers.length, targets);
+        return reduce.isPresent()
+                ? new PartnerTotals(reduce.get(), layers.length, targets)
+                : PartnerTotals.ofOnePartner(layers.length, targets);
     }
 
     /**

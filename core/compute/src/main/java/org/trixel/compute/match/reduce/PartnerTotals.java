@@ -33,6 +33,7 @@ public final class PartnerTotals implements PartnerSequence {
     private final boolean hasSums;
     private final boolean hasExtremes;
     private final boolean negates;
+    private final boolean keepsMinusZero;
     private final int layers;
     private final boolean[] hasPartner;
 
@@ -47,6 +48,17 @@ public final class PartnerTotals implements PartnerSequence {
     private long valuesSincePause;
 
     public PartnerTotals(Reduce reduce, int layers, int targets) {
+        this(reduce, false, layers, targets);
+    }
+
+    /** For a match with at most one partner, whose values stay as they are, even minus zero. */
+    public static PartnerTotals ofOnePartner(int layers, int targets) {
+        // The greatest of one value is that value.
+        return new PartnerTotals(Reduce.MAX, true, layers, targets);
+    }
+
+    private PartnerTotals(Reduce reduce, boolean keepsMinusZero, int layers, int targets) {
+        this.keepsMinusZero = keepsMinusZero;
         this.reduce = reduce;
         this.layers = layers;
         Kept kept = switch (reduce) {
@@ -72,7 +84,7 @@ public final class PartnerTotals implements PartnerSequence {
 
     /** Empty totals of the same kind. */
     PartnerTotals alike(int targets) {
-        return new PartnerTotals(reduce, layers, targets);
+        return new PartnerTotals(reduce, keepsMinusZero, layers, targets);
     }
 
     /** Adds a run of partners, given their values by layer. */
@@ -156,6 +168,9 @@ public final class PartnerTotals implements PartnerSequence {
             case MIN -> -extremes[entry];
             case MAX -> extremes[entry];
         };
+        if (keepsMinusZero) {
+            return result;
+        }
         return Double.isFinite(result) ? result + 0.0 : Double.NaN;
     }
 

@@ -182,6 +182,16 @@ public final class LoadedBatch implements StoredBatch {
                 .toList();
     }
 
+    @Override
+    public boolean hasStepEndingAt(long time) {
+        BatchRecord record = view.record(serial, id.number());
+        int place = record.getStepsList().indexOf(time);
+        TimeRange span = place < 0 || record.getUnitExtentsCount() == 0
+                ? TimeRange.ALWAYS
+                : extentOf(record, place).times();
+        return span.start() < time && span.end() == time + 1;
+    }
+
     /** The places, among the batch's units, of the visible ones that may have cells in a tile or its halo. */
     private IntStream visiblePlaces(BatchRecord record, Tile tile, long snapshot) {
         Tile base = view.tileMap().tiling().baseOf(tile);

@@ -70,6 +70,7 @@ final class ChunkSelection {
         return Chunking.newBuilder()
                 .setCount(chunks.size())
                 .addAllPeriodStarts(starts(chunks, Chunk::firstPeriod))
+                .addAllCategoryStarts(starts(chunks, Chunk::firstCategory))
                 .addAllSpaceStarts(starts(chunks, Chunk::firstSpace))
                 .build();
     }

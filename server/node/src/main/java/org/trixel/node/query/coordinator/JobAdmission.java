@@ -174,13 +174,14 @@ public final class JobAdmission {
                 .setSnapshot(plan.snapshot())
                 .setTiles(tiles)
                 .addAllNodes(nodes)
-                .setCells(estimate.cells())
+                .setCells(estimate.cells() / plan.job().formulas().loops().visits())
                 .setChunks(plan.chunks().size())
                 .setResultBytes(estimate.resultBytes())
                 .setHaloBytes(estimate.haloBytes())
                 .setCrossSiteBytes(crossSiteBytes);
         try {
             limits.checkResult(estimate.resultBytes());
+            JobLimits.checkVisits(plan);
             limits.checkCrossSite(crossSiteBytes);
         } catch (TrixelException e) {
             explanation.setRefusal(e.getMessage());
@@ -190,6 +191,7 @@ public final class JobAdmission {
 
     private void checkLimits(JobPlan plan) {
         limits.checkResult(plan.estimate().resultBytes());
+        JobLimits.checkVisits(plan);
         // Most jobs would be within the limit even if all their work were remote.
         if (crossSite.mostBytesOf(plan) > limits.crossSiteBytes()) {
             limits.checkCrossSite(memory.step(plan.record().getUser(), () -> crossSite.bytesOf(plan)));

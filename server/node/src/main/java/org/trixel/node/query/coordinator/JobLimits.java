@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.rpc.JobTrafficLedger;
 
 /**
@@ -16,6 +17,21 @@ import org.trixel.node.rpc.JobTrafficLedger;
  */
 public record JobLimits(long resultBytes, long crossSiteBytes) {
     public static final JobLimits DEFAULT = new JobLimits(16L << 30, 16L << 30);
+
+    /** Loops multiply a job's work without bound, whereas the archive itself bounds that of any other job. */
+    private static final long MAX_VISITS = 10_000_000_000_000L;
+
+    static void checkVisits(JobPlan plan) {
+        long visits = plan.estimate().cells();
+        if (plan.job().formulas().loops().visits() > 1 && visits > MAX_VISITS) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The job would make about %,d visits, and the federation's limit is %,d. Give 'for_each' fewer values,"
+                            + " or narrow the job's 'time' or 'region'.",
+                    visits,
+                    MAX_VISITS);
+        }
+    }
 
     /** The limit that senders enforce. */
     public JobTrafficLedger.Limit among(Supplier<List<Member>> members) {

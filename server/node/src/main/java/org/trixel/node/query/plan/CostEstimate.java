@@ -28,7 +28,7 @@ import org.trixel.model.work.YieldPoint;
  * small, and where it runs. It assumes that cells are spread evenly within each batch, so the limits are enforced again
  * while the job runs.
  *
- * @param cells the driving cells in the job's time and region
+ * @param cells the driving cells in the job's time and region, each counted once for each of its visits
  * @param resultBytes the size of the finished result
  * @param haloBytes that must be fetched because a join reaches past its partner's halo
  * @param summaryBytes of all the summaries of joins by a trixel that is larger than a tile, each counted once
@@ -50,7 +50,8 @@ public record CostEstimate(
     static CostEstimate of(JobPlan plan) {
         Job job = plan.job();
         long cells =
-                (long) Math.ceil(total(plan, job.driver(), job.region(), StoredBatch::cells, BucketStatistics::cells));
+                (long) Math.ceil(total(plan, job.driver(), job.region(), StoredBatch::cells, BucketStatistics::cells)
+                        * job.formulas().loops().visits());
         double haloBytes = 0;
         double summaryBytes = 0;
         for (Join join : job.joins()) {

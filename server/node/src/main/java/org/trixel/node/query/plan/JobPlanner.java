@@ -14,11 +14,10 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
 import org.trixel.job.Job;
 import org.trixel.job.JobSpec;
-import org.trixel.job.join.Join;
+import org.trixel.job.group.StepPeriods;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -115,7 +114,8 @@ public final class JobPlanner {
     }
 
     private static int weightOf(JobPlan plan) {
-        long vastGrids = datasetsOf(plan.job())
+        long vastGrids = plan.job()
+                .datasets()
                 .mapToLong(JobPlanner::gridBytes)
                 .filter(bytes -> bytes > MAX_UNWEIGHED_GRID_BYTES)
                 .sum();
@@ -126,10 +126,6 @@ public final class JobPlanner {
         return dataset.schema().geometry() instanceof RectilinearGrid grid
                 ? BYTES_PER_GRID_LINE * (grid.rows() + grid.columns())
                 : 0;
-    }
-
-    private static Stream<Dataset> datasetsOf(Job job) {
-        return Stream.concat(Stream.of(job.driver()), job.joins().stream().map(Join::dataset));
     }
 
     private static long bytesOf(JobRecord record, Job job) {
@@ -154,6 +150,14 @@ public final class JobPlanner {
 
     /** Refuses a job that makes no sense, or reaches past a halo, by the newest datasets. */
     public Checked check(JobRecord record, Duration timeout) {
+        Checked checked = checkAgainstNewest(record, timeout);
+        if (checked.job().usesAnalyses()) {
+            catalog.requireFormat(7, "A job that uses the features of docs/analyses.md", timeout);
+        }
+        return checked;
+    }
+
+    private Checked checkAgainstNewest(JobRecord record, Duration timeout) {
         try {
             return checkNow(record);
         } catch (TrixelException e) {
@@ -170,7 +174,7 @@ public final class JobPlanner {
     private Checked checkNow(JobRecord record) {
         Job job =
                 memory.parse(record.getUser(), record.getSerializedSize(), () -> bind(record, catalog.view()::dataset));
-        List<String> ids = datasetsOf(job)
+        List<String> ids = job.datasets()
                 .map(Dataset::id)
                 .distinct()
                 .map(DatasetId::toString)
@@ -184,13 +188,20 @@ public final class JobPlanner {
 
     /** A plan that is not kept, for a job that is not confirmed. */
     public JobPlan draft(Checked checked) {
-        return new JobPlan(checked.record(), checked.job(), tiling, catalog.view(), memory);
+        JobPlan plan = new JobPlan(checked.record(), checked.job(), tiling, catalog.view(), memory);
+        if (!(checked.job().timeGroups() instanceof StepPeriods)) {
+            return plan;
+        }
+        Job withSteps =
+                memory.step(checked.record().getUser(), () -> checked.job().withPeriods(StoredSteps.of(plan)));
+        return new JobPlan(checked.record(), withSteps, tiling, catalog.view(), memory);
     }
 
     /** Returns the plan for a guess at a job's record. This node must have seen the snapshot. */
     public JobPlan of(Checked guess) {
+        JobPlan plan = draft(guess);
         // A large record's reference leaves out its text, so a guess would pass for the confirmed job of that id.
-        return JobPlan.isSentWhole(guess.record()) ? smallPlans.get(guess.record(), _ -> draft(guess)) : draft(guess);
+        return JobPlan.isSentWhole(guess.record()) ? smallPlans.get(guess.record(), _ -> plan) : plan;
     }
 
     public boolean isConfirmed(JobId id) {

@@ -1,6 +1,7 @@
 package org.trixel.node.query.plan;
 
 import org.trixel.compute.quantile.QuantileQuery;
+import org.trixel.compute.state.StatePlan;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Aggregate;
 
@@ -17,9 +18,7 @@ public record PartialEstimate(double partialBytes, double queryBytes) {
     /** @param groups at most those that have a cell, since an empty one is not sent */
     static PartialEstimate of(JobPlan plan, long cells, double groups) {
         Job job = plan.job();
-        int quantiles = (int) job.aggregates().stream()
-                .filter(Aggregate.Quantile.class::isInstance)
-                .count();
+        int quantiles = new StatePlan(job.aggregates()).ranks().size();
         int buckets = QuantileQuery.FIRST.bucketLimit((int) Math.min(groups, job.groupsPerChunk()), quantiles);
         double bytesOfAGroup = job.aggregates().stream()
                 .mapToDouble(aggregate -> stateBytes(aggregate, cells / Math.max(1, groups), buckets))
@@ -35,7 +34,12 @@ public record PartialEstimate(double partialBytes, double queryBytes) {
             case Aggregate.Count _, Aggregate.Min _, Aggregate.Max _, Aggregate.Sum _, Aggregate.Mean _ -> 16;
             case Aggregate.WeightedMean _ -> 26;
             case Aggregate.Variance _, Aggregate.StandardDeviation _ -> 40;
+            case Aggregate.AtMax _, Aggregate.AtMin _ -> 20;
+            case Aggregate.Covariance _ -> 50;
+            case Aggregate.Slope _, Aggregate.Correlation _ -> 80;
             case Aggregate.Quantile _ -> 24 + Math.min(16 * Math.sqrt(cells), 3 * buckets);
+            case Aggregate.InterpolatedQuantile(var x, double q, var _) ->
+                2 * stateBytes(new Aggregate.Quantile(x, q), cells, buckets);
         };
     }
 }

@@ -1,0 +1,168 @@
+package org.trixel.compute.plain;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.trixel.compute.eval.ExpressionProgram;
+import org.trixel.compute.match.PartnerReader;
+import org.trixel.compute.scan.CellCentres;
+import org.trixel.compute.scan.DriverLayers;
+import org.trixel.compute.scan.PositionalValues;
+import org.trixel.compute.scan.VisitCursor;
+import org.trixel.compute.state.CellCounts;
+import org.trixel.job.Job;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.expression.LayerSelection;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.work.YieldPoint;
+import org.trixel.piece.Patch;
+import org.trixel.piece.PointPatch;
+
+/**
+ * The cursor of a {@link PlainScanner}: the current patch, step and visit. It fills a program's inputs for any list of
+ * that patch's cells, whatever those depend on.
+ */
+final class CellInputs {
+    private static final int DONE = -2;
+
+    private final List<LayerSelection> selections;
+    private final VisitCursor visit;
+    private final boolean cellsHaveOwnTimes;
+    private final DriverLayers layers = new DriverLayers();
+    private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
+
+    /** By selection, for those that differ from cell to cell. */
+    private final Map<Integer, ExpressionProgram> coordinates = new HashMap<>();
+
+    private final int[] layerOfPlace = new int[Patch.MAX_CELLS];
+    private final int[] somePlaces = new int[Patch.MAX_CELLS];
+    private final int[] someCells = new int[Patch.MAX_CELLS];
+    private final double[] someValues = new double[Patch.MAX_CELLS];
+    private List<PartnerReader> partners = List.of();
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
+    private Patch patch;
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
+    private PositionalValues positional;
+
+    private int step;
+
+    CellInputs(Job job, VisitCursor visit) {
+        this.visit = visit;
+        selections = job.formulas().selections();
+        cellsHaveOwnTimes = job.driver().schema().geometry() instanceof Geometry.Swath;
+        for (int selection = 0; selection < selections.size(); selection++) {
+            List<Expression> formulas = selections.get(selection).coordinates();
+            if (!areSameForAllCells(formulas)) {
+                coordinates.put(selection, ExpressionProgram.withPositionalInputs(formulas));
+            }
+        }
+    }
+
+    /** Whether the {@link VisitCursor} can evaluate them once for a whole step. */
+    boolean areSameForAllCells(List<Expression> formulas) {
+        return formulas.stream().allMatch(formula -> formula.isUniform() && !readsOwnTimes(formula));
+    }
+
+    private boolean readsOwnTimes(Expression formula) {
+        return cellsHaveOwnTimes && VisitCursor.readsTime(formula);
+    }
+
+    void enter(Patch patch, CellCentres centres, List<PartnerReader> partners) {
+        this.patch = patch;
+        this.partners = partners;
+        positional = new PositionalValues(positionalPrograms, () -> centres);
+        layers.enter(patch);
+    }
+
+    /** Finds the partners of the cells that will be asked about at a step, and counts those cells as scanned. */
+    void moveTo(int step, int[] cells, CellCounts counts) {
+        this.step = step;
+        visit.moveToTimeOf(patch, step, 0);
+        counts.addScanned(cells.length);
+        for (int join = 0; join < partners.size(); join++) {
+            YieldPoint.offer();
+            counts.addUnmatched(join, partners.get(join).moveTo(step, cells));
+        }
+    }
+
+    /** Runs a program, so that element {@code i} of each output is that of {@code cells[i]}. The cells ascend. */
+    void evaluate(ExpressionProgram program, int[] cells, int count) {
+        for (ExpressionProgram.Input input : program.inputs()) {
+            fill(input, cells, count, input.values());
+        }
+        program.run(count);
+    }
+
+    private void fill(ExpressionProgram.Input input, int[] cells, int count, double[] values) {
+        if (input.expression() instanceof Expression.Value value) {
+            read(value, cells, count, values);
+        } else if (!input.isUniform()) {
+            DriverLayers.pick(positional.of(input.expression()), cells, count, values);
+        } else if (readsOwnTimes(input.expression())) {
+            fillByTime(input.expression(), cells, count, values);
+        } else {
+            Arrays.fill(values, 0, count, visit.valueOf(input.expression()));
+        }
+    }
+
+    private void fillByTime(Expression uniform, int[] cells, int count, double[] values) {
+        long[] times = ((PointPatch) patch).positions().times();
+        for (int i = 0; i < count; i++) {
+            visit.moveToTimeOf(patch, step, cells[i]);
+            values[i] = i > 0 && times[cells[i]] == times[cells[i - 1]] ? values[i - 1] : visit.valueOf(uniform);
+        }
+    }
+
+    private void read(Expression.Value value, int[] cells, int count, double[] values) {
+        ExpressionProgram program = value.isSelectedPerVisit() ? coordinates.get(value.selection()) : null;
+        if (program == null) {
+            read(value.join(), visit.layerOf(value), cells, count, values);
+            return;
+        }
+        evaluate(program, cells, count);
+        LayerSelection selection = selections.get(value.selection());
+        Arrays.fill(layerOfPlace, 0, count, selection.firstLayer());
+        for (int dimension = 0; dimension < selection.picks().size(); dimension++) {
+            LayerSelection.Pick pick = selection.picks().get(dimension);
+            double[] wanted = program.output(dimension);
+            for (int place = 0; place < count; place++) {
+                layerOfPlace[place] = pick.advance(layerOfPlace[place], wanted[place]);
+            }
+        }
+        for (int place = 0; place < count; place++) {
+            if (layerOfPlace[place] != DONE) {
+                readLayerOf(place, value.join(), cells, count, values);
+            }
+        }
+    }
+
+    /** Reads the values of all cells that have selected the same layer as one. */
+    private void readLayerOf(int first, int join, int[] cells, int count, double[] values) {
+        int layer = layerOfPlace[first];
+        int found = 0;
+        for (int place = first; place < count; place++) {
+            if (layerOfPlace[place] == layer) {
+                layerOfPlace[place] = DONE;
+                somePlaces[found] = place;
+                someCells[found++] = cells[place];
+            }
+        }
+        read(join, layer, someCells, found, someValues);
+        for (int i = 0; i < found; i++) {
+            values[somePlaces[i]] = someValues[i];
+        }
+    }
+
+    private void read(int join, int layer, int[] cells, int count, double[] values) {
+        if (layer == LayerSelection.NO_LAYER) {
+            Arrays.fill(values, 0, count, Double.NaN);
+        } else if (join == Expression.Value.DRIVER) {
+            layers.read(layer, step, cells, count, values);
+        } else {
+            partners.get(join).read(layer, cells, count, values);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package org.trixel.job;
+
+import java.util.stream.Stream;
+import org.trixel.job.text.JobField;
+
+/** Recognises the parts of the job language that came with the catalog's format 7. Older nodes refuse to bind them. */
+final class AnalysisFeatures {
+    private AnalysisFeatures() {}
+
+    static boolean areUsedBy(Job job, JobSpec spec) {
+        JobField group = spec.get("group");
+        return Stream.of(spec.get("for_each"), spec.get("reuse"), group.get("grid"), group.get("keep"), group.get("by"))
+                        .anyMatch(JobField::isPresent)
+                || group.get("time")
+                        .optional()
+                        .filter(time -> time.text().matches("step|season|\\d.*"))
+                        .isPresent()
+                || job.formulas().usesAnalyses();
+    }
+}

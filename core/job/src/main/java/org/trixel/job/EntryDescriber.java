@@ -1,0 +1,84 @@
+package org.trixel.job;
+
+import java.util.Optional;
+import org.trixel.job.expression.Aggregate;
+import org.trixel.job.expression.ComputeEntry;
+import org.trixel.job.expression.Expression;
+import org.trixel.job.join.Match;
+import org.trixel.job.join.Reduce;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.result.ResultLayout;
+import org.trixel.model.work.YieldPoint;
+
+/** Works out the name for people, the units and the empty value of each entry of a job's result. */
+final class EntryDescriber {
+    private final Job job;
+
+    EntryDescriber(Job job) {
+        this.job = job;
+    }
+
+    ResultLayout.Entry describe(ComputeEntry entry) {
+        YieldPoint.offer();
+        double whenEmpty =
+                entry.evaluate(index -> job.aggregates().get(index) instanceof Aggregate.Count ? 0 : Double.NaN);
+        Aggregate bare = entry.expression() instanceof Expression.Aggregated(int index)
+                ? job.aggregates().get(index)
+                : null;
+        if (bare != null && bare.argument() instanceof Expression.Value value && !countsPartners(value)) {
+            Optional<String> statistic = statisticInSameUnits(bare);
+            if (statistic.isPresent()) {
+                Variable variable = variableOf(value);
+                return new ResultLayout.Entry(entry.name(), entry.text(), variable.units(), false, whenEmpty);
+            }
+        }
+        return new ResultLayout.Entry(entry.name(), entry.text(), "", bare instanceof Aggregate.Count, whenEmpty);
+    }
+
+    /** The name of an aggregate whose value has its argument's units. */
+    private static Optional<String> statisticInSameUnits(Aggregate aggregate) {
+        return Optional.ofNullable(
+                switch (aggregate) {
+                    case Aggregate.Min _ -> "min";
+                    case Aggregate.Max _ -> "max";
+                    case Aggregate.Sum _ -> "sum";
+                    case Aggregate.Mean _, Aggregate.WeightedMean _ -> "mean";
+                    case Aggregate.StandardDeviation _ -> "std";
+                    case Aggregate.Quantile _, Aggregate.InterpolatedQuantile _ -> "quantile";
+                    case Aggregate.AtMax _ -> "at_max";
+                    case Aggregate.AtMin _ -> "at_min";
+                    case Aggregate.Count _,
+                            Aggregate.Variance _,
+                            Aggregate.Covariance _,
+                            Aggregate.Slope _,
+                            Aggregate.Correlation _ -> null;
+                });
+    }
+
+    private boolean countsPartners(Expression.Value value) {
+        return value.join() != Expression.Value.DRIVER
+                && job.joins().get(value.join()).match() instanceof Match.Reducing match
+                && match.reduce() == Reduce.COUNT;
+    }
+
+    private Dataset datasetOf(Expression.Value value) {
+        return value.join() == Expression.Value.DRIVER
+                ? job.driver()
+                : job.joins().get(value.join()).dataset();
+    }
+
+    private Variable variableOf(Expression.Value value) {
+        int layer = value.isSelectedPerVisit()
+                ? job.formulas().selections().get(value.selection()).firstLayer()
+                : value.layer();
+        int end = 0;
+        for (Variable variable : datasetOf(value).schema().variables()) {
+            end += variable.layerCount();
+            if (layer < end) {
+                return variable;
+            }
+        }
+        throw new IllegalArgumentException("No variable has layer " + layer);
+    }
+}

@@ -1,0 +1,33 @@
+package org.trixel.job.expression;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Finds the level of a further dimension that a {@code select} names by its coordinate. Immutable. */
+public final class LevelIndex {
+    public static final int NONE = -1;
+    /** Several levels have the coordinate. */
+    static final int REPEATED = -2;
+
+    private final Map<Double, Integer> levels = new HashMap<>();
+
+    LevelIndex(List<Double> coordinates) {
+        Map<Double, Integer> byDecimal = new HashMap<>();
+        for (int level = 0; level < coordinates.size(); level++) {
+            double coordinate = coordinates.get(level) + 0.0;
+            levels.merge(coordinate, level, (_, _) -> REPEATED);
+            // People see a float32 coordinate as its shortest decimal: 0.1, and not 0.10000000149011612.
+            if (coordinate == (float) coordinate) {
+                byDecimal.merge(Double.parseDouble(Float.toString((float) coordinate)), level, (_, _) -> REPEATED);
+            }
+        }
+        byDecimal.forEach(levels::putIfAbsent);
+        levels.remove(Double.NaN);
+    }
+
+    /** {@link #NONE} if the coordinate is missing, or no level's. */
+    public int levelOf(double coordinate) {
+        return levels.getOrDefault(coordinate + 0.0, NONE);
+    }
+}
