@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -73,9 +72,10 @@ final class StagingFolder implements Closeable {
     void publish() throws IOException {
         // Sync first, or a power cut could leave a new name on unwritten data, with the old file gone.
         try (Stream<Path> files = Files.walk(output())) {
-            files.filter(Files::isRegularFile).toList().parallelStream().forEach(StagingFolder::sync);
+            files.toList().parallelStream().forEach(StagingFolder::sync);
         }
         moveIntoPlace();
+        sync(requireNonNull(destination.getParent()));
     }
 
     @Override
@@ -150,8 +150,8 @@ final class StagingFolder implements Closeable {
                         || Stream.of(names).anyMatch(Set.of("zarr.json", ".zgroup", ".zarray")::contains));
     }
 
-    private static void sync(Path file) {
-        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+    private static void sync(Path fileOrFolder) {
+        try (FileChannel channel = FileChannel.open(fileOrFolder)) {
             channel.force(true);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
