@@ -13,7 +13,7 @@
   <description>The replicated record of datasets, commits, jobs and the tile map.</description>
 
   <properties>
-    <ratis.version>3.3.0</ratis.version>
+    <ratis.version>3.3.1</ratis.version>
   </properties>
 
   <dependencies>
@@ -38,7 +38,8 @@
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-metrics-default</artifactId>
-      <version>${ratis.version}</version>
+      <!-- Its 3.3.1 does not resolve. It only implements ratis-metrics-api, which comes with ratis-server. -->
+      <version>3.3.0</version>
     </dependency>
     <dependency>
       <groupId>org.rocksdb</groupId>

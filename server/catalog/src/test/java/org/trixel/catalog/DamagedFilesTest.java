@@ -67,6 +67,28 @@ class DamagedFilesTest {
         }
     }
 
+    /** As Ratis leaves them if the disk fills while it applies a change of seats, or starts. Nobody could give it another seat. */
+    @ParameterizedTest
+    @ValueSource(strings = {"raft-meta.conf", "raft-meta.bootstrap"})
+    void aLoneVoterStartsThoughItsFileOfSeatsWasEmptied(String emptied) throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1)) {
+            nodes.found();
+            nodes.ingest("a1", 0);
+            nodes.stop("a1");
+            try (Stream<Path> files = Files.walk(nodes.folder("a1").resolve("raft"))) {
+                Path seats = files.filter(file -> file.endsWith("raft-meta.conf"))
+                        .findFirst()
+                        .orElseThrow();
+                Files.delete(seats);
+                Files.createFile(seats.resolveSibling(emptied));
+            }
+
+            nodes.start("a1");
+
+            assertThat(nodes.ingest("a1", 1)).isEqualTo(2);
+        }
+    }
+
     private void damageTheCheckpoint(LogRetention retention, int ingests) throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3).withRetention(retention)) {
             nodes.found();

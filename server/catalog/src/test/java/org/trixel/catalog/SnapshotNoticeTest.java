@@ -5,11 +5,13 @@ import static org.trixel.catalog.FakeLeader.TERM;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.LogRetention;
 
 /** A leader tells a voter to install a snapshot, although that voter's log reaches further than its replica. */
 class SnapshotNoticeTest {
@@ -71,6 +73,36 @@ class SnapshotNoticeTest {
         try (var files = Files.walk(root.resolve("raft"))) {
             assertThat(files.map(file -> file.getFileName().toString()).filter(name -> name.startsWith("log_")))
                     .containsExactly("log_inprogress_8");
+        }
+    }
+
+    /** Its checkpoint is its last entry, and its successor's log comes to begin with the very next (RATIS-2500). */
+    @Test
+    void aLeaderThatReturnsAfterAPurgeMakesAMajorityAgain() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3).withRetention(new LogRetention(40, 4 << 20))) {
+            nodes.found();
+            nodes.ingest("a1", 0);
+            String absent = nodes.leaderKnownTo("a1");
+            TestFederation.await(
+                    "all have applied the leader's whole log",
+                    () -> nodes.names().stream()
+                            .allMatch(name -> nodes.catalog(name).replica().index()
+                                    == nodes.describe(absent)
+                                            .getTestimony()
+                                            .getState()
+                                            .getLastIndex()));
+            nodes.stop(absent);
+            String other = nodes.allBut(absent).getFirst();
+            for (int hour = 1; hour < 60; hour++) {
+                nodes.ingest(other, hour);
+            }
+            String leader = nodes.leaderKnownTo(other);
+
+            nodes.start(absent);
+            nodes.awaitReady(List.of(absent));
+            nodes.stop(nodes.allBut(absent, leader).getFirst());
+
+            assertThat(nodes.ingest(leader, 60)).isEqualTo(61);
         }
     }
 

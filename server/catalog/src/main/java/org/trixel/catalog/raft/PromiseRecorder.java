@@ -12,6 +12,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.jspecify.annotations.Nullable;
+import org.trixel.catalog.raft.workarounds.LogFolderSync;
 import org.trixel.catalog.raft.workarounds.ReplyInterceptor;
 import org.trixel.catalog.raft.workarounds.TruncationWatch;
 import org.trixel.catalog.store.StoreFailure;
@@ -29,7 +30,8 @@ final class PromiseRecorder implements ReplyInterceptor {
     private final DiskMarkRecord blank;
     private final RaftCheckpoint checkpoint;
     private final BooleanSupplier hasPeers;
-    private final TruncationWatch truncationWatch = new TruncationWatch(this::beforeTruncation);
+    private final TruncationWatch truncationWatch = new TruncationWatch(this::beforeTruncation, this::folder);
+    private volatile @Nullable LogFolderSync folder;
     private volatile RaftServer.@Nullable Division division;
     private final AtomicLong truncations = new AtomicLong();
     private @Nullable DiskMarkRecord recorded;
@@ -47,7 +49,8 @@ final class PromiseRecorder implements ReplyInterceptor {
     }
 
     /** Before Ratis starts. */
-    void watch(RaftServer.Division division) {
+    void watch(RaftServer.Division division, LogFolderSync folder) {
+        this.folder = folder;
         this.division = division;
     }
 
@@ -62,6 +65,7 @@ final class PromiseRecorder implements ReplyInterceptor {
 
     /** @throws IllegalStateException if the log is closed */
     void recordSynced() {
+        folder().syncVote();
         while (true) {
             long seen = truncations.get();
             // Not under this lock, which a truncation takes while it holds the log's.
@@ -143,6 +147,10 @@ final class PromiseRecorder implements ReplyInterceptor {
             mark.write(next);
             recorded = next;
         }
+    }
+
+    private LogFolderSync folder() {
+        return requireNonNull(folder);
     }
 
     private RaftLog log() {

@@ -111,6 +111,7 @@ public final class RaftVoter implements AutoCloseable {
             VoterStart start)
             throws IOException, InterruptedException {
         Files.createDirectories(folder);
+        VoterStates.removeEmptiedSeats(bootstrap, folder);
         RaftGroupId group = RaftGroupId.valueOf(UUID.fromString(bootstrap.getId()));
         RaftCheckpoint checkpoint = new RaftCheckpoint(folder);
         PromiseRecorder promises = new PromiseRecorder(

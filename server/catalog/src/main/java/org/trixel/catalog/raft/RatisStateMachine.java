@@ -33,6 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.raft.workarounds.CacheEviction;
 import org.trixel.catalog.raft.workarounds.JointElections;
+import org.trixel.catalog.raft.workarounds.LogFolderSync;
 import org.trixel.catalog.raft.workarounds.SerialRpcInterceptor;
 import org.trixel.catalog.raft.workarounds.TruncationWatch;
 import org.trixel.catalog.state.CatalogReplica;
@@ -134,7 +135,7 @@ final class RatisStateMachine extends BaseStateMachine {
             storage.getMetadataFile().persist(RaftStorageMetadata.valueOf(term, null));
         }
         RaftServer.Division division = server.getDivision(group);
-        promises.watch(division);
+        promises.watch(division, new LogFolderSync(storage));
         floor.raiseTerm(storage, server.getId());
         if (floor.isReachedBy(start.state())) {
             promises.begin(promises.withVote(start.state().toBuilder()).build());

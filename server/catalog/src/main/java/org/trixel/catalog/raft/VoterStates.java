@@ -93,6 +93,19 @@ public final class VoterStates {
         Files.move(next, file, ATOMIC_MOVE);
     }
 
+    /**
+     * A full disk leaves Ratis's files of the seats empty in the same way, and Ratis would not start on those. It needs
+     * neither: it stopped before it had applied that change of seats, which is therefore still in the log.
+     */
+    static void removeEmptiedSeats(Bootstrap bootstrap, Path seatFolder) throws IOException {
+        for (String ending : List.of(".conf", ".bootstrap")) {
+            Path file = filesOf(bootstrap, seatFolder).resolve(VOTE_FILE + ending);
+            if (Files.exists(file) && Files.size(file) == 0) {
+                Files.delete(file);
+            }
+        }
+    }
+
     private static Path filesOf(Bootstrap bootstrap, Path seatFolder) {
         return seatFolder.resolve(bootstrap.getId()).resolve("current");
     }

@@ -65,7 +65,7 @@ public record DurableFile(Path path) {
     }
 
     /** Makes the names in a folder survive a loss of power. */
-    static void syncFolder(Path folder) {
+    public static void syncFolder(Path folder) {
         try (FileChannel names = FileChannel.open(folder)) {
             names.force(true);
         } catch (IOException e) {

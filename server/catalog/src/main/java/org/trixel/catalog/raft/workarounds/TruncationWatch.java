@@ -1,8 +1,11 @@
 package org.trixel.catalog.raft.workarounds;
 
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.apache.ratis.statemachine.StateMachine;
+import org.trixel.catalog.store.StoreFailure;
 
 /**
  * Tracks whether the Raft log has been truncated since it was last synced. Until that sync, Ratis takes a new entry for
@@ -14,10 +17,12 @@ public final class TruncationWatch implements StateMachine.DataApi {
     private static final long NONE = Long.MAX_VALUE;
 
     private final LongConsumer beforeTruncation;
+    private final Supplier<LogFolderSync> folder;
     private volatile long firstRemoved = NONE;
 
     /** @param beforeTruncation told the first index to go, while that is still on the disk */
-    public TruncationWatch(LongConsumer beforeTruncation) {
+    public TruncationWatch(LongConsumer beforeTruncation, Supplier<LogFolderSync> folder) {
+        this.folder = folder;
         this.beforeTruncation = beforeTruncation;
     }
 
@@ -41,7 +46,13 @@ public final class TruncationWatch implements StateMachine.DataApi {
     /** Ratis calls this as it begins a sync, and does nothing else until that has ended. */
     @Override
     public CompletableFuture<Void> flush(long index) {
+        boolean wasTruncated = firstRemoved != NONE;
         firstRemoved = NONE;
+        try {
+            folder.get().syncSegments(wasTruncated);
+        } catch (IOException | StoreFailure e) {
+            return CompletableFuture.failedFuture(e);
+        }
         return CompletableFuture.completedFuture(null);
     }
 }

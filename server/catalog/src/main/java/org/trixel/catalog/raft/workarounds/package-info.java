@@ -1,5 +1,5 @@
 /**
- * Workarounds for faults and gaps of Apache Ratis 3.3.0. Most are gRPC interceptors, which {@code RaftSettings}
+ * Workarounds for faults and gaps of Apache Ratis 3.3.1. Most are gRPC interceptors, which {@code RaftSettings}
  * installs in front of Ratis's server. Read {@link SerialRpcInterceptor} first. They rest on behaviour that Ratis does
  * not promise, so at every upgrade go through the lists below. If a test passes without its workaround, and Ratis's
  * source shows the fault mended, remove the workaround and keep the test. The stories are in
@@ -16,6 +16,8 @@
  *       the replacing entries before they are on disk. Shown by
  *       {@code RacingAppendsTest.entriesThatReplaceOthersAreNotAcknowledgedBeforeTheyAreSynced}. Recheck that Ratis
  *       calls {@code DataApi.truncate} as it queues a truncation, and {@code DataApi.flush} as it begins a sync.
+ *   <li>{@link LogFolderSync}. Ratis never syncs the folder in which it creates and renames files. This was seen with
+ *       strace, and no test singles it out. Recheck that it waits for {@code DataApi.flush} before it acknowledges entries.
  *   <li>{@link CommitIndexGuard}. Ratis takes an append without a previous entry for one that follows entry 0, so a
  *       heartbeat can commit a deposed leader's first entry. Shown by {@code CommitIndexGuardTest}. Recheck how a
  *       follower bounds the leader's commit index.
@@ -99,6 +101,7 @@
  *       may not be committed ({@code SnapshotNoticeTest}).
  *   <li>{@code raft.VoteFloor} pauses elections by reflection on {@code RoleInfo}, and raises the term before Ratis loads
  *       it. {@code raft.VoterStates} reads the file of the term and the vote ({@code RestoredDisksTest}).
+ *   <li>{@code raft.VoterStates} also mends the small files that Ratis empties on a full disk ({@code DamagedFilesTest}).
  *   <li>{@code raft.LogFiles} reads the segment files with Ratis's internal classes, and {@code raft.LogReplay} knows
  *       their folder. They tell a torn write from corruption, and remove a log that ends before its checkpoint
  *       ({@code DamagedLogTest}, {@code LoneNodeTest}).
