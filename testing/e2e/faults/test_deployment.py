@@ -8,6 +8,7 @@ import sys
 
 import pytest
 
+from harness.backup import lose_marks
 from harness.cluster import REPOSITORY, concurrently, eventually, trixel
 
 
@@ -80,6 +81,18 @@ def test_configured_nodes_bootstrap_a_federation_and_another_joins(tmp_path):
         eventually(has_joined, "the new node has joined")
         secrets = [*(tmp_path / "out").glob("*.env"), *(tmp_path / "out").glob("*/*.key")]
         assert [file for file in secrets if file.stat().st_mode & 0o077] == []
+
+        for node in nodes:
+            node.kill()
+            node.wait()
+        nodes.clear()
+        for disk in (tmp_path / "out").glob("*/data"):
+            lose_marks(disk)
+        for site, address in addresses.items():
+            start(f"{site}-1", address)
+        eventually(lambda: "trixel resume" in trixel("status", env=env).stdout, "the voters ask for their operator")
+        assert trixel("resume", folder=tmp_path / "out", json=True).json()["silent"] == ["oslo-2"]
+        assert trixel("retention", json=True, env=env).json()["keep_jobs"] == "2d"
     finally:
         for node in nodes:
             node.kill()

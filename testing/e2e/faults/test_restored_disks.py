@@ -80,15 +80,72 @@ def test_a_restored_machine_waits_for_the_later_nodes_that_its_configuration_nam
         mirror.check(MAIN_JOB, node=first)
 
 
-def test_a_first_node_that_has_led_alone_meanwhile_stops_when_the_others_return(tmp_path, seed):
-    """Nothing on the restored machine tells of the others, and they are silent. It cannot know until they call."""
+def test_a_machine_restored_from_before_the_others_joined_does_not_lead_while_they_are_down(tmp_path, seed):
     with loaded(tmp_path, seed, sites=1) as (cluster, mirror, _):
+        (first,) = cluster.names()
+        backup = Backup(cluster, first)
+        others = grow(cluster, mirror)
+        cluster.kill(*others)
+        backup.restore(reboot=True)
+
+        cluster.start(first)
+
+        assert f"lacks {others[0]}" in trixel("resume", folder=cluster.folder).failed()
+        status = cluster.status(node=first)
+        assert not status["catalog_available"]
+        assert others[0] in status["nodes"][0]["waits_for"]
+        cluster.start(*others)
+        mirror.check(MAIN_JOB, node=first)
+
+
+def test_a_federation_from_a_cold_backup_is_resumed_and_then_gives_no_version_twice(tmp_path, seed):
+    with loaded(tmp_path, seed, sites=3) as (cluster, mirror, weather):
+        cluster.await_full_replication()
+        backups = [Backup(cluster, name) for name in cluster.names()]
+        forgotten = cluster.json("ingest", "rain", weather.rain(day=1))["version"]
+        cluster.kill(*cluster.names())
+        for backup in backups:
+            backup.restore(reboot=True)
+
+        trixel("cluster", "up", dir=cluster.folder).succeeded()
+
+        assert "--restored" in cluster.call("recover").failed()
+        recovered = cluster.json("recover", restored=True)
+        assert recovered["version"] < forgotten < recovered["next_version"]
+        mirror.check(MAIN_JOB)
+
+
+def test_nodes_that_have_all_lost_the_catalog_keep_their_pieces_for_a_backup_of_it(tmp_path, seed):
+    with loaded(tmp_path, seed, sites=3) as (cluster, mirror, _):
+        cluster.await_full_replication()
+        cluster.kill(*cluster.names())
+        catalogs = {name: Path(cluster.node(name)["dir"], "catalog") for name in cluster.names()}
+        for name, catalog in catalogs.items():
+            catalog.rename(tmp_path / name)
+
+        assert "hold pieces" in trixel("cluster", "up", dir=cluster.folder).failed(3)
+
+        assert all("pieces" in node["waits_for"] for node in cluster.status()["nodes"])
+        last = cluster.names()[-1]
+        cluster.kill(last)
+        shutil.rmtree(catalogs[last])
+        (tmp_path / last).rename(catalogs[last])
+        cluster.start(last)
+        cluster.json("recover", restored=True)
+        mirror.check(MAIN_JOB)
+
+
+def test_a_first_node_that_has_led_alone_meanwhile_stops_when_the_others_return(tmp_path, seed):
+    """Neither the restored machine nor its operator's old folder tells of the others, and they are silent."""
+    with loaded(tmp_path, seed, sites=1) as (cluster, mirror, _):
+        old_folder = shutil.copytree(cluster.folder, tmp_path / "old", ignore=shutil.ignore_patterns("nodes"))
         (first,) = cluster.names()
         backup = Backup(cluster, first)
         others = grow(cluster, mirror)
         cluster.freeze(*others)
         backup.restore(reboot=True)
         cluster.start(first)
+        trixel("resume", folder=old_folder).succeeded()
         eventually(lambda: cluster.status(node=first)["catalog_available"], "it leads alone")
 
         cluster.thaw(*others)

@@ -4,6 +4,13 @@ import shutil
 from pathlib import Path
 
 
+def lose_marks(disk):
+    """As the reboot of a stopped node's machine does."""
+    for seat in (disk / "catalog" / "raft").glob("*"):
+        for mark in Path("/dev/shm").glob(f"trixel-*/{seat.name}"):
+            mark.unlink()
+
+
 class Backup:
     """Of a node's data and configuration, at one instant."""
 
@@ -22,6 +29,4 @@ class Backup:
         shutil.copytree(self.copy, self.disk, dirs_exist_ok=True)
         self.config.write_text(self.settings)
         if reboot:
-            for seat in (self.disk / "catalog" / "raft").iterdir():
-                for mark in Path("/dev/shm").glob(f"trixel-*/{seat.name}"):
-                    mark.unlink()
+            lose_marks(self.disk)

@@ -46,10 +46,11 @@ final class FederationClient {
         return nodes.call(ClientsGrpc.getStatusMethod(), _ -> Empty.getDefaultInstance(), timeout);
     }
 
-    RecoverReply recover(List<String> lost) {
+    RecoverReply recover(List<String> lost, boolean restored) {
         RecoverRequest request = RecoverRequest.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .addAllLost(lost)
+                .setRestored(restored)
                 .setTimeoutMillis(timeout.toMillis())
                 .build();
         return nodes.call(ClientsGrpc.getRecoverMethod(), _ -> request, timeout);

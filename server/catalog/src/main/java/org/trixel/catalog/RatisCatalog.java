@@ -17,6 +17,7 @@ import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.CatalogService;
 import org.trixel.catalog.peer.CommandWriter;
+import org.trixel.catalog.peer.HeldPieces;
 import org.trixel.catalog.peer.LogLearner;
 import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.catalog.peer.SeatOffer;
@@ -55,17 +56,27 @@ public final class RatisCatalog extends LoggedCatalog {
             RaftSettings settings,
             Path folder,
             BootstrapPermit permit,
+            HeldPieces pieces,
             Function<Member, Channel> channels,
             Runnable makeRoom,
             BooleanSupplier diskHasFailed,
             Consumer<TrixelException> onFatal) {
-        this(settings, folder, permit, channels, makeRoom, diskHasFailed, new CatalogThreads(settings.self(), onFatal));
+        this(
+                settings,
+                folder,
+                permit,
+                pieces,
+                channels,
+                makeRoom,
+                diskHasFailed,
+                new CatalogThreads(settings.self(), onFatal));
     }
 
     private RatisCatalog(
             RaftSettings settings,
             Path folder,
             BootstrapPermit permit,
+            HeldPieces pieces,
             Function<Member, Channel> channels,
             Runnable makeRoom,
             BooleanSupplier diskHasFailed,
@@ -83,15 +94,17 @@ public final class RatisCatalog extends LoggedCatalog {
                     settings.seedMembers(),
                     settings.self(),
                     new NodeIdentity(folder, settings.self()),
+                    pieces,
                     replica,
                     offer,
                     catalogThreads.threads());
             CatalogPeerClient peers = new CatalogPeerClient(node, channels, settings.health());
             LogLearner logLearner = new LogLearner(node, peers);
             writer = new CommandWriter(node, peers, logLearner, catalogThreads.threads());
-            service = new CatalogService(node, catalogThreads.threads());
+
             membership = new MembershipManager(
                     node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom, diskHasFailed);
+            service = new CatalogService(node, membership::resume, catalogThreads.threads());
             recovery = new RecoveryCoordinator(node, peers, writer, settings.health());
             catalogThreads.repeat(recovery::watchForSuccessor);
             catalogThreads.repeat(logLearner::step);
@@ -121,6 +134,7 @@ public final class RatisCatalog extends LoggedCatalog {
             Member self,
             Path folder,
             BootstrapPermit permit,
+            HeldPieces pieces,
             NodeCredentials credentials,
             String bindAddress,
             Function<Member, Channel> channels,
@@ -139,6 +153,7 @@ public final class RatisCatalog extends LoggedCatalog {
                             LocalHealth.ofProcess()),
                     folder,
                     permit,
+                    pieces,
                     channels,
                     makeRoom,
                     diskHasFailed,

@@ -456,7 +456,7 @@ class RecoveryTest {
     }
 
     /** Tries again as a client does. */
-    private static RecoverReply recover(TestFederation nodes, String through, RecoverRequest request) {
+    static RecoverReply recover(TestFederation nodes, String through, RecoverRequest request) {
         RatisCatalog catalog = nodes.catalog(through);
         IdleTimeout timeout = new IdleTimeout(TIMEOUT);
         while (true) {

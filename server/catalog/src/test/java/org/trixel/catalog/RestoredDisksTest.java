@@ -26,8 +26,6 @@ import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.model.error.ErrorCode;
-import org.trixel.protocol.rpc.IdleTimeout;
-import org.trixel.testing.KnownBug;
 
 /** Disks that are old, may be old, or are another node's. */
 class RestoredDisksTest {
@@ -115,6 +113,8 @@ class RestoredDisksTest {
             each(restored, nodes::reboot);
 
             each(nodes.names(), nodes::startKnowingAll);
+            // Even an operator with an old list must not let them go on.
+            each(restored, name -> nodes.resume(name, nodes.names()));
             await(
                     "a1 waits, or is ready",
                     () -> nodes.catalog("a1").waitsFor().contains("b1")
@@ -139,6 +139,13 @@ class RestoredDisksTest {
             each(nodes.names(), nodes::reboot);
 
             each(nodes.names(), nodes::start);
+            await(
+                    "they ask for the operator",
+                    () -> nodes.names().stream()
+                            .allMatch(name -> nodes.catalog(name).waitsFor().contains("trixel resume")));
+            assertThat(nodes.names()).noneMatch(name -> nodes.describe(name).getRunsRaft());
+
+            each(nodes.names(), nodes::resume);
             each(nodes.names(), nodes::awaitSeated);
             assertThat(nodes.ingest("a3", 1)).isEqualTo(2);
             assertThat(disksOf(nodes)).isEqualTo(disks);
@@ -175,6 +182,7 @@ class RestoredDisksTest {
             nodes.reboot("a1");
 
             RatisCatalog restored = nodes.start("a1").catalog;
+            nodes.resume("a1");
 
             await("it waits or serves", () -> restored.waitsFor().contains("a2") || restored.isReady());
             assertThatThrownBy(() -> restored.sync(ELECTIONS)).hasMessageContaining("trixel recover");
@@ -193,6 +201,7 @@ class RestoredDisksTest {
             nodes.reboot("a1");
 
             nodes.start("a1");
+            nodes.resume("a1");
 
             assertThat(nodes.ingest("a1", 1)).isEqualTo(2);
         }
@@ -211,12 +220,13 @@ class RestoredDisksTest {
             each(started, nodes::reboot);
 
             each(started, nodes::startKnowingAll);
+            each(started, nodes::resume);
 
             assertThat(nodes.ingest("a1", 1)).isEqualTo(2);
         }
     }
 
-    /** The restored machine leads alone, and its log has outgrown the true one (B96). */
+    /** An operator with an old list has let the restored machine lead alone, and its log has outgrown the true one. */
     @Test
     void aMemberWithoutALeaderIsNotStoppedByARestoredMachine() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1)) {
@@ -233,6 +243,7 @@ class RestoredDisksTest {
             nodes.rollBack("a1");
             nodes.reboot("a1");
             TestNode restored = nodes.start("a1");
+            nodes.resume("a1", List.of("a1"));
             while (restored.catalog.replica().index() < beyondTheTrueLog) {
                 restored.catalog.sync(TIMEOUT);
             }
@@ -251,9 +262,9 @@ class RestoredDisksTest {
         }
     }
 
-    /** d1 was down while d2 joined, so it knows of no member that the restored voters lack (B96). */
+    /** d1 was down while d2 joined, so it knows of no member that the restored voters lack. */
     @Test
-    void aMemberThatMissedEveryJoinShouldNotBeStoppedByRestoredMachines() throws Exception {
+    void aMemberThatMissedEveryJoinIsNotStoppedByRestoredMachines() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 1)) {
             nodes.found();
             List<String> voters = nodes.allBut("d1");
@@ -261,7 +272,7 @@ class RestoredDisksTest {
             each(voters, nodes::backUp);
             each(voters, nodes::start);
             nodes.ingest("d1", 0);
-            long beyondItsLog = nodes.catalog("d1").replica().index() + 20;
+
             nodes.stop("d1");
             nodes.join("d2");
             nodes.stop("d2");
@@ -269,18 +280,23 @@ class RestoredDisksTest {
             each(voters, nodes::rollBack);
             each(voters, nodes::reboot);
             each(voters, nodes::start);
-            RatisCatalog restored = nodes.catalog("a1");
-            while (restored.replica().index() < beyondItsLog) {
-                restored.sync(TIMEOUT);
-            }
+            each(voters, nodes::resume);
+            await(
+                    "they refuse to resume",
+                    () -> voters.stream()
+                            .allMatch(
+                                    name -> nodes.resume(name).getLackingList().equals(List.of("d2"))));
+            assertRefused(
+                    ErrorCode.CATALOG_UNAVAILABLE, () -> nodes.catalog("a1").sync(ELECTIONS));
 
             TestNode sound = nodes.start("d1");
 
-            IdleTimeout patience = new IdleTimeout(TIMEOUT.dividedBy(2));
-            await("it has stopped, or has had its time", () -> sound.fatal.isDone() || patience.isOver());
+            assertRefused(ErrorCode.CATALOG_UNAVAILABLE, () -> sound.catalog.sync(ELECTIONS));
             assertThat(sound.catalog.view().version()).as("its write is kept").isEqualTo(1);
-            KnownBug.breaks("B96", "a node with the true history waits for its own leader", !sound.fatal.isDone());
-            assertThat(sound.fatal.join()).hasMessageContaining("keep this folder");
+            assertThat(RecoveryTest.recover(nodes, "a1", List.of()).getVersion())
+                    .isEqualTo(1);
+            nodes.awaitReady(List.of("d1"));
+            assertThat(sound.fatal).isNotDone();
         }
     }
 
@@ -297,6 +313,7 @@ class RestoredDisksTest {
             nodes.rollBack("a1");
 
             nodes.start("a1");
+            nodes.resume("a1");
             nodes.awaitReady(List.of("a1"));
             assertThat(nodes.catalog("a1").view().version()).isEqualTo(1);
         }

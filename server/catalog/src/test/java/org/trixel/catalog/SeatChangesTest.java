@@ -204,6 +204,7 @@ class SeatChangesTest {
 
             each(all, nodes::reboot);
             each(all, nodes::start);
+            each(all, nodes::resume);
 
             assertThat(currentVersion(nodes, "b2")).isEqualTo(1);
         }

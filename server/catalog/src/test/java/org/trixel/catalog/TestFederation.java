@@ -50,6 +50,8 @@ import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.IdentityRecord;
 import org.trixel.catalog.v1.ProofSet;
+import org.trixel.catalog.v1.ResumeReply;
+import org.trixel.catalog.v1.ResumeRequest;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -399,6 +401,22 @@ final class TestFederation implements AutoCloseable {
                             .build());
         } catch (IOException | StatusRuntimeException e) {
             return Description.getDefaultInstance();
+        }
+    }
+
+    /** As an operator does, whose list has every node that was ever set up. */
+    ResumeReply resume(String name) {
+        return resume(
+                name, Stream.concat(names().stream(), joined.keySet().stream()).toList());
+    }
+
+    ResumeReply resume(String name, List<String> members) {
+        Member node = federation.find(name).orElseGet(() -> joined.get(name));
+        try (Dialer.CloseableChannel channel = TestNode.connect(node, TestNode.credentials(root, name))) {
+            return CatalogPeerGrpc.newBlockingStub(channel)
+                    .resume(ResumeRequest.newBuilder().addAllMembers(members).build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.membership.BootstrapPermit;
+import org.trixel.catalog.peer.HeldPieces;
 import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.SeedMembers;
@@ -72,6 +74,7 @@ final class TestNode implements AutoCloseable {
                     settings,
                     root.resolve(self.name()),
                     permit(root, self.name()),
+                    new HeldPieces(Files.exists(pieces(root, self.name())), root.resolve(self.name() + ".origin")),
                     member -> channels.computeIfAbsent(member, _ -> dialer.dial(member.host(), member.port())),
                     () -> {},
                     diskHasFailed::get,
@@ -171,6 +174,11 @@ final class TestNode implements AutoCloseable {
 
     static BootstrapPermit permit(Path root, String name) {
         return BootstrapPermit.beside(root.resolve(name + ".yaml"));
+    }
+
+    /** A file that stands for the pieces on a node's disk. */
+    static Path pieces(Path root, String name) {
+        return root.resolve(name + ".pieces");
     }
 
     /** Why it stopped, which it must do without ever having been ready. */

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.RatisCatalog;
 import org.trixel.catalog.membership.BootstrapPermit;
+import org.trixel.catalog.peer.HeldPieces;
 import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.disk.DiskPieceStore;
 import org.trixel.model.federation.Member;
@@ -79,6 +80,7 @@ public final class Node implements AutoCloseable {
                 self,
                 dir.resolve(CATALOG_FOLDER),
                 permit,
+                new HeldPieces(store.ingests().findAny().isPresent(), dir.resolve("origin")),
                 config.credentials(),
                 config.listen(),
                 network::channel,

@@ -22,6 +22,7 @@ import org.trixel.cli.federation.ConfigureCommand;
 import org.trixel.cli.federation.MemberCommand;
 import org.trixel.cli.federation.NodeCommand;
 import org.trixel.cli.federation.RecoverCommand;
+import org.trixel.cli.federation.ResumeCommand;
 import org.trixel.cli.federation.RetentionCommand;
 import org.trixel.cli.federation.StatusCommand;
 import org.trixel.cli.job.ExplainCommand;
@@ -77,6 +78,7 @@ final class TrixelCommand implements CommandContext {
             NodeCommand.class,
             MemberCommand.class,
             StatusCommand.class,
+            ResumeCommand.class,
             RecoverCommand.class,
             RetentionCommand.class,
             CompactionCommand.class,

@@ -85,17 +85,14 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
         try (var turn = FileChannel.open(folder.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = turn.lock()) {
             CertificateAuthority authority = CertificateAuthority.loadFrom(folder);
-            List<Path> configs = MoreFiles.listFiles(folder).stream()
-                    .map(node -> node.resolve(CONFIG))
-                    .filter(Files::exists)
-                    .toList();
+            List<Path> configs = configsIn(folder);
             NodeConfig model = configs.stream()
                     .map(NewNodeSetup::readConfig)
                     .max(Comparator.comparingInt((NodeConfig config) ->
                                     config.members().joined().size())
                             .thenComparing(config -> config.self().site().equals(site))
                             .thenComparingInt(config -> config.members().all().indexOf(config.self())))
-                    .orElseThrow(() -> new IOException("it has no node's folder"));
+                    .orElseThrow();
             AccessToken token = readToken(folder.resolve(model.self().site() + ".env"));
             HostAndPort address =
                     HostsFile.address(host, port.orElse(model.self().port()));
@@ -116,6 +113,39 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                             e)
                     .causedBy(e);
         }
+    }
+
+    /** A call to each node that has a folder here, which lists all that any of those knows. */
+    static List<ResumeCall> resumeCalls(Path folder) {
+        try {
+            List<NodeConfig> configs =
+                    configsIn(folder).stream().map(NodeConfig::read).toList();
+            List<Member> members = configs.stream()
+                    .flatMap(config -> config.members().all().stream())
+                    .distinct()
+                    .toList();
+            return configs.stream()
+                    .map(config -> new ResumeCall(config, config.self().host(), members))
+                    .toList();
+        } catch (IOException e) {
+            throw new TrixelException(
+                            ErrorCode.BAD_ARGUMENT,
+                            "%s must be the folder that 'trixel configure' wrote: %s",
+                            folder,
+                            e)
+                    .causedBy(e);
+        }
+    }
+
+    private static List<Path> configsIn(Path folder) throws IOException {
+        List<Path> configs = MoreFiles.listFiles(folder).stream()
+                .map(node -> node.resolve(CONFIG))
+                .filter(Files::exists)
+                .toList();
+        if (configs.isEmpty()) {
+            throw new IOException("it has no node's folder");
+        }
+        return configs;
     }
 
     private static NodeCredentials issue(Member member, CertificateAuthority authority, Path folder)

@@ -14,13 +14,16 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.trixel.catalog.v1.ResumeReply;
 import org.trixel.client.TrixelClient;
+import org.trixel.cluster.link.EmulatorRoutes;
 import org.trixel.cluster.link.LinkCut;
 import org.trixel.cluster.link.LinkTraffic;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.MemberSettings;
+import org.trixel.node.NodeConfig;
 
 /**
  * A federation on this machine, for {@code trixel cluster}, the demo, the benchmarks and the tests. Each node is a
@@ -91,20 +94,34 @@ public final class LocalCluster {
     }
 
     /**
-     * Starts the nodes that are stopped, and returns when all serve. If that fails, those are stopped again.
+     * Starts the nodes that are stopped, and returns when all serve. If that fails, those are stopped again,
+     * unless they wait for the recovery of a lost catalog.
      *
      * @param readyCount is told how many nodes serve so far, from any thread
      */
     public void start(LongConsumer readyCount) {
         Map<String, Process> started = processes.start(names());
+        StartupMonitor monitor = new StartupMonitor(this, folder, started);
         try {
-            new StartupMonitor(this, folder, started).awaitAllReady(nodes(), readyCount);
+            if (!isCatalogLost(monitor.resumeAll(nodes()))) {
+                monitor.awaitAllReady(nodes(), readyCount);
+                return;
+            }
         } catch (RuntimeException e) {
             // Cancellation must not cancel the cleaning up.
             Thread.interrupted();
             processes.stop(started.keySet());
             throw e;
         }
+        throw new TrixelException(
+                ErrorCode.CATALOG_UNAVAILABLE,
+                "The nodes hold pieces, but none has their catalog. They run, and keep the pieces. Restore the catalog from a backup, or"
+                        + " to begin anew, take the cluster down and empty the nodes' folders.");
+    }
+
+    private static boolean isCatalogLost(List<ResumeReply> replies) {
+        return replies.stream().noneMatch(ResumeReply::getHasCatalog)
+                && replies.stream().anyMatch(ResumeReply::getHoldsPieces);
     }
 
     /** Starts a node unless it runs. Returns true when it serves, or false if it answers but the catalog is down. */
@@ -143,7 +160,9 @@ public final class LocalCluster {
         });
         Map<String, Process> started = processes.start(names);
         List<LocalNode> added = names.stream().map(folder.state()::node).toList();
-        new StartupMonitor(this, folder, started).awaitAllReady(added, _ -> {});
+        StartupMonitor monitor = new StartupMonitor(this, folder, started);
+        monitor.resumeAll(added);
+        monitor.awaitAllReady(added, _ -> {});
         return added;
     }
 
@@ -235,6 +254,14 @@ public final class LocalCluster {
     /** The node's configuration file, as for {@code trixel node --config}. */
     public Path configOf(LocalNode node) {
         return folder.configFile(node.name());
+    }
+
+    /** Whoever starts a node of a local cluster is its operator, and the cluster's settings list its members. */
+    ResumeCall resumeCall(LocalNode node) {
+        return new ResumeCall(
+                NodeConfig.read(configOf(node)),
+                EmulatorRoutes.LOOPBACK,
+                folder.settings().federation().members());
     }
 
     public TrixelClient client(List<LocalNode> through, Duration timeout) {

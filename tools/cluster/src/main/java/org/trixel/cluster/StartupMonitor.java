@@ -1,12 +1,15 @@
 package org.trixel.cluster;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.trixel.catalog.placement.InitialVoters;
+import org.trixel.catalog.v1.ResumeReply;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.process.Await;
 import org.trixel.cluster.process.PortAllocator;
@@ -18,7 +21,7 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.FederationStatus;
 
 /**
- * Waits until nodes of a local cluster that were just started are ready: first until they answer, and then until they
+ * Waits until nodes of a local cluster that were just started are ready: first until they answer a {@link ResumeCall}, and then until they
  * have joined the catalog. If a node's process ends meanwhile, the error quotes the end of its log.
  */
 final class StartupMonitor {
@@ -43,11 +46,18 @@ final class StartupMonitor {
         this.started = started;
     }
 
+    /** Does what {@code trixel resume} does, to each node as soon as it answers. */
+    List<ResumeReply> resumeAll(List<LocalNode> nodes) {
+        List<ResumeReply> replies = new CopyOnWriteArrayList<>();
+        TaskGroup.forEach(nodes, node -> replies.add(resume(node)));
+        return replies;
+    }
+
+    /** Of nodes that have answered. */
     void awaitAllReady(List<LocalNode> nodes, LongConsumer readyCount) {
         AtomicLong ready = new AtomicLong();
         TaskGroup.forEach(nodes, node -> {
             try (TrixelClient client = clientOf(node)) {
-                awaitAnswer(node, client);
                 if (!await(node, START_TIMEOUT, client::isReady)) {
                     throw failure(ErrorCode.CATALOG_UNAVAILABLE, node, "has not joined the catalog");
                 }
@@ -59,7 +69,7 @@ final class StartupMonitor {
     /** Returns whether the node is ready. It is not waited for if it needs nodes that nobody has started yet. */
     boolean awaitReadyIfPossible(LocalNode node) {
         try (TrixelClient client = clientOf(node)) {
-            awaitAnswer(node, client);
+            resume(node);
             Federation federation = cluster.federation();
             List<LocalNode> running =
                     cluster.nodes().stream().filter(cluster::isRunning).toList();
@@ -92,13 +102,18 @@ final class StartupMonitor {
         }
     }
 
-    private void awaitAnswer(LocalNode node, TrixelClient client) {
+    private ResumeReply resume(LocalNode node) {
         Duration timeout = started.containsKey(node.name()) ? START_TIMEOUT : TIMEOUT_IF_RUNNING;
         // A refused gRPC channel backs off for a second or more, so none is made until somebody listens.
         int port = cluster.federation().member(node.name()).port();
-        Await.until(timeout, () -> PortAllocator.isListening(port) || hasEnded(node));
-        if (!await(node, timeout, client::answers)) {
-            throw failure(ErrorCode.NODE_UNREACHABLE, node, "runs as process " + node.pid() + " but does not answer");
+        try (ResumeCall call = cluster.resumeCall(node)) {
+            Await.until(timeout, () -> PortAllocator.isListening(port) || hasEnded(node));
+            List<ResumeReply> replies = new ArrayList<>();
+            if (!await(node, timeout, () -> call.send().map(replies::add).isPresent())) {
+                throw failure(
+                        ErrorCode.NODE_UNREACHABLE, node, "runs as process " + node.pid() + " but does not answer");
+            }
+            return replies.getFirst();
         }
     }
 

@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.Hearsay;
@@ -32,6 +34,7 @@ import org.trixel.protocol.rpc.IdleTimeout;
  *
  * <ul>
  *   <li>No node that answers knows of a catalog.
+ *   <li>No node that answers holds pieces.
  *   <li>All the initial voters answer.
  *   <li>The silent nodes are too few to form a Raft majority of their own, as they could if seats had passed to them.
  *   <li>The node has a {@link BootstrapPermit}, since there may be later nodes that none of these remember.
@@ -40,6 +43,10 @@ import org.trixel.protocol.rpc.IdleTimeout;
  * <p>The bootstrap record is synced to disk before any peer hears of it, so a crash half way loses nothing.
  */
 final class CatalogBootstrap {
+    static final String CATALOG_IS_LOST =
+            "There are pieces, but no node that answers has their catalog. It keeps them, and waits for a node with the catalog or a backup of it";
+
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogBootstrap.class);
     /** For nodes that joined later, and have the catalog now. Their leader calls the initial voters every second. */
     private static final Duration TIME_TO_BE_CALLED = Duration.ofSeconds(10);
 
@@ -47,6 +54,7 @@ final class CatalogBootstrap {
     private final CatalogNodeContext node;
     private final BootstrapPermit permit;
     private final List<Member> voters;
+    private volatile boolean findsCatalogLost;
 
     CatalogBootstrap(CatalogNodeContext node, BootstrapPermit permit) {
         this.node = node;
@@ -65,6 +73,12 @@ final class CatalogBootstrap {
     /** Whether this node can do nothing until a peer {@link #hasNews has news}. */
     boolean awaitsBootstrapNode() {
         return node.identity().bootstrap().isEmpty() && !mayBootstrap();
+    }
+
+    /** Whether this node waits for a catalog that once existed. For any thread. */
+    boolean awaitsLostCatalog() {
+        return node.identity().bootstrap().isEmpty()
+                && (findsCatalogLost || node.pieces().exist());
     }
 
     /** Whether a peer knows of a bootstrap, or has a configuration that would prevent one. */
@@ -91,6 +105,7 @@ final class CatalogBootstrap {
         Optional<Hearsay> bootstrap =
                 known.isPresent() ? known : bootstrapIfSafe(answers).map(Hearsay::firstHand);
         if (bootstrap.isPresent()) {
+            node.pieces().claimFor(bootstrap.get().bootstrap());
             permit.revoke();
             node.identity().join(bootstrap.get());
         }
@@ -132,7 +147,11 @@ final class CatalogBootstrap {
         if (!permit.isValid() && !timeToBeCalled.isOver()) {
             return Optional.empty();
         }
-        checkNeverBootstrapped(allAnswers.values());
+        checkNoLog(allAnswers.values());
+        if (isCatalogLost(allAnswers.values())) {
+            return Optional.empty();
+        }
+        checkPermit();
         Bootstrap.Builder bootstrap = Bootstrap.newBuilder()
                 .setId(UUID.randomUUID().toString())
                 .addAllFederation(node.federationText())
@@ -142,10 +161,22 @@ final class CatalogBootstrap {
         return Optional.of(bootstrap.build());
     }
 
-    private void checkNeverBootstrapped(Collection<Description> answers) throws IOException {
+    private void checkNoLog(Collection<Description> answers) {
         if (node.replica().index() >= 0 || answers.stream().anyMatch(answer -> answer.getIndex() >= 0)) {
             throw node.unrecoverableError("Its identity is lost");
         }
+    }
+
+    private boolean isCatalogLost(Collection<Description> answers) {
+        boolean isLost = node.knowsOfPieces(answers);
+        if (isLost && !findsCatalogLost) {
+            LOG.warn("{} founds no new catalog. {}.", node.self(), CATALOG_IS_LOST);
+        }
+        findsCatalogLost = isLost;
+        return isLost;
+    }
+
+    private void checkPermit() throws IOException {
         if (!permit.isValid()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,

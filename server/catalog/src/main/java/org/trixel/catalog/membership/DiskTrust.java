@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogNodeContext;
+import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.raft.DiskMark;
 import org.trixel.catalog.raft.VoterStates;
 import org.trixel.catalog.v1.Bootstrap;
@@ -29,7 +31,7 @@ import org.trixel.protocol.rpc.IdleTimeout;
 /**
  * Finds out, for {@link VoterSupervisor}, whether this node's disk remembers all that it promised as a voter. Its
  * {@link DiskMark} proves or disproves that. Without a mark it takes a {@link VoterSurvey}, and this class says for
- * whom that waits. For one thread, but for {@link #waitsFor}.
+ * whom that waits. For one thread, but for {@link #waitsFor} and {@link #permit}.
  */
 final class DiskTrust {
     private static final Logger LOG = LoggerFactory.getLogger(DiskTrust.class);
@@ -42,12 +44,15 @@ final class DiskTrust {
     private final CatalogNodeContext node;
     private final Path folder;
     /** The nodes that have answered, and had come no further than this one. */
-    private final Set<Member> noFurther = new HashSet<>();
+    private final Set<Member> noFurther = ConcurrentHashMap.newKeySet();
+
+    private final ResumePermit permit = new ResumePermit(this::isAccountedFor);
 
     private final Set<String> everAwaited = new HashSet<>();
 
     private @Nullable IdleTimeout timeToBeCalled;
     private volatile String waitsFor = "";
+    private boolean hasVoted;
 
     /** @param folder has a folder for each seat */
     DiskTrust(CatalogNodeContext node, Path folder) {
@@ -110,6 +115,9 @@ final class DiskTrust {
 
     /** The floor for an unproven disk. Empty while that cannot be known. */
     Optional<VoterState> floor(Map<Member, Description> answers) {
+        noFurther.addAll(Maps.filterValues(
+                        answers, answer -> answer.getIndex() <= node.replica().index())
+                .keySet());
         Map<String, Description> byName = new HashMap<>();
         answers.forEach((member, answer) -> byName.put(member.name(), answer));
         node.testimony()
@@ -121,7 +129,7 @@ final class DiskTrust {
                                 .build()));
         return switch (new VoterSurvey(byName).outcome()) {
             case VoterSurvey.Floor(VoterState floor, boolean isWitnessed) ->
-                isWitnessed || !mayBeOutgrown(floor, answers) ? Optional.of(floor) : Optional.empty();
+                isWitnessed || standsUnwitnessed(floor, answers) ? Optional.of(floor) : Optional.empty();
             case VoterSurvey.Awaited(var nodes) -> {
                 everAwaited.addAll(nodes);
                 await(UNPROVEN, nodes);
@@ -130,19 +138,62 @@ final class DiskTrust {
         };
     }
 
+    private boolean standsUnwitnessed(VoterState floor, Map<Member, Description> answers) {
+        if (floor.getLastIndex() < 0 && node.knowsOfPieces(answers.values())) {
+            say(CatalogBootstrap.CATALOG_IS_LOST);
+            return false;
+        }
+        return !mayBeOutgrown(floor) && (!needsOperator(floor) || isResumed());
+    }
+
+    /**
+     * A full-sized federation must return unaided from a loss of power. Its log may show that before its replica does. And a
+     * process that has drawn its disk's incarnation, or voted with it, has not been through a reboot since, mark or no mark.
+     */
+    private boolean needsOperator(VoterState floor) {
+        boolean isFullSize = floor.getSeatsCount() >= InitialVoters.MAX_SEATS
+                || node.replica().view().seatPlan().copyRule().isFullSize();
+        return !isFullSize && !hasVoted && !node.identity().isDiskDrawnSinceStart();
+    }
+
+    private boolean isResumed() {
+        if (!permit.isGranted()) {
+            say(UNPROVEN + ". It waits for an operator to run 'trixel resume'");
+            return false;
+        }
+        List<String> lacking = permit.lacking();
+        if (!lacking.isEmpty()) {
+            await("Its catalog lacks members that the operator lists, as after a restore", lacking);
+        }
+        return lacking.isEmpty();
+    }
+
+    private boolean isAccountedFor(String name) {
+        return node.federation().find(name).isPresent()
+                || node.known().stream()
+                        .anyMatch(member ->
+                                member.name().equals(name) && (noFurther.contains(member) || isDisplaced(member)));
+    }
+
+    ResumePermit permit() {
+        return permit;
+    }
+
+    /** Notes that Ratis has run as an ordinary voter. */
+    void noteVoting() {
+        hasVoted = true;
+    }
+
     /**
      * Whether all the disks that answer may be from before nodes joined that have the catalog now. Such nodes call, or
      * are in the configuration. A proven disk or two do not rule that out, since their nodes may have been down.
      * And while the seats are few, a promised loss may take them all, and leave the latest entries to members without one.
      */
-    private boolean mayBeOutgrown(VoterState floor, Map<Member, Description> answers) {
+    private boolean mayBeOutgrown(VoterState floor) {
         if (timeToBeCalled == null) {
             timeToBeCalled = new IdleTimeout(TIME_TO_BE_CALLED);
         }
         boolean mayYetBeCalled = !timeToBeCalled.isOver();
-        noFurther.addAll(Maps.filterValues(
-                        answers, answer -> answer.getIndex() <= node.replica().index())
-                .keySet());
         boolean seatsAreFew = floor.getSeatsCount() == 1
                 || floor.getSeatsCount() < node.replica().view().seatPlan().seats();
         List<String> unheard = node.known().stream()
@@ -192,8 +243,11 @@ final class DiskTrust {
     }
 
     private void await(String reason, Collection<String> nodes) {
-        String text = "%s. It waits for %s"
-                .formatted(reason, nodes.isEmpty() ? "the catalog's leader" : String.join(", ", nodes));
+        say("%s. It waits for %s"
+                .formatted(reason, nodes.isEmpty() ? "the catalog's leader" : String.join(", ", nodes)));
+    }
+
+    private void say(String text) {
         if (!text.equals(waitsFor)) {
             LOG.warn("{} does not vote yet. {}.", node.self(), text);
         }

@@ -3,6 +3,7 @@ package org.trixel.catalog.membership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -17,6 +18,8 @@ import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Registration;
+import org.trixel.catalog.v1.ResumeReply;
+import org.trixel.catalog.v1.ResumeRequest;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
@@ -73,6 +76,7 @@ public final class MembershipManager implements AutoCloseable {
                 new RecoveryParticipant(node, logFolder, settings.maxSilence().multipliedBy(2), this::renewDisk);
         node.identity().bootstrap().ifPresent(bootstrap -> {
             catalogBootstrap.checkFederation(bootstrap);
+            node.pieces().claimFor(bootstrap);
             permit.revoke();
         });
     }
@@ -87,7 +91,27 @@ public final class MembershipManager implements AutoCloseable {
 
     /** Why this node does not use its seat yet, and for whom it waits. Empty if it does not wait. */
     public String waitsFor() {
+        if (catalogBootstrap.awaitsLostCatalog()) {
+            return CatalogBootstrap.CATALOG_IS_LOST;
+        }
         return node.voters().contains(node.self()) ? supervisor.waitsFor() : "";
+    }
+
+    /** Grants the {@link ResumePermit}, and says how far this node has come. For any thread. */
+    public ResumeReply resume(ResumeRequest request) {
+        supervisor.resumePermit().grant(request.getMembersList());
+        String waitsFor = waitsFor();
+        return ResumeReply.newBuilder()
+                .addAllLacking(
+                        waitsFor.isEmpty()
+                                ? List.of()
+                                : supervisor.resumePermit().lacking())
+                .setWaitsFor(waitsFor)
+                .setReady(isReady())
+                .setLeader(node.leader())
+                .setHoldsPieces(node.pieces().exist())
+                .setHasCatalog(node.identity().bootstrap().isPresent())
+                .build();
     }
 
     /**

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.peer.CatalogLineage;
 import org.trixel.catalog.peer.CatalogNodeContext;
@@ -40,6 +41,7 @@ import org.trixel.protocol.v1.RecoverRequest;
  *
  * <ol>
  *   <li><i>Survey</i> all nodes. Refuse, with nothing changed, if there is a leader or a node is unaccounted for.
+ *       After a restore a leader is no obstacle, if it answers: it is fenced like any other.
  *   <li><i>Fence</i> them under a number that is higher than any that they have seen, as in Paxos. Each gives up its seat
  *       for good, and only then says where its log ends.
  *   <li><i>Found</i> a new Raft group after the most advanced of those logs, with new seats on the fenced nodes. Its
@@ -79,7 +81,7 @@ public final class RecoveryCoordinator {
                 .or(node.identity()::bootstrap)
                 .orElseThrow(() -> unfinished("node " + node.self() + " has found no disk that belongs to a catalog"));
         if (!own.getRecovery().getRequest().equals(request.getId())) {
-            if (works) {
+            if (works && !request.getRestored()) {
                 throw hasLeaderError();
             }
             node.recovery().hearOf(Hearsay.firstHand(found(own, request)));
@@ -120,12 +122,14 @@ public final class RecoveryCoordinator {
     }
 
     private Bootstrap found(Bootstrap own, RecoverRequest request) throws InterruptedException {
-        SurveyRequest.Builder survey = SurveyRequest.newBuilder().setOrigin(CatalogLineage.origin(own));
+        SurveyRequest.Builder survey = SurveyRequest.newBuilder()
+                .setOrigin(CatalogLineage.origin(own))
+                .setDespiteLeader(request.getRestored());
         // Taken first, so that a pause cannot make this the later of two recoveries.
         long timeMillis = System.currentTimeMillis();
         long applied = node.replica().index();
         Map<Member, Standing> answers = surveyWithoutLeader(survey.build());
-        checkWellInformed(own, applied, answers.values());
+        checkWellInformed(own, request.getRestored() ? catchUpWith(answers.values()) : applied, answers.values());
         Set<String> lost = namesOf(request.getLostList());
         List<String> silent = silentNodes(own, answers, lost);
         if (!silent.isEmpty()) {
@@ -149,10 +153,12 @@ public final class RecoveryCoordinator {
         if (fenced.values().stream().anyMatch(answer -> answer.getLatestRecovery() >= number)) {
             throw unfinished("another recovery is under way");
         }
-        if (fenced.values().stream().anyMatch(answer -> !answer.getLeader().isEmpty())) {
+        if (!request.getRestored()
+                && fenced.values().stream()
+                        .anyMatch(answer -> !answer.getLeader().isEmpty())) {
             throw unfinished("a leader has been elected meanwhile");
         }
-        checkWellInformed(own, node.replica().index(), fenced.values());
+        checkWellInformed(own, catchUpWith(fenced.values()), fenced.values());
         if (!silentNodes(own, fenced, lost).isEmpty()) {
             throw unfinished("a node has stopped answering");
         }
@@ -198,13 +204,28 @@ public final class RecoveryCoordinator {
     private Map<Member, Standing> surveyWithoutLeader(SurveyRequest survey) throws InterruptedException {
         for (int tries = 1; ; tries++) {
             Map<Member, Standing> answers = peers.survey(node.known(), survey);
-            if (answers.values().stream().allMatch(answer -> answer.getLeader().isEmpty())) {
+            Set<String> fenceable = survey.getDespiteLeader()
+                    ? answers.keySet().stream().map(Member::name).collect(Collectors.toSet())
+                    : Set.of();
+            if (answers.values().stream()
+                    .map(Standing::getLeader)
+                    .allMatch(leader -> leader.isEmpty() || fenceable.contains(leader))) {
                 return answers;
             }
             if (tries == MAX_SURVEYS || takesWrites(health.stretch(PROBE_TIMEOUT))) {
                 throw hasLeaderError();
             }
         }
+    }
+
+    /** A catalog with a leader goes on while it is surveyed. Returns how far this node has come after a short wait. */
+    private long catchUpWith(Collection<Standing> answers) throws InterruptedException {
+        long furthest = answers.stream()
+                .filter(Standing::hasBootstrap)
+                .mapToLong(Standing::getApplied)
+                .reduce(-1, Math::max);
+        var _ = node.replica().await(head -> head.getIndex() >= furthest, health.stretch(PROBE_TIMEOUT));
+        return node.replica().index();
     }
 
     /** A node that is behind may not know all the members, nor the latest seats. It catches up by itself. */
@@ -283,7 +304,8 @@ public final class RecoveryCoordinator {
     private TrixelException hasLeaderError() {
         return new TrixelException(
                 ErrorCode.BAD_ARGUMENT,
-                "The catalog has a leader, and is at version %d, so there is nothing to recover. See 'trixel status'.",
+                "The catalog has a leader, and is at version %d, so there is nothing to recover. See 'trixel status'."
+                        + " If the federation was restored from a backup, add --restored.",
                 node.replica().head().getVersion());
     }
 

@@ -69,7 +69,8 @@ final class RecoveryParticipant {
         long promised = Math.max(node.identity().fencedBy(), own.getRecovery().getNumber());
         Standing.Builder standing =
                 Standing.newBuilder().setBootstrap(own).setLeader(node.leader()).setLatestRecovery(promised);
-        if (request.getFence() > promised && standing.getLeader().isEmpty()) {
+        if (request.getFence() > promised
+                && (request.getDespiteLeader() || standing.getLeader().isEmpty())) {
             LOG.warn("{} gives up its seat, if it has one, since an operator is recovering the catalog.", node.self());
             giveUpSeat.run();
             node.identity().fence(request.getFence());

@@ -89,6 +89,11 @@ final class VoterSupervisor implements AutoCloseable {
         return trust.waitsFor();
     }
 
+    /** For any thread. */
+    ResumePermit resumePermit() {
+        return trust.permit();
+    }
+
     /** See {@link DiskTrust#whomToAsk}. */
     List<Member> whomToAsk(List<Member> contacts) {
         return trust.whomToAsk(contacts);
@@ -234,6 +239,7 @@ final class VoterSupervisor implements AutoCloseable {
     @Override
     public void close() {
         Optional<RaftVoter> running = node.voter();
+        running.filter(RaftVoter::isProven).ifPresent(_ -> trust.noteVoting());
         node.setVoter(null);
         running.ifPresent(RaftVoter::close);
     }

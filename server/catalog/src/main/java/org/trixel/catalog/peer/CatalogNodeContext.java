@@ -2,6 +2,7 @@ package org.trixel.catalog.peer;
 
 import com.google.common.collect.EvictingQueue;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -19,6 +20,7 @@ import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.DescribePeerRequest;
+import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
 import org.trixel.catalog.v1.Testimony;
@@ -41,6 +43,7 @@ public final class CatalogNodeContext {
     private final SeedMembers seedMembers;
     private final Member self;
     private final NodeIdentity identity;
+    private final HeldPieces pieces;
     private final CatalogReplica replica;
     private final SeatOffer offer;
     private final ProposalAdmission proposals;
@@ -55,12 +58,14 @@ public final class CatalogNodeContext {
             SeedMembers seedMembers,
             Member self,
             NodeIdentity identity,
+            HeldPieces pieces,
             CatalogReplica replica,
             SeatOffer offer,
             Executor threads) {
         this.seedMembers = seedMembers;
         this.self = self;
         this.identity = identity;
+        this.pieces = pieces;
         this.replica = replica;
         replica.setFoundingFormat(
                 () -> identity.bootstrap().map(StateFormat::atFounding).orElse(StateFormat.OLDEST));
@@ -184,6 +189,15 @@ public final class CatalogNodeContext {
 
     public NodeIdentity identity() {
         return identity;
+    }
+
+    public HeldPieces pieces() {
+        return pieces;
+    }
+
+    /** Whether this node or a peer holds pieces, which an empty catalog would have swept. */
+    public boolean knowsOfPieces(Collection<Description> answers) {
+        return pieces.exist() || answers.stream().anyMatch(Description::getHoldsPieces);
     }
 
     public CatalogReplica replica() {

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.state.tables.MemberRegistry;
@@ -26,6 +27,8 @@ import org.trixel.catalog.v1.FollowReply;
 import org.trixel.catalog.v1.FollowRequest;
 import org.trixel.catalog.v1.ProposeReply;
 import org.trixel.catalog.v1.ProposeRequest;
+import org.trixel.catalog.v1.ResumeReply;
+import org.trixel.catalog.v1.ResumeRequest;
 import org.trixel.catalog.v1.Standing;
 import org.trixel.catalog.v1.StatePage;
 import org.trixel.catalog.v1.SurveyRequest;
@@ -35,7 +38,7 @@ import org.trixel.model.federation.Federation;
 /**
  * The gRPC service that answers other nodes' catalogs, apart from Raft's own messages. It describes this node, takes
  * proposals if this node leads, serves committed entries to learners by long polling, and streams the whole state to a
- * node that is too far behind. All calls but {@code Describe} and {@code Survey} are refused unless they name this node's bootstrap.
+ * node that is too far behind. All calls but {@code Describe}, {@code Survey} and {@code Resume} are refused unless they name this node's bootstrap.
  */
 public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     /** How long a follower is kept waiting for an entry. An answer without any shows it that this node is alive. */
@@ -48,9 +51,11 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     }
 
     private final CatalogNodeContext node;
+    private final Function<ResumeRequest, ResumeReply> resume;
     private final Executor threads;
 
-    public CatalogService(CatalogNodeContext node, Executor threads) {
+    public CatalogService(CatalogNodeContext node, Function<ResumeRequest, ResumeReply> resume, Executor threads) {
+        this.resume = resume;
         this.node = node;
         this.threads = threads;
     }
@@ -141,6 +146,11 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         });
     }
 
+    @Override
+    public void resume(ResumeRequest request, StreamObserver<ResumeReply> reply) {
+        handleAtOnce(reply, () -> complete(reply, resume.apply(request)));
+    }
+
     private void queue(SurveyRequest request, StreamObserver<Standing> reply) {
         CompletableFuture<Standing> standing = node.recovery().submit(request);
         ((ServerCallStreamObserver<Standing>) reply).setOnCancelHandler(() -> standing.cancel(false));
@@ -169,6 +179,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 .setDisk(identity.seat().disk())
                 .setBootstrapId(bootstrap.map(Bootstrap::getId).orElse(""))
                 .setIndex(node.replica().index())
+                .setHoldsPieces(node.pieces().exist())
                 .setLeader(node.leader())
                 .setRegistered(node.replica().isRegistered(identity.registration()))
                 .setRunsRaft(node.voter().isPresent())

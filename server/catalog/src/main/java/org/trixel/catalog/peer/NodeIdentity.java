@@ -40,6 +40,7 @@ public final class NodeIdentity {
     private final String node;
     private final long nonce = RANDOM.nextLong();
     private volatile IdentityRecord record;
+    private volatile String drawnDisk = "";
     private final AtomicLong changesOfCopySources = new AtomicLong();
 
     /**
@@ -91,6 +92,10 @@ public final class NodeIdentity {
 
     public VoterSeat seat() {
         return new VoterSeat(node, record.getDisk());
+    }
+
+    public boolean isDiskDrawnSinceStart() {
+        return drawnDisk.equals(record.getDisk());
     }
 
     public Registration registration() {
@@ -193,6 +198,7 @@ public final class NodeIdentity {
     private String newDisk() {
         String disk = HexFormat.of().toHexDigits(RANDOM.nextLong());
         new DiskMark(disk).create(folder);
+        drawnDisk = disk;
         return disk;
     }
 }

@@ -15,6 +15,9 @@ public final class InitialVoters {
 
     static final int SEATS_PER_SITE = 5;
 
+    /** Those of a full-sized federation. */
+    public static final int MAX_SEATS = SITES * SEATS_PER_SITE;
+
     private InitialVoters() {}
 
     /** The first voters. Seats may have passed to others since. */

@@ -24,11 +24,19 @@ public final class RecoverCommand extends ClientCommand {
             description = "The nodes, or whole sites, that do not answer and are gone for good.")
     List<String> lost = new ArrayList<>();
 
+    @Option(
+            names = "--restored",
+            description =
+                    "The federation was restored from a backup. Goes on even if it has a leader, so that no version is given twice.")
+    boolean restored;
+
     record Recovered(long version, long nextVersion, List<String> voters) {}
 
     @Override
     public void run() {
-        RecoverReply reply = request("Recovering the catalog", (client, _) -> client.recover(lost));
+        RecoverReply reply = request(
+                "Recovering the catalog",
+                (client, _) -> restored ? client.recoverRestored(lost) : client.recover(lost));
         terminal()
                 .answer(
                         new Recovered(reply.getVersion(), reply.getNextVersion(), reply.getVotersList()),
