@@ -22,7 +22,7 @@ The node's disk, configuration and memory are the same in both, and no message a
 within some time, or a federation of one could not survive a reboot. So it leads in the second, where the cut may outlast any wait. Only something that the backup does not cover could tell them apart: a counter in
 hardware, an outside service, or an operator's word at every reboot. The same holds for a group of voters that is restored together.
 
-**Tests.** `faults/test_restored_disks.py`: restored files, a restored machine, and the fork that is found later. `known/test_restored_machine.py` shows what is left.
+**Tests.** `faults/test_restored_disks.py`: restored files, a restored machine, and the fork that is found later. What was left is now closed by [an operator's word](../decisions/resume.md).
 
 **What it cost.** A lone node starts 6 s later after a reboot. The leader makes a call a second to each silent voter.
 

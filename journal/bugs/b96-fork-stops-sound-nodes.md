@@ -13,7 +13,7 @@ So the sound nodes elect a leader, whose call stops the restored machine. No tru
 
 A node that was down through every join since the backup cannot tell the two apart, and may still stop. That belongs to [what is left of B2](b02-restored-first-node.md). So the error now says to keep the folder if another machine was restored.
 All that it sees is a working catalog with the members that it knows and another history, which is also what it would see if its own disk were at fault. It could wait instead of stopping, but would serve nothing either way,
-and would no longer tell the operator. The expected failure is `RestoredDisksTest.aMemberThatMissedEveryJoinShouldNotBeStoppedByRestoredMachines`.
+and would no longer tell the operator. Such voters now [wait for their operator](../decisions/resume.md), and so lead nothing (`RestoredDisksTest.aMemberThatMissedEveryJoinIsNotStoppedByRestoredMachines`).
 
 **Test.** `RestoredDisksTest.aMemberWithoutALeaderIsNotStoppedByARestoredMachine`.
 
