@@ -1,5 +1,6 @@
 package org.trixel.client;
 
+import java.util.List;
 import java.util.Map;
 import org.trixel.model.result.JobId;
 import org.trixel.protocol.v1.Usage;
@@ -10,5 +11,7 @@ import org.trixel.protocol.v1.Usage;
  * @param cellsScanned the driving cells in the job's time and region
  * @param unmatched for each join's alias, how many of those cells had no partner
  * @param usage the bytes that nodes sent each other for the job, and its retries
+ * @param warnings signs that the job did not ask what was meant, such as that it scanned no cell
  */
-public record JobReport(JobId job, long snapshot, long cellsScanned, Map<String, Long> unmatched, Usage usage) {}
+public record JobReport(
+        JobId job, long snapshot, long cellsScanned, Map<String, Long> unmatched, Usage usage, List<String> warnings) {}

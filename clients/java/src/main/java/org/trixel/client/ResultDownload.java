@@ -2,13 +2,15 @@ package org.trixel.client;
 
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
+import org.trixel.protocol.ChunkCounts;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.UsageCounters;
 import org.trixel.protocol.rpc.IdleTimeout;
@@ -39,8 +41,8 @@ final class ResultDownload {
 
     private final Stopwatch age = new Stopwatch();
     private final Set<Integer> doneChunks = new HashSet<>();
-    private final Map<String, Long> unmatched = new TreeMap<>();
-    private long cellsScanned;
+    private final ChunkDone.Builder counts = ChunkDone.newBuilder();
+    private final Set<String> warnings = new LinkedHashSet<>();
     private Usage usage = Usage.getDefaultInstance();
     private OptionalLong snapshot = OptionalLong.empty();
     private int tries;
@@ -69,7 +71,13 @@ final class ResultDownload {
         Usage total = usage.toBuilder()
                 .setRetriedTasks(usage.getRetriedTasks() + resumptions)
                 .build();
-        return new JobReport(job, snapshot.orElseThrow(), cellsScanned, unmatched, total);
+        return new JobReport(
+                job,
+                snapshot.orElseThrow(),
+                counts.getCellsScanned(),
+                new TreeMap<>(counts.getUnmatchedMap()),
+                total,
+                List.copyOf(warnings));
     }
 
     private void fetch(FailoverNodes nodes, NodeConnection node, JobTimeout jobTimeout) {
@@ -99,6 +107,7 @@ final class ResultDownload {
         FetchRequest.Builder request = FetchRequest.newBuilder()
                 .setJob(job.toString())
                 .addAllDoneChunks(doneChunks)
+                .setCounts(counts)
                 .setIsResumed(tries++ > 0)
                 .setTimeoutMillis(timeout.toMillis())
                 .setAgeMillis(age.elapsed().toMillis())
@@ -111,6 +120,7 @@ final class ResultDownload {
     private void accept(ResultFrame frame, JobTimeout jobTimeout) {
         boolean isRepeat = frame.hasLayout() && snapshot.isPresent();
         usage = UsageCounters.max(usage, frame.getTotal());
+        warnings.addAll(frame.getWarningsList());
         switch (frame.getContentCase()) {
             case LAYOUT -> begin(frame.getLayout());
             case BLOCK -> sink.accept(ResultWire.decode(frame.getBlock()));
@@ -142,8 +152,7 @@ final class ResultDownload {
     private void count(ChunkDone done) {
         if (doneChunks.add(done.getChunk())) {
             idleTimeout.progressed();
-            cellsScanned += done.getCellsScanned();
-            done.getUnmatchedMap().forEach((alias, cells) -> unmatched.merge(alias, cells, Long::sum));
+            ChunkCounts.add(counts, done);
         }
     }
 }

@@ -77,7 +77,7 @@ public final class ChunkMerge {
         selections = plan.ranks().stream()
                 .map(rank -> new QuantileSelection(rank.ofCount()))
                 .toList();
-        cellCounts = new CellCounts(job.joins().size());
+        cellCounts = new CellCounts(job);
         long bytesPerGroup = bytesPerGroup(job, plan);
         sparseGroups = new GroupTable(chunk, bytesPerGroup, this::grow);
         if (!chunk.isSparse()) {
@@ -138,10 +138,7 @@ public final class ChunkMerge {
         WireReader in = new WireReader(partial);
         in.require(in.readUnsigned() == quantileQuery.pass());
         // Later passes scan the same cells again.
-        (quantileQuery.isFirst() && chunk.countsCells()
-                        ? cellCounts
-                        : new CellCounts(job.joins().size()))
-                .merge(in);
+        (quantileQuery.isFirst() && chunk.countsCells() ? cellCounts : new CellCounts(job)).merge(in);
         int[] groupIndexes = sparseGroups.readGroupIndexes(in.readLength(), in);
         checkOpen(groupIndexes);
         if (quantileQuery.isFirst()) {
@@ -295,6 +292,11 @@ public final class ChunkMerge {
     /** The chunk's driving cells. */
     public long cellsScanned() {
         return cellCounts.cellsScanned();
+    }
+
+    /** Those that hold a driving cell's centre, if the job groups by regions. */
+    public BitSet occupiedRegions() {
+        return cellCounts.occupiedRegions();
     }
 
     /** For every alias, in the job's order, how many of the chunk's driving cells had no partner. */

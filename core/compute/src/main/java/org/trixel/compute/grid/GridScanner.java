@@ -154,6 +154,7 @@ public final class GridScanner implements TileScanner {
      * Patches of one footprint are taken in order of time, so that a period ingested an hour at a time is flushed once.
      */
     private void scan(GridLayout layout, List<Patch> stack, List<PartnerGrid> partners) {
+        state.cellCounts().addOccupied(layout.localGroups().groups());
         stack.sort(Comparator.comparingLong(patch -> patch.times().start()));
         for (long[] section : layout.sections()) {
             at.enter(layout, section, partners);

@@ -103,6 +103,7 @@ public final class PlainScanner implements TileScanner {
     }
 
     private void scan(Patch patch, Prepared prepared) {
+        state.cellCounts().addOccupied(prepared.localGroups().groups());
         int[] cells = prepared.cells();
         if (job.driver().schema().geometry() instanceof Geometry.Swath) {
             scanSwath(patch, prepared);

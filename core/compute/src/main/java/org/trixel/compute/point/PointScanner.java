@@ -117,6 +117,7 @@ public final class PointScanner implements TileScanner {
                 return false;
             }
         }
+        state.cellCounts().addOccupied(localGroups.groups());
         at.enter(patch, points);
         for (PatchSlice slice : slices) {
             scan(slice, localGroups);

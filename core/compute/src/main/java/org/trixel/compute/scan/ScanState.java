@@ -56,7 +56,7 @@ public final class ScanState {
             MemoryAccount.current().raiseTo(MemoryUse.GROUPS, QuantileQuery.BYTES_PER_WIRE_BYTE * queryBytes.length);
         }
         this.quantileQuery = QuantileQuery.parse(queryBytes, quantiles);
-        this.cellCounts = new CellCounts(job.joins().size());
+        this.cellCounts = new CellCounts(job);
         if (quantileQuery.isFirst()) {
             new AggregateStates(plan)
                     .forEach(

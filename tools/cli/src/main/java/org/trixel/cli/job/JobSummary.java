@@ -23,7 +23,8 @@ public record JobSummary(
         long cellsScanned,
         Map<String, Long> unmatched,
         long retriedTasks,
-        Bytes bytes) {
+        Bytes bytes,
+        List<String> warnings) {
 
     record Bytes(ByKind crossSite, ByKind withinSite) {}
 
@@ -55,7 +56,8 @@ public record JobSummary(
                 report.usage().getRetriedTasks(),
                 new Bytes(
                         ByKind.of(report.usage().getCrossSite()),
-                        ByKind.of(report.usage().getWithinSite())));
+                        ByKind.of(report.usage().getWithinSite())),
+                report.warnings());
     }
 
     public String describe(Path output) {
@@ -69,6 +71,7 @@ public record JobSummary(
                 List.of("SENT", "RAW", "HALO", "PARTIAL", "RESULT", "CONTROL"),
                 bytes.crossSite().row("between sites"),
                 bytes.withinSite().row("within sites"))));
+        warnings.forEach(warning -> lines.add("Warning: " + warning));
         return String.join("\n", lines);
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.trixel.cli.terminal.Terminal;
@@ -27,7 +28,12 @@ class JobSummaryTest {
                 .build();
         var summary = JobSummary.of(
                 new JobReport(
-                        new JobId("123e4567-e89b-42d3-a456-426614174000"), 17, 900, Map.of("highCloud", 8L), usage),
+                        new JobId("123e4567-e89b-42d3-a456-426614174000"),
+                        17,
+                        900,
+                        Map.of("highCloud", 8L),
+                        usage,
+                        List.of("Look.")),
                 Duration.ofMillis(1500));
         var out = new StringWriter();
         new Terminal(new PrintWriter(out), new PrintWriter(new StringWriter()), true).answer(summary, () -> "");
@@ -36,7 +42,8 @@ class JobSummaryTest {
                  "snapshot": 17, "seconds": 1.5, "cells_scanned": 900, "unmatched": {"highCloud": 8},
                  "retried_tasks": 1, "bytes": {
                    "cross_site": {"raw": 0, "halo": 2, "partial": 3, "result": 4, "control": 5},
-                   "within_site": {"raw": 6, "halo": 0, "partial": 0, "result": 0, "control": 0}}}
+                   "within_site": {"raw": 6, "halo": 0, "partial": 0, "result": 0, "control": 0}},
+                 "warnings": ["Look."]}
                 """);
     }
 }

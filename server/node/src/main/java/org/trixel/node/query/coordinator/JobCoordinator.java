@@ -221,7 +221,11 @@ public final class JobCoordinator {
         if (chunks.missing().findAny().isEmpty()) {
             return;
         }
-        ResultDelivery delivery = new ResultDelivery(replies, traffic, limitsOnDelivery(plan, request), chunks);
+        ResultDelivery delivery = new ResultDelivery(
+                new CoverageWarnings(plan, catalog, request, replies),
+                traffic,
+                limitsOnDelivery(plan, request),
+                chunks);
         MergeRequest template = MergeRequest.newBuilder()
                 .setJob(plan.reference())
                 .setTimeoutMillis(request.getTimeoutMillis())

@@ -2,6 +2,7 @@ package org.trixel.node.query.merge;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.ScatterGather;
 import org.trixel.node.scheduler.JobShare;
+import org.trixel.protocol.ChunkCounts;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.JobFrame;
@@ -107,7 +109,7 @@ final class ChunkTask {
         progress.waitsFor(this::noMemory);
         Counted counted = node.memory().computeWithAccount(share, 0, account -> Counted.of(list(part, account)));
         if (counted.tiles() == 0 && part.isSparse()) {
-            return new MergeOutcome.Done(0, Map.of(), 0);
+            return new MergeOutcome.Done(0, Map.of(), new BitSet(), 0);
         }
         long bytes = ChunkMerge.bytesNeeded(order.plan().job(), part)
                 + Math.min(counted.tiles(), TileListing.TILES_A_WAVE) * BYTES_A_TILE;
@@ -199,6 +201,7 @@ final class ChunkTask {
     private void count(MergeOutcome.Done done) {
         sparseValuesDone += done.sparseValues();
         counts.setCellsScanned(counts.getCellsScanned() + done.cellsScanned());
+        ChunkCounts.addRegions(counts, done.occupiedRegions());
         done.unmatched()
                 .forEach((alias, cells) -> counts.putUnmatched(alias, counts.getUnmatchedOrThrow(alias) + cells));
     }

@@ -1,6 +1,7 @@
 package org.trixel.node.query.merge;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.trixel.model.tile.Tile;
@@ -12,7 +13,8 @@ sealed interface MergeOutcome {
      *
      * @param sparseValues how many values those held, if the job groups by trixel
      */
-    record Done(long cellsScanned, Map<String, Long> unmatched, long sparseValues) implements MergeOutcome {}
+    record Done(long cellsScanned, Map<String, Long> unmatched, BitSet occupiedRegions, long sparseValues)
+            implements MergeOutcome {}
 
     /** A chunk by trixel has proved to have too many groups, so it must be computed in halves. */
     record TooLarge() implements MergeOutcome {}

@@ -122,7 +122,8 @@ final class MergePasses {
             fraction = 1;
             blockSender.finish();
         }
-        return new MergeOutcome.Done(merge.cellsScanned(), merge.unmatched(), sparseValues.get());
+        return new MergeOutcome.Done(
+                merge.cellsScanned(), merge.unmatched(), merge.occupiedRegions(), sparseValues.get());
     }
 
     /** How much of the merge is done. */
