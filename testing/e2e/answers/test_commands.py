@@ -2,6 +2,7 @@
 
 import json
 
+import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
@@ -131,6 +132,30 @@ def test_each_version_keeps_its_answer(mirror, tmp_path, random):
     reports = each_of(versions, lambda version: mirror.check(job, snapshot=version))
     assert [report["cells_scanned"] // 48 for report in reports] == [3, 4, 2, 2, 4]
     mirror.refuses(job, snapshot=versions[-1] + 1000)
+
+
+def test_a_snapshots_full_name_is_reported_and_checked(mirror, tmp_path, random):
+    cluster = mirror.cluster
+    mirror.load("named", small_grid(tmp_path / "a.nc", random, [0]))
+    job = {"from": "named", "time": ["2016-01-01", "2016-02-01"], "compute": {"x": "sum(named.x)"}}
+    first = mirror.check(job)
+    name, (version, history) = first["snapshot_id"], first["snapshot_id"].split("@")
+    with netCDF4.Dataset(first["output"]) as result:
+        assert (result.snapshot_id, result.snapshot) == (name, int(version))
+    later = mirror.ingest("named", small_grid(tmp_path / "b.nc", random, [0]))
+
+    again = mirror.run(job, snapshot=name, node=cluster.names()[-1])
+    mirror.verify(again)
+    submitted = cluster.json("submit", first["job_file"], snapshot=name)
+    fetched = cluster.json("result", submitted["job"], "-o", tmp_path / "fetched.nc")
+    explained = cluster.json("explain", first["job_file"], snapshot=version)
+    for report in again, submitted, fetched, explained:
+        assert (report["snapshot"], report["snapshot_id"]) == (int(version), name)
+
+    for command in ["run", "-o", tmp_path / "none.nc"], ["submit"], ["explain"]:
+        assert "history" in cluster.call(*command, first["job_file"], snapshot=f"{later}@{history}").failed()
+    assert "no version" in cluster.call("submit", first["job_file"], snapshot=f"{later + 1000}@{history}").failed()
+    assert "names no snapshot" in cluster.call("submit", first["job_file"], snapshot=name[:-1]).failed()
 
 
 def test_a_timeless_dataset_is_replaced_whole(mirror, tmp_path, random):

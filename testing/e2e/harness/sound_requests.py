@@ -30,6 +30,8 @@ SOUND_REQUESTS = {
     "Compaction": lambda: compaction.CompactionRequest(**TIMEOUT),
     "ChangeMembers": lambda: client.MembersRequest(**TIMEOUT),
     "Recover": lambda: client.RecoverRequest(id=new_id(), **TIMEOUT),
+    "ShowUpgrade": lambda: client.UpgradeRequest(**TIMEOUT),
+    "FinalizeUpgrade": lambda: client.UpgradeRequest(**TIMEOUT),
     "CreateDataset": lambda: client.CreateRequest(id=new_id(), dataset=dataset(), **TIMEOUT),
     "AlterDataset": lambda: client.AlterRequest(dataset="spare", **TIMEOUT),
     "DescribeDatasets": lambda: client.DescribeRequest(dataset="target", **TIMEOUT),

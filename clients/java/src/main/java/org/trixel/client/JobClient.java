@@ -1,13 +1,15 @@
 package org.trixel.client;
 
 import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.Optional;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
+import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Explanation;
 import org.trixel.protocol.v1.SubmitRequest;
+import org.trixel.protocol.v1.SubmitRequestOrBuilder;
 
 /** Explains, submits and runs jobs, and downloads their results. {@link TrixelClient} documents the calls. */
 final class JobClient {
@@ -21,40 +23,51 @@ final class JobClient {
         this.user = user;
     }
 
-    Explanation explain(JobText job, OptionalLong snapshot) {
+    Explanation explain(JobText job, Optional<SnapshotName> snapshot) {
         SubmitRequest.Builder request = submission(job, snapshot);
-        return nodes.call(
+        Explanation reply = nodes.call(
                 ClientsGrpc.getExplainMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),
                 timeout);
+        checkSnapshot(request, reply.getSnapshotId());
+        return reply;
     }
 
-    Confirmation submit(JobText job, OptionalLong snapshot) {
+    Confirmation submit(JobText job, Optional<SnapshotName> snapshot) {
         SubmitRequest.Builder request = submission(job, snapshot).setDetached(true);
-        return nodes.call(
+        Confirmation reply = nodes.call(
                 ClientsGrpc.getSubmitMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),
                 timeout);
+        checkSnapshot(request, reply.getSnapshotId());
+        return reply;
+    }
+
+    /** A node that has yet to be upgraded would read the version whatever its history. */
+    static void checkSnapshot(SubmitRequestOrBuilder request, String answeredId) {
+        if (!request.getSnapshotId().isEmpty()) {
+            SnapshotName.parse(request.getSnapshotId()).checkIs(answeredId);
+        }
     }
 
     JobReport result(JobId job, ResultSink sink, ProgressListener progress) {
         return new ResultDownload(job, sink, progress, timeout).from(nodes);
     }
 
-    JobReport run(JobText job, OptionalLong snapshot, ResultSink sink, ProgressListener progress) {
+    JobReport run(JobText job, Optional<SnapshotName> snapshot, ResultSink sink, ProgressListener progress) {
         SubmitRequest submission = submission(job, snapshot).build();
         return new ResultDownload(new JobId(submission.getId()), sink, progress, timeout)
                 .submitting(submission)
                 .from(nodes);
     }
 
-    private SubmitRequest.Builder submission(JobText job, OptionalLong snapshot) {
+    private SubmitRequest.Builder submission(JobText job, Optional<SnapshotName> snapshot) {
         SubmitRequest.Builder request = SubmitRequest.newBuilder()
                 .setId(JobId.random().toString())
                 .setText(job.text())
                 .setRegions(job.regions())
                 .setUser(user);
-        snapshot.ifPresent(request::setSnapshot);
+        snapshot.ifPresent(name -> request.setSnapshot(name.version()).setSnapshotId(name.toString()));
         return request;
     }
 }

@@ -8,10 +8,17 @@ import org.trixel.protocol.v1.Usage;
 /**
  * The statistics of a job whose result has been received.
  *
+ * @param snapshotId the snapshot's full name; empty if the node runs a release without them
  * @param cellsScanned the driving cells in the job's time and region
  * @param unmatched for each join's alias, how many of those cells had no partner
  * @param usage the bytes that nodes sent each other for the job, and its retries
  * @param warnings signs that the job did not ask what was meant, such as that it scanned no cell
  */
 public record JobReport(
-        JobId job, long snapshot, long cellsScanned, Map<String, Long> unmatched, Usage usage, List<String> warnings) {}
+        JobId job,
+        long snapshot,
+        String snapshotId,
+        long cellsScanned,
+        Map<String, Long> unmatched,
+        Usage usage,
+        List<String> warnings) {}

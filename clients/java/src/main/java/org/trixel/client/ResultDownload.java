@@ -45,6 +45,7 @@ final class ResultDownload {
     private final Set<String> warnings = new LinkedHashSet<>();
     private Usage usage = Usage.getDefaultInstance();
     private OptionalLong snapshot = OptionalLong.empty();
+    private String snapshotId = "";
     private int tries;
     private int resumptions;
     private Optional<SubmitRequest> unconfirmed = Optional.empty();
@@ -74,6 +75,7 @@ final class ResultDownload {
         return new JobReport(
                 job,
                 snapshot.orElseThrow(),
+                snapshotId,
                 counts.getCellsScanned(),
                 new TreeMap<>(counts.getUnmatchedMap()),
                 total,
@@ -137,12 +139,14 @@ final class ResultDownload {
     }
 
     private void begin(LayoutProto layout) {
+        unconfirmed.ifPresent(submission -> JobClient.checkSnapshot(submission, layout.getSnapshotId()));
         if (unconfirmed.isPresent()) {
             unconfirmed = Optional.empty();
             idleTimeout.progressed();
         }
         if (snapshot.isEmpty()) {
             snapshot = OptionalLong.of(layout.getSnapshot());
+            snapshotId = layout.getSnapshotId();
             sink.begin(ResultWire.decode(layout));
         } else {
             resumptions++;

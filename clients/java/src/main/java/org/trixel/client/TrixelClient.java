@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -14,6 +15,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
+import org.trixel.model.result.SnapshotName;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.ClientDialer;
@@ -120,6 +122,10 @@ public final class TrixelClient implements AutoCloseable {
         return new TileMapClient(nodes, timeout);
     }
 
+    public UpgradeClient upgrade() {
+        return new UpgradeClient(nodes, timeout);
+    }
+
     public MembersClient members() {
         return new MembersClient(nodes, timeout);
     }
@@ -196,11 +202,19 @@ public final class TrixelClient implements AutoCloseable {
     }
 
     public Explanation explain(JobText job, OptionalLong snapshot) {
+        return explain(job, named(snapshot));
+    }
+
+    public Explanation explain(JobText job, Optional<SnapshotName> snapshot) {
         return jobs.explain(job, snapshot);
     }
 
     /** Returns once the job's snapshot is fixed. The federation then computes the result, for {@link #result}. */
     public Confirmation submit(JobText job, OptionalLong snapshot) {
+        return submit(job, named(snapshot));
+    }
+
+    public Confirmation submit(JobText job, Optional<SnapshotName> snapshot) {
         return jobs.submit(job, snapshot);
     }
 
@@ -209,7 +223,15 @@ public final class TrixelClient implements AutoCloseable {
     }
 
     public JobReport run(JobText job, OptionalLong snapshot, ResultSink sink, ProgressListener progress) {
+        return run(job, named(snapshot), sink, progress);
+    }
+
+    public JobReport run(JobText job, Optional<SnapshotName> snapshot, ResultSink sink, ProgressListener progress) {
         return jobs.run(job, snapshot, sink, progress);
+    }
+
+    private static Optional<SnapshotName> named(OptionalLong version) {
+        return version.stream().mapToObj(SnapshotName::bare).findAny();
     }
 
     @Override

@@ -27,8 +27,10 @@ public final class ResultWire {
     private ResultWire() {}
 
     public static LayoutProto encode(ResultLayout layout) {
-        LayoutProto.Builder message =
-                LayoutProto.newBuilder().setJobText(layout.jobText()).setSnapshot(layout.snapshot());
+        LayoutProto.Builder message = LayoutProto.newBuilder()
+                .setJobText(layout.jobText())
+                .setSnapshot(layout.snapshot())
+                .setSnapshotId(layout.snapshotId());
         layout.axes().forEach(axis -> encode(axis, message.addAxesBuilder()));
         for (ResultLayout.Entry entry : layout.entries()) {
             message.addEntriesBuilder()
@@ -52,7 +54,7 @@ public final class ResultWire {
                 .toList();
         List<ResultAxis> axes =
                 message.getAxesList().stream().map(ResultWire::decode).toList();
-        return new ResultLayout(axes, entries, message.getJobText(), message.getSnapshot());
+        return new ResultLayout(axes, entries, message.getJobText(), message.getSnapshot(), message.getSnapshotId());
     }
 
     /** Gives the block as a series of small messages. */

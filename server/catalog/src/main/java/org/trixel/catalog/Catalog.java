@@ -20,6 +20,7 @@ import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.protocol.v1.SplitSettingsProto;
+import org.trixel.protocol.v1.UpgradeStatus;
 
 /**
  * The federation's replicated metadata store, as one node sees it: datasets, committed ingests, jobs, members and the
@@ -94,6 +95,18 @@ public interface Catalog extends AutoCloseable {
      * @param feature the subject of the refusal's sentence, such as "Adding a user"
      */
     void requireFormat(int format, String feature, Duration timeout);
+
+    /** The federation's format, and the release that each member runs. */
+    UpgradeStatus upgradeStatus(Duration timeout);
+
+    /** Raises the format to the newest. Refuses ({@code BAD_ARGUMENT}) while a member is down or cannot run that. */
+    UpgradeStatus finalizeUpgrade(Duration timeout);
+
+    /**
+     * The version that a user's name for a snapshot stands for. Refuses a full name from another history
+     * ({@code UNKNOWN_SNAPSHOT}). It does not say that the version can still be read.
+     */
+    long resolveSnapshot(String name, Duration timeout);
 
     /** Returns when the view has reached a version, without a write. */
     void awaitVersion(long version, Duration timeout);

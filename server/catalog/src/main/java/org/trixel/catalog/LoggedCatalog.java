@@ -23,6 +23,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
+import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DeleteRequest;
@@ -31,6 +32,7 @@ import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.protocol.v1.SplitSettingsProto;
+import org.trixel.protocol.v1.UpgradeStatus;
 
 /**
  * The part of a {@link Catalog} that does not depend on how its log is ordered. It turns each write into a
@@ -122,6 +124,29 @@ public abstract class LoggedCatalog implements Catalog {
             FormatGate.Needs needs = FormatGate.needsOf(part);
             requireFormat(needs.format(), "The request's '%s'".formatted(needs.latestPart()), timeout);
         }
+    }
+
+    /** A catalog without peers to ask, which has the newest format from its start. */
+    @Override
+    public UpgradeStatus upgradeStatus(Duration timeout) {
+        return UpgradeStatus.newBuilder().setFormat(view().format()).build();
+    }
+
+    @Override
+    public UpgradeStatus finalizeUpgrade(Duration timeout) {
+        return upgradeStatus(timeout);
+    }
+
+    @Override
+    public long resolveSnapshot(String name, Duration timeout) {
+        SnapshotName asked = SnapshotName.parse(name);
+        if (asked.isFull()) {
+            if (asked.version() > view().version()) {
+                sync(timeout);
+            }
+            asked.checkIs(view().snapshotId(asked.version()));
+        }
+        return asked.version();
     }
 
     @Override

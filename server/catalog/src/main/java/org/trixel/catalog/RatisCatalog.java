@@ -21,6 +21,7 @@ import org.trixel.catalog.peer.HeldPieces;
 import org.trixel.catalog.peer.LogLearner;
 import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.catalog.peer.SeatOffer;
+import org.trixel.catalog.peer.UpgradeCoordinator;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
@@ -37,6 +38,7 @@ import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RecoverRequest;
+import org.trixel.protocol.v1.UpgradeStatus;
 
 /**
  * The {@link Catalog} of a running node, replicated with Apache Ratis, an implementation of Raft. Every node has a
@@ -48,6 +50,7 @@ public final class RatisCatalog extends LoggedCatalog {
     private final CatalogThreads catalogThreads;
     private final CatalogNodeContext node;
     private final CommandWriter writer;
+    private final UpgradeCoordinator upgrades;
     private final MembershipManager membership;
     private final CatalogService service;
     private final RecoveryCoordinator recovery;
@@ -102,6 +105,7 @@ public final class RatisCatalog extends LoggedCatalog {
             LogLearner logLearner = new LogLearner(node, peers);
             writer = new CommandWriter(node, peers, logLearner, catalogThreads.threads());
 
+            upgrades = new UpgradeCoordinator(node, peers, writer);
             membership = new MembershipManager(
                     node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom, diskHasFailed);
             service = new CatalogService(node, membership::resume, catalogThreads.threads());
@@ -187,6 +191,18 @@ public final class RatisCatalog extends LoggedCatalog {
         } catch (InterruptedException e) {
             throw TrixelException.interrupted();
         }
+    }
+
+    @Override
+    public UpgradeStatus upgradeStatus(Duration timeout) {
+        sync(timeout);
+        return upgrades.status();
+    }
+
+    @Override
+    public UpgradeStatus finalizeUpgrade(Duration timeout) {
+        sync(timeout);
+        return upgrades.finalizeUpgrade(timeout);
     }
 
     @Override

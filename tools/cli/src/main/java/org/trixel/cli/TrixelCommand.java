@@ -25,6 +25,7 @@ import org.trixel.cli.federation.RecoverCommand;
 import org.trixel.cli.federation.ResumeCommand;
 import org.trixel.cli.federation.RetentionCommand;
 import org.trixel.cli.federation.StatusCommand;
+import org.trixel.cli.federation.UpgradeCommand;
 import org.trixel.cli.job.ExplainCommand;
 import org.trixel.cli.job.ResultCommand;
 import org.trixel.cli.job.RunCommand;
@@ -80,6 +81,7 @@ final class TrixelCommand implements CommandContext {
             StatusCommand.class,
             ResumeCommand.class,
             RecoverCommand.class,
+            UpgradeCommand.class,
             RetentionCommand.class,
             CompactionCommand.class,
             MapCommand.class,
@@ -93,7 +95,8 @@ final class TrixelCommand implements CommandContext {
             RunCommand.class,
             SubmitCommand.class,
             ResultCommand.class,
-            ExternalCommand.Bench.class);
+            ExternalCommand.Bench.class,
+            VersionCommand.class);
 
     @Option(
             names = {"-h", "--help"},

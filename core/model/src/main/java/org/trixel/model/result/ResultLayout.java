@@ -8,8 +8,17 @@ import java.util.List;
  *
  * @param axes in the order of the result's dimensions; none if the job does not group
  * @param jobText the job as it was submitted
+ * @param snapshotId the snapshot's full name; empty if it is not known
  */
-public record ResultLayout(List<ResultAxis> axes, List<Entry> entries, String jobText, long snapshot) {
+public record ResultLayout(
+        List<ResultAxis> axes, List<Entry> entries, String jobText, long snapshot, String snapshotId) {
+    public ResultLayout(List<ResultAxis> axes, List<Entry> entries, String jobText, long snapshot) {
+        this(axes, entries, jobText, snapshot, "");
+    }
+
+    public ResultLayout withSnapshotId(String fullName) {
+        return new ResultLayout(axes, entries, jobText, snapshot, fullName);
+    }
 
     /**
      * One line of the job's {@code compute}.

@@ -75,6 +75,9 @@ public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions)
         attributes.put("source", "Trixel");
         attributes.put("job", layout.jobText());
         attributes.put("snapshot", layout.snapshot());
+        if (!layout.snapshotId().isEmpty()) {
+            attributes.put("snapshot_id", layout.snapshotId());
+        }
         regions().ifPresent(regions -> attributes.put("regions_sha256", regions.sha256()));
         // By this attribute xarray knows that only the entries are data.
         String others = Stream.concat(

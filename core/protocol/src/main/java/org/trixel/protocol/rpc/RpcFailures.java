@@ -77,6 +77,12 @@ public final class RpcFailures {
                     node,
                     status.getDescription());
         }
+        if (status.getCode() == Status.Code.UNIMPLEMENTED) {
+            return new TrixelException(
+                    ErrorCode.NODE_UNREACHABLE,
+                    "Node %s runs a release that lacks this request. Upgrade the nodes: see docs/upgrades.md.",
+                    node);
+        }
         String reason =
                 causes.isEmpty() ? status.getDescription() : causes.getLast().getMessage();
         return unreachable(node, reason);

@@ -17,6 +17,7 @@ import java.util.function.Function;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.state.tables.MemberRegistry;
+import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.CopyStateRequest;
@@ -34,6 +35,7 @@ import org.trixel.catalog.v1.StatePage;
 import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
+import org.trixel.protocol.Release;
 
 /**
  * The gRPC service that answers other nodes' catalogs, apart from Raft's own messages. It describes this node, takes
@@ -182,6 +184,9 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 .setHoldsPieces(node.pieces().exist())
                 .setLeader(node.leader())
                 .setRegistered(node.replica().isRegistered(identity.registration()))
+                .setStart(identity.registration())
+                .setRelease(Release.NAME)
+                .setNewestFormat(StateFormat.NEWEST)
                 .setRunsRaft(node.voter().isPresent())
                 .setDeclinesSeat(node.offer().isDeclined())
                 .setAskerHasLeft(federation

@@ -29,6 +29,9 @@ public interface CatalogView {
     /** The newest version of an ingest or a delete; 0 before the first. */
     long version();
 
+    /** A version's full name, {@code N@HASH}. Refuses one that this view has not reached ({@code UNKNOWN_SNAPSHOT}). */
+    String snapshotId(long version);
+
     /** The index of the last log entry that this view has applied; -1 before the first. */
     long index();
 

@@ -75,6 +75,7 @@ public final class AdminServices {
         routes.unary(ClientsGrpc.getDescribeDatasetsMethod(), CLIENT, this::describeDatasets)
                 .checkedBy(AdminRequests::check);
         new RetentionService(catalog, witnesses).route(routes);
+        new UpgradeService(catalog).route(routes);
     }
 
     private Pong pong() {

@@ -209,7 +209,8 @@ class AuthInterceptorTest {
         if (!ClientsGrpc.SERVICE_NAME.equals(method.getServiceName())) {
             return PEER;
         }
-        if (Set.of("ChangeMembers", "DropDataset", "Recover", "SplitTiles").contains(method.getBareMethodName())) {
+        if (Set.of("ChangeMembers", "DropDataset", "FinalizeUpgrade", "Recover", "SplitTiles")
+                .contains(method.getBareMethodName())) {
             return OPERATOR;
         }
         return CLIENT;

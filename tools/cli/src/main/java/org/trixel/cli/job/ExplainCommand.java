@@ -1,5 +1,8 @@
 package org.trixel.cli.job;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.cli.command.ClientCommand;
@@ -23,6 +26,7 @@ public final class ExplainCommand extends ClientCommand {
     /** @param refusal why the job would be refused for its size; null if it would run */
     record Plan(
             long snapshot,
+            @Nullable String snapshotId,
             long tiles,
             List<String> nodes,
             long cells,
@@ -32,6 +36,7 @@ public final class ExplainCommand extends ClientCommand {
         static Plan of(Explanation plan) {
             return new Plan(
                     plan.getSnapshot(),
+                    Strings.emptyToNull(plan.getSnapshotId()),
                     plan.getTiles(),
                     plan.getNodesList(),
                     plan.getCells(),
@@ -42,7 +47,7 @@ public final class ExplainCommand extends ClientCommand {
 
         String describe() {
             return HumanFormat.table(List.of(
-                    List.of("snapshot", Long.toString(snapshot)),
+                    List.of("snapshot", requireNonNullElse(snapshotId, Long.toString(snapshot))),
                     List.of("tiles", HumanFormat.count(tiles)),
                     List.of("nodes", nodes.isEmpty() ? "none" : String.join(", ", nodes)),
                     List.of("driving cells", "about " + HumanFormat.count(cells)),

@@ -9,13 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.trixel.client.JobText;
 import org.trixel.job.JobSpec;
 import org.trixel.job.region.RegionFile;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.SnapshotName;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -29,11 +29,15 @@ final class JobOptions {
     @Parameters(paramLabel = "JOB.yaml", description = "The job, in YAML or JSON.")
     Path file;
 
-    @Option(names = "--snapshot", paramLabel = "N", description = "Reads this version instead of the newest.")
-    Optional<Long> snapshot = Optional.empty();
+    @Option(
+            names = "--snapshot",
+            paramLabel = "N",
+            description =
+                    "Reads this version instead of the newest. A snapshot_id, N@HASH, is checked against the history.")
+    Optional<String> snapshot = Optional.empty();
 
-    OptionalLong snapshot() {
-        return snapshot.stream().mapToLong(Long::longValue).findAny();
+    Optional<SnapshotName> snapshot() {
+        return snapshot.map(SnapshotName::parse);
     }
 
     JobText read() {

@@ -1,5 +1,8 @@
 package org.trixel.cli.job;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -7,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.JobReport;
 import org.trixel.protocol.v1.Traffic;
@@ -19,6 +23,7 @@ import org.trixel.protocol.v1.Traffic;
 public record JobSummary(
         String job,
         long snapshot,
+        @Nullable String snapshotId,
         double seconds,
         long cellsScanned,
         Map<String, Long> unmatched,
@@ -50,6 +55,7 @@ public record JobSummary(
         return new JobSummary(
                 report.job().toString(),
                 report.snapshot(),
+                Strings.emptyToNull(report.snapshotId()),
                 took.toMillis() / 1000.0,
                 report.cellsScanned(),
                 report.unmatched(),
@@ -62,7 +68,8 @@ public record JobSummary(
 
     public String describe(Path output) {
         List<String> lines = new ArrayList<>();
-        lines.add("Wrote %s in %s s: job %s, at snapshot %d.".formatted(output, seconds, job, snapshot));
+        lines.add("Wrote %s in %s s: job %s, at snapshot %s."
+                .formatted(output, seconds, job, requireNonNullElse(snapshotId, snapshot)));
         lines.add("Scanned %s; retried %s."
                 .formatted(HumanFormat.count(cellsScanned, "cell"), HumanFormat.count(retriedTasks, "task")));
         unmatched.forEach((alias, cells) ->

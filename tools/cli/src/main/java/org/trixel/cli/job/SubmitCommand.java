@@ -1,5 +1,9 @@
 package org.trixel.cli.job;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Strings;
+import org.jspecify.annotations.Nullable;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.client.JobText;
 import org.trixel.protocol.v1.Confirmation;
@@ -15,16 +19,19 @@ public final class SubmitCommand extends ClientCommand {
     @Mixin
     JobOptions job;
 
-    record Submitted(String job, long snapshot) {}
+    record Submitted(String job, long snapshot, @Nullable String snapshotId) {
+        String describe() {
+            return "Confirmed at snapshot %s. To fetch it: ./trixel result %s -o OUT.nc"
+                    .formatted(requireNonNullElse(snapshotId, snapshot), job);
+        }
+    }
 
     @Override
     public void run() {
         JobText text = job.read();
         Confirmation confirmed = request("Submitting", (client, _) -> client.submit(text, job.snapshot()));
-        terminal()
-                .answer(
-                        new Submitted(confirmed.getJob(), confirmed.getSnapshot()),
-                        () -> "Confirmed at snapshot %d. To fetch it: ./trixel result %s -o OUT.nc"
-                                .formatted(confirmed.getSnapshot(), confirmed.getJob()));
+        var submitted = new Submitted(
+                confirmed.getJob(), confirmed.getSnapshot(), Strings.emptyToNull(confirmed.getSnapshotId()));
+        terminal().answer(submitted, submitted::describe);
     }
 }

@@ -30,6 +30,7 @@ class JobSummaryTest {
                 new JobReport(
                         new JobId("123e4567-e89b-42d3-a456-426614174000"),
                         17,
+                        "17@5c1e0a9b3f27d684",
                         900,
                         Map.of("highCloud", 8L),
                         usage,
@@ -39,7 +40,8 @@ class JobSummaryTest {
         new Terminal(new PrintWriter(out), new PrintWriter(new StringWriter()), true).answer(summary, () -> "");
         assertThat(out.toString()).isEqualToIgnoringWhitespace("""
                 {"job": "123e4567-e89b-42d3-a456-426614174000",
-                 "snapshot": 17, "seconds": 1.5, "cells_scanned": 900, "unmatched": {"highCloud": 8},
+                 "snapshot": 17, "snapshot_id": "17@5c1e0a9b3f27d684",
+                 "seconds": 1.5, "cells_scanned": 900, "unmatched": {"highCloud": 8},
                  "retried_tasks": 1, "bytes": {
                    "cross_site": {"raw": 0, "halo": 2, "partial": 3, "result": 4, "control": 5},
                    "within_site": {"raw": 6, "halo": 0, "partial": 0, "result": 0, "control": 0}},

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Striped;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,6 +42,7 @@ import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.state.tables.TileMapTable;
 import org.trixel.catalog.state.tables.TimeIndex;
+import org.trixel.catalog.state.tables.VersionGaps;
 import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
@@ -59,6 +61,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
+import org.trixel.model.result.SnapshotName;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
@@ -220,6 +223,16 @@ public final class StateView implements CatalogView {
     public int format() {
         Head head = head();
         return head.getIndex() < 0 ? foundingFormat.getAsInt() : head.getFormat();
+    }
+
+    @Override
+    public String snapshotId(long version) {
+        VersionGaps.checkOutside(headAt(version), version);
+        // No entry made version 0, which is empty in every history.
+        long history = store.get(CatalogTable.VERSION_HISTORIES.key.and(version))
+                .map(Longs::fromByteArray)
+                .orElse(0L);
+        return SnapshotName.full(version, history).toString();
     }
 
     public void setFoundingFormat(IntSupplier format) {

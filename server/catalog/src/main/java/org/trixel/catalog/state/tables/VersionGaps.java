@@ -52,7 +52,7 @@ public final class VersionGaps {
         return head.getVersionGapsMap().keySet().stream().reduce(0L, Math::max);
     }
 
-    static void checkOutside(HeadOrBuilder head, long snapshot) {
+    public static void checkOutside(HeadOrBuilder head, long snapshot) {
         for (Map.Entry<Long, Long> gap : head.getVersionGapsMap().entrySet()) {
             if (gap.getKey() < snapshot && snapshot < gap.getValue()) {
                 throw new TrixelException(

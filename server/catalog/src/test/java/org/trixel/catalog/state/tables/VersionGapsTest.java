@@ -2,12 +2,21 @@ package org.trixel.catalog.state.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.Samples;
+import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.TestLog;
+import org.trixel.catalog.state.limits.ProposalCodec;
+import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
-import org.trixel.testing.KnownBug;
+import org.trixel.model.result.SnapshotName;
 
 /** Recoveries that know nothing of each other give no version twice (B85). */
 class VersionGapsTest {
@@ -42,21 +51,46 @@ class VersionGapsTest {
     }
 
     @Test
-    void aRecoveryFromOneBackupShouldShareNoVersionThoughTheClockIsSetBackToTheMillisecond() {
-        long first = nextVersion(BACKED_UP, 1, NOON);
+    void twoRecoveriesFromOneBackupShareNoFullNameThoughTheClockIsSetBackToTheMillisecond(@TempDir Path folder) {
+        try (TestLog backup = new TestLog(folder.resolve("backup"))) {
+            long kept = backup.commit(Samples.steps(backup.view, 0));
+            List<SnapshotName> names = new ArrayList<>();
+            for (int hour = 1; hour <= 2; hour++) {
+                try (var restored =
+                        new CatalogReplica(folder.resolve("copy" + hour), backup.federation, 100, () -> {})) {
+                    backup.replica.entriesAfter(-1).forEach(restored::apply);
+                    restored.apply(
+                            founding(1, NOON).setIndex(restored.index() + 1).build());
+                    Command commit = Command.newBuilder()
+                            .setCommit(Samples.steps(restored.view(), hour))
+                            .build();
+                    restored.apply(Entry.newBuilder()
+                            .setIndex(restored.index() + 1)
+                            .setProposal(ProposalCodec.pack(commit))
+                            .build());
 
-        KnownBug.breaks("The rest of B85", "no version is given twice", nextVersion(BACKED_UP, 1, NOON) != first);
+                    assertThat(restored.view().snapshotId(kept)).isEqualTo(backup.view.snapshotId(kept));
+                    names.add(SnapshotName.parse(
+                            restored.view().snapshotId(restored.view().version())));
+                }
+            }
+            assertThat(names)
+                    .doesNotHaveDuplicates()
+                    .extracting(SnapshotName::version)
+                    .containsOnly(nextVersion(kept, 1, NOON));
+        }
+    }
+
+    private static Entry.Builder founding(long recovery, Instant time) {
+        return Entry.newBuilder()
+                .setRecovery(recovery)
+                .setVersionLeap(VersionGaps.leapOf(recovery, time.toEpochMilli()))
+                .setClockVersion(VersionGaps.clockVersionAt(time.toEpochMilli()));
     }
 
     private static long nextVersion(long kept, long recovery, Instant time) {
         Head.Builder head = Head.newBuilder().setVersion(kept);
-        VersionGaps.open(
-                head,
-                Entry.newBuilder()
-                        .setRecovery(recovery)
-                        .setVersionLeap(VersionGaps.leapOf(recovery, time.toEpochMilli()))
-                        .setClockVersion(VersionGaps.clockVersionAt(time.toEpochMilli()))
-                        .build());
+        VersionGaps.open(head, founding(recovery, time).build());
         return VersionGaps.after(head, kept);
     }
 }

@@ -64,7 +64,7 @@ public final class JobAdmission {
      */
     JobPlan confirm(SubmitRequest request, Consumer<JobPlanner.Checked> beforeWrite) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        OptionalLong snapshot = request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty();
+        OptionalLong snapshot = askedSnapshot(request, timeout);
         // A repeat keeps the first confirmation, whatever has been dropped or has expired since.
         while (!plans.isConfirmed(new JobId(request.getId()))) {
             JobPlanner.Checked checked = plans.check(record(request), timeout);
@@ -81,15 +81,22 @@ public final class JobAdmission {
             }
         }
         JobPlan plan = admitted(new JobId(request.getId()), timeout);
-        checkSameJob(request, plan.record());
+        checkSameJob(request, snapshot, plan.record());
         return plan;
     }
 
+    private OptionalLong askedSnapshot(SubmitRequest request, Duration timeout) {
+        if (!request.getSnapshotId().isEmpty()) {
+            return OptionalLong.of(catalog.resolveSnapshot(request.getSnapshotId(), timeout));
+        }
+        return request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty();
+    }
+
     /** Otherwise a client that used an id twice would be given the first job's answer for its second. */
-    private static void checkSameJob(SubmitRequest request, JobRecord confirmed) {
+    private static void checkSameJob(SubmitRequest request, OptionalLong snapshot, JobRecord confirmed) {
         if (!request.getText().equals(confirmed.getText())
                 || !request.getRegions().equals(confirmed.getRegions())
-                || (request.hasSnapshot() && request.getSnapshot() != confirmed.getSnapshot())) {
+                || snapshot.orElse(confirmed.getSnapshot()) != confirmed.getSnapshot()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT, "Another job has the id %s. Draw a new id for each job.", request.getId());
         }
@@ -141,7 +148,8 @@ public final class JobAdmission {
     /** Encodes the result's axes and entries. The caller must have called {@link #holdFetch}. */
     LayoutProto layout(JobPlan plan) {
         return memory.step(
-                plan.record().getUser(), () -> ResultWire.encode(plan.job().layout(plan.snapshot())));
+                plan.record().getUser(),
+                () -> ResultWire.encode(plan.job().layout(plan.snapshot()).withSnapshotId(plan.snapshotId())));
     }
 
     Chunking chunking(JobPlan plan) {
@@ -151,8 +159,7 @@ public final class JobAdmission {
     public Explanation explain(SubmitRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         catalog.sync(timeout);
-        long snapshot =
-                request.hasSnapshot() ? request.getSnapshot() : catalog.view().version();
+        long snapshot = askedSnapshot(request, timeout).orElseGet(catalog.view()::version);
         JobPlanner.Checked checked = plans.check(record(request), timeout).at(snapshot);
         catalog.retention().check(checked.record());
         try (var _ = plans.hold(checked)) {
@@ -172,6 +179,7 @@ public final class JobAdmission {
         }
         Explanation.Builder explanation = Explanation.newBuilder()
                 .setSnapshot(plan.snapshot())
+                .setSnapshotId(plan.snapshotId())
                 .setTiles(tiles)
                 .addAllNodes(nodes)
                 .setCells(estimate.cells() / plan.job().formulas().loops().visits())

@@ -95,6 +95,7 @@ public final class JobCoordinator {
         return Confirmation.newBuilder()
                 .setJob(plan.record().getId())
                 .setSnapshot(plan.snapshot())
+                .setSnapshotId(plan.snapshotId())
                 .build();
     }
 

@@ -100,6 +100,11 @@ public final class JobPlan {
         return new JobId(record.getId());
     }
 
+    /** The snapshot's full name. */
+    public String snapshotId() {
+        return catalog.snapshotId(snapshot());
+    }
+
     public long snapshot() {
         return record.getSnapshot();
     }

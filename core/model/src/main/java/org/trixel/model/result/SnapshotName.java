@@ -1,0 +1,72 @@
+package org.trixel.model.result;
+
+import com.google.common.base.Ascii;
+import java.math.BigInteger;
+import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * Names a snapshot. A <i>full name</i>, such as {@code 17@5c1e0a9b3f27d684}, has the hash of the catalog's history up to
+ * that version, so it never stands for other data, even after a restore. A bare number means the present history's.
+ */
+public record SnapshotName(long version, OptionalLong history) {
+    private static final Pattern FORM = Pattern.compile("([+-]?\\d{1,19})(?:@(\\p{XDigit}{16}))?");
+
+    public static SnapshotName bare(long version) {
+        return new SnapshotName(version, OptionalLong.empty());
+    }
+
+    public static SnapshotName full(long version, long history) {
+        return new SnapshotName(version, OptionalLong.of(history));
+    }
+
+    /** @throws TrixelException {@code BAD_ARGUMENT} unless it is a number or a full name */
+    public static SnapshotName parse(String text) {
+        Matcher parts = FORM.matcher(text.strip());
+        if (!parts.matches() || new BigInteger(parts.group(1)).bitLength() >= Long.SIZE) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "'%s' names no snapshot. Give a version, such as 17, or a whole snapshot_id, such as 17@5c1e0a9b3f27d684.",
+                    Ascii.truncate(text, 60, "..."));
+        }
+        long version = Long.parseLong(parts.group(1));
+        return parts.group(2) == null ? bare(version) : full(version, HexFormat.fromHexDigitsToLong(parts.group(2)));
+    }
+
+    public boolean isFull() {
+        return history.isPresent();
+    }
+
+    /**
+     * Refuses ({@code UNKNOWN_SNAPSHOT}) a full name that differs from the federation's own for that version.
+     *
+     * @param actual empty if it comes from a node whose release has no full names. Another node may then do better
+     */
+    public void checkIs(String actual) {
+        if (!isFull() || toString().equals(actual)) {
+            return;
+        }
+        if (actual.isEmpty()) {
+            throw new TrixelException(
+                    ErrorCode.NODE_UNREACHABLE,
+                    "The node runs an earlier release, which cannot check snapshot %s. Ask a node that has been upgraded.",
+                    this);
+        }
+        throw new TrixelException(
+                ErrorCode.UNKNOWN_SNAPSHOT,
+                "Snapshot %s is not in this federation's history, whose version %d is %s. It is another federation's, or"
+                        + " this one has been restored from a backup since.",
+                this,
+                version,
+                actual);
+    }
+
+    @Override
+    public String toString() {
+        return isFull() ? version + "@" + HexFormat.of().toHexDigits(history.getAsLong()) : Long.toString(version);
+    }
+}

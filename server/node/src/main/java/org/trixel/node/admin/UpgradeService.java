@@ -1,0 +1,35 @@
+package org.trixel.node.admin;
+
+import static org.trixel.node.auth.AccessRole.CLIENT;
+import static org.trixel.node.auth.AccessRole.OPERATOR;
+
+import java.time.Duration;
+import org.trixel.catalog.Catalog;
+import org.trixel.node.rpc.RequestChecks;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.admission.RequestClass;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.UpgradeRequest;
+
+/** Serves {@code trixel upgrade}. */
+record UpgradeService(Catalog catalog) {
+    void route(RpcRoutes routes) {
+        routes.unary(ClientsGrpc.getShowUpgradeMethod(), CLIENT, request -> catalog.upgradeStatus(timeoutOf(request)))
+                .limitedAs(RequestClass.SURVEY)
+                .checkedBy(UpgradeService::check);
+        routes.unary(
+                        ClientsGrpc.getFinalizeUpgradeMethod(),
+                        OPERATOR,
+                        request -> catalog.finalizeUpgrade(timeoutOf(request)))
+                .limitedAs(RequestClass.SURVEY)
+                .checkedBy(UpgradeService::check);
+    }
+
+    private static void check(UpgradeRequest request) {
+        RequestChecks.checkTimeout(request.getTimeoutMillis());
+    }
+
+    private static Duration timeoutOf(UpgradeRequest request) {
+        return Duration.ofMillis(request.getTimeoutMillis());
+    }
+}

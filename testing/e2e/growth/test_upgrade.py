@@ -1,0 +1,136 @@
+"""A rolling upgrade from an earlier release, under load. TRIXEL_EARLIER_RELEASE names a checkout of that release."""
+
+import contextlib
+import os
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import PATIENCE_SECONDS, Cluster, eventually
+from harness.mirror import Mirror, each_of
+from harness.weather import MAIN_JOB, Weather
+
+EARLIER = os.environ.get("TRIXEL_EARLIER_RELEASE")
+SPREAD = {"median": "quantile(rain.rate, 0.5)", "spread": "std(rain.rate)"}
+JOBS = [MAIN_JOB, MAIN_JOB | {"group": {"trixel": 2}, "compute": SPREAD}]
+
+
+def earlier(*arguments, env=None):
+    command = [Path(EARLIER, "trixel"), *map(str, arguments)]
+    return subprocess.run(
+        command, env=os.environ | (env or {}), capture_output=True, text=True, timeout=PATIENCE_SECONDS
+    )
+
+
+def start_earlier(cluster, name):
+    started = earlier("cluster", "start-node", name, "--dir", cluster.folder)
+    assert started.returncode == 0, started.stderr
+
+
+@contextlib.contextmanager
+def under_load(mirror, weather):
+    """Ingests and runs jobs at every site meanwhile. None may fail, and every answer must be the reference's."""
+    done, reports, versions = threading.Event(), [], []
+
+    def ingest():
+        while not done.is_set():
+            site = mirror.cluster.sites()[len(versions) % 3]
+            versions.append(mirror.ingest("rain", weather.rain(day=len(versions) % 2), site=site))
+
+    def ask(site):
+        while not done.is_set():
+            acknowledged = mirror.reference.version
+            reports.append(report := mirror.run(JOBS[len(reports) % len(JOBS)], site=site))
+            assert report["snapshot"] >= acknowledged
+
+    def await_more():
+        jobs, ingests = len(reports) + 3, len(versions) + 1
+        eventually(
+            lambda: any(user.done() for user in users) or (len(reports) >= jobs and len(versions) >= ingests),
+            "more work is done",
+        )
+
+    with ThreadPoolExecutor(4) as pool:
+        users = [pool.submit(ingest), *(pool.submit(ask, site) for site in mirror.cluster.sites())]
+        try:
+            yield await_more
+        finally:
+            done.set()
+    for user in users:
+        user.result()
+    each_of(reports, mirror.verify)
+    names = {report["snapshot_id"] for report in reports if report.get("snapshot_id")}
+    assert len(names) == len({name.split("@")[0] for name in names}) > 0
+    print(f"{len(reports)} jobs, {len(versions)} ingests; slowest job {max(r['seconds'] for r in reports)} s")
+
+
+def test_a_new_federation_starts_finalized(tmp_path):
+    with Cluster(tmp_path / "cluster", sites=1, nodes_per_site=1) as cluster:
+        release = cluster.json("--version")
+        node = {"name": cluster.names()[0], "up": True, "release": release["version"]}
+        newest = release["newest_format"]
+        expected = {"format": newest, "finalized": True, "nodes": [node | {"newest_format": newest}]}
+        assert cluster.json("upgrade", "status") == cluster.json("upgrade", "finalize") == expected
+        refusal = cluster.call("upgrade", "finalize", env={"TRIXEL_OPERATOR_TOKEN": ""}).failed()
+        assert "TRIXEL_OPERATOR_TOKEN" in refusal
+
+
+@pytest.mark.skipif(not EARLIER, reason="TRIXEL_EARLIER_RELEASE is not set")
+def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_path, random):
+    shape = ["--sites", 3, "--nodes-per-site", 2, "--heap", "512m"]
+    started = earlier("cluster", "up", "--dir", tmp_path / "cluster", *shape)
+    assert started.returncode == 0, started.stderr
+    with Cluster(tmp_path / "cluster", sites=3, nodes_per_site=2) as cluster:
+        mirror, weather = Mirror(cluster, tmp_path), Weather(random, tmp_path)
+        for name, file in ("cloud", weather.cloud(day=0)), ("rain", weather.rain(day=0)):
+            created = earlier("dataset", "create", name, "--like", file, env=cluster.env())
+            assert created.returncode == 0, created.stderr
+            mirror.reference.create(name, file)
+            mirror.ingest(name, file)
+        first = mirror.check(MAIN_JOB)
+        submitted = cluster.json("submit", first["job_file"])
+        *others, last = cluster.names()
+
+        with under_load(mirror, weather) as await_more_work:
+
+            def roll(names, start):
+                for name in names:
+                    cluster.kill(name)
+                    start(name)
+                    cluster.await_full_replication()
+                    await_more_work()
+
+            roll(others, cluster.start)
+            assert last in cluster.call("upgrade", "finalize").failed()
+            mirror.load("meanwhile", weather.cloud(day=1), site=cluster.sites()[0])
+            early_name = mirror.check(MAIN_JOB, snapshot=first["snapshot"], node=others[0])["snapshot_id"]
+            cluster.wipe(last)
+            roll([last], cluster.start)
+            assert not cluster.json("upgrade", "status")["finalized"]
+
+            roll(cluster.names(), lambda name: start_earlier(cluster, name))
+            roll(cluster.names(), cluster.start)
+            cluster.kill(last)
+            assert last in cluster.call("upgrade", "finalize").failed()
+            roll([last], cluster.start)
+            assert cluster.json("upgrade", "finalize")["finalized"]
+            await_more_work()
+
+            cluster.kill(last)
+            assert "has format" in earlier("cluster", "start-node", last, "--dir", cluster.folder).stderr
+            cluster.wipe(last)
+            assert earlier("cluster", "start-node", last, "--dir", cluster.folder).returncode != 0
+            cluster.wipe(last)
+            roll([last], cluster.start)
+
+        again = mirror.run(MAIN_JOB, snapshot=early_name, node=last)
+        assert (again["snapshot"], again["snapshot_id"]) == (first["snapshot"], early_name)
+        mirror.verify(again)
+        first["output"].unlink()
+        mirror.verify(first | cluster.json("result", submitted["job"], "-o", first["output"]))
+        first["output"].unlink()
+        earlier("run", first["job_file"], "-o", first["output"], "--snapshot", first["snapshot"], env=cluster.env())
+        mirror.verify(first)
