@@ -1,6 +1,6 @@
 # `./trixel test`, which testing/e2e/README.md describes. Every step runs, even after one has failed.
 
-TEST_USAGE='Usage: ./trixel test [fast | coverage [MAVEN ARGUMENTS] | java [MAVEN ARGUMENTS] | python [PYTEST ARGUMENTS]]'
+TEST_USAGE='Usage: ./trixel test [fast | order | coverage [MAVEN ARGUMENTS] | java [MAVEN ARGUMENTS] | python [PYTEST ARGUMENTS]]'
 
 failed_steps=''
 step_times=''
@@ -24,32 +24,51 @@ memory_gib() {
     echo $((bytes >> 30))
 }
 
-# A worker may run a federation of 15 JVMs, so it gets 4 cores and 10 GiB.
+cores() {
+    nproc 2>/dev/null || getconf _NPROCESSORS_ONLN
+}
+
+# How much runs at once (testing/e2e/harness/room.py). A federation of 15 nodes takes 18 shares: 3.6 cores and 10 GiB.
+test_shares() {
+    local by_cores=$(($(cores) * 5)) by_memory=$(($(memory_gib) * 18 / 10))
+    echo "${TRIXEL_TEST_SHARES:-$((by_cores < by_memory ? by_cores : by_memory))}"
+}
+
+# test_workers SHARES: how many workers fit, if each needs so many shares.
 test_workers() {
-    local cores workers by_memory
-    cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-    workers=$((cores / 4))
-    by_memory=$(($(memory_gib) / 10))
-    if ((by_memory < workers)); then workers=$by_memory; fi
+    local workers=$(($(test_shares) / $1))
     echo "${TRIXEL_TEST_WORKERS:-$((workers > 0 ? workers : 1))}"
 }
 
-# Most of a large machine would stand idle, since a module waits for the tests of those that it depends on.
-is_large_machine() {
-    (($(test_workers) >= 8))
+check_java_format() {
+    step "Java format (./mvnw spotless:apply mends it)" maven --quiet --fail-at-end spotless:check
+}
+
+check_java() {
+    check_java_format
+    step "Java compilation and static checks" maven --quiet --threads 1C --fail-at-end test-compile
 }
 
 test_java() {
-    local options=(--threads "$(test_workers)" -Dmaven.test.redirectTestOutputToFile --fail-at-end)
-    if is_large_machine; then
-        # The second is the simulation's. The last two are the catalog's, whose tests mostly wait.
-        options+=(-Dtest.forks=3 -Djvms=8 -Djunit.jupiter.execution.parallel.config.fixed.{parallelism,max-pool-size}=8)
+    if (($#)); then
+        check_java_format
+        step "Java static checks and tests" \
+            maven --threads "$(test_workers 20)" --fail-at-end -Dmaven.test.redirectTestOutputToFile verify "$@"
+    else
+        check_java
+        ensure_python
+        step "Java tests" run_scheduled -m java
     fi
-    step "Java format (./mvnw spotless:apply mends it)" maven --quiet spotless:check
-    step "Java static checks and tests" maven "${options[@]}" verify "$@"
 }
 
-# For the background. Offline, since two Mavens that fetch one library may spoil it. test_python repeats what fails.
+# There are workers enough to fill the machine with small federations. Those that find no room wait for it.
+run_scheduled() {
+    find_maven
+    TRIXEL_MAVEN=$mvn_found TRIXEL_TEST_SHARES=$(test_shares) \
+        "$venv/bin/python" -m pytest --numprocesses "$(test_workers 7)" "$@"
+}
+
+# For the background. Offline, since two Mavens that fetch one library may spoil it. await_python_tests repeats what fails.
 prepare_python_tests() {
     local maven_offline=true
     mkdir -p "$root/.build"
@@ -63,26 +82,25 @@ check_python() {
     step "Python static checks" "$venv/bin/python" -m ruff check
 }
 
-test_python() {
+await_python_tests() {
     local began=$SECONDS
     wait
     ensure_python
     ensure_build
     note_time "waiting for the Python environment and the launcher's build" "$began"
     check_python
-    step "Python tests" "$venv/bin/python" -m pytest --numprocesses "$(test_workers)" --durations 15 "$@"
 }
 
 # The checks for every edit. None starts a federation or needs the launcher's build, so Python runs beside Java.
 test_fast() {
     local log=$root/.build/fast-python.log python_tests forks
     # A module waits for the tests of those that it depends on, so each gets several JVMs if there are cores for them.
-    forks=$(test_workers)
+    forks=$(test_workers 20)
     if ((forks > 3)); then forks=3; fi
     ensure_python
     check_python
     mkdir -p "$root/.build"
-    "$venv/bin/python" -m pytest --quiet --numprocesses "$(test_workers)" \
+    "$venv/bin/python" -m pytest --quiet --numprocesses "$(test_workers 20)" \
         testing/reference/tests testing/e2e/documents testing/e2e/faults/test_checker*.py >"$log" 2>&1 &
     python_tests=$!
     step "Java format (./mvnw spotless:apply mends it), static checks, architecture and quick tests" \
@@ -96,7 +114,7 @@ test_fast() {
 # tests, so one that fails here does not stop the report.
 test_coverage() {
     rm -rf "$root"/target/coverage "$root"/*/*/target/jacoco.exec
-    step "Java tests with coverage" maven --threads "$(test_workers)" -Dmaven.test.redirectTestOutputToFile \
+    step "Java tests with coverage" maven --threads "$(test_workers 20)" -Dmaven.test.redirectTestOutputToFile \
         --activate-profiles coverage --projects '!testing/simulation' -Dmaven.test.failure.ignore verify "$@"
     [[ -f $root/target/coverage/index.html ]] || fail "There is no coverage report."
     say "the report is $root/target/coverage/index.html, after $SECONDS s"
@@ -106,9 +124,14 @@ run_tests() {
     cd "$root"
     case ${1:-} in
         '')
-            if is_large_machine; then prepare_python_tests & fi
-            test_java
-            test_python
+            prepare_python_tests &
+            check_java
+            await_python_tests
+            step "Java and Python tests" run_scheduled -m ''
+            ;;
+        order)
+            cp .build/order.txt testing/e2e/order.txt
+            return
             ;;
         fast) test_fast ;;
         coverage)
@@ -116,7 +139,10 @@ run_tests() {
             return
             ;;
         java) test_java "${@:2}" ;;
-        python) test_python "${@:2}" ;;
+        python)
+            await_python_tests
+            step "Python tests" run_scheduled "${@:2}"
+            ;;
         *)
             echo "$TEST_USAGE"
             [[ $1 == --help || $1 == -h ]] && return

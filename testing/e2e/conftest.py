@@ -4,7 +4,6 @@ import os
 import numpy as np
 import pytest
 
-from harness import schedule
 from harness.cluster import REPOSITORY, Cluster
 from harness.mirror import Mirror
 from harness.one_jvm import LastingJvms
@@ -12,16 +11,7 @@ from harness.one_jvm import LastingJvms
 SEED = int(os.environ.get("TRIXEL_TEST_SEED", "1"))
 
 
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(items):
-    schedule.sort_files(items)
-
-
 def pytest_terminal_summary(terminalreporter):
-    reports = [report for some in terminalreporter.stats.values() for report in some if hasattr(report, "worker_id")]
-    if reports := [report for report in reports if isinstance(report, pytest.TestReport)]:
-        terminalreporter.section("schedule")
-        terminalreporter.write_line("\n".join(schedule.describe(reports)))
     terminalreporter.write_line(f"Random data and jobs came from TRIXEL_TEST_SEED={SEED}")
 
 

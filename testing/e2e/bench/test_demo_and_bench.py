@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from harness.cluster import Cluster, concurrently, trixel
+from harness.room import room, shares_for
 
 TINY = {"days": 1, "resolution": 1, "swath_km": 100}
 SHORT_MIX = {"cores": 180, "large_jobs": 4, "warm_up": "0s", "duration": "4s", "checks": 14}
@@ -20,7 +21,8 @@ def cluster(tmp_path_factory):
 
 
 def test_the_demo_leaves_a_checked_result_and_a_map_but_no_cluster(tmp_path):
-    shown = trixel("demo", days=1, resolution=1, output=tmp_path, json=True).json()
+    with room(shares_for(nodes=15)):
+        shown = trixel("demo", days=1, resolution=1, output=tmp_path, json=True).json()
 
     assert shown["job"]["cells_scanned"] == 24 * 180 * 360
     assert shown["check"]["groups_compared"] > 0 and shown["check"]["wrong"] == []

@@ -1,5 +1,6 @@
 """A real local federation, driven through `./trixel` as a user would."""
 
+import contextlib
 import json
 import os
 import shlex
@@ -12,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import one_jvm
+from .room import room, shares_for
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 # Only so that a hang ends. No test depends on how long anything takes.
@@ -109,8 +111,11 @@ class Cluster:
         self.folder = Path(folder)
         self.options = {"sites": sites, "nodes_per_site": nodes_per_site, "heap": heap, **options}
         self._environments = {}
+        self._room = contextlib.ExitStack()
 
     def __enter__(self):
+        nodes = self.options["sites"] * self.options["nodes_per_site"]
+        self._room.enter_context(room(shares_for(nodes, self.options["heap"])))
         self._watchdog = _start_watchdog(self.folder)
         try:
             trixel("cluster", "up", dir=self.folder, **self.options).succeeded()
@@ -126,6 +131,7 @@ class Cluster:
         finally:
             self._watchdog.kill()
             self._watchdog.communicate()
+            self._room.close()
 
     def down(self):
         if not (self.folder / "cluster.json").exists():
@@ -224,6 +230,7 @@ class Cluster:
         """Returns the new nodes' names. Options are those of `cluster add-node`."""
         added = trixel("cluster", "add-node", dir=self.folder, site=site, json=True, **options).json()["nodes"]
         self._environments.clear()
+        self._room.enter_context(room(len(added)))
         return [node["name"] for node in added]
 
     def _signal(self, names, number):

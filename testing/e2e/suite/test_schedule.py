@@ -1,0 +1,52 @@
+"""The suite's own schedule: which tests stay together, and how many federations run at once."""
+
+import os
+import subprocess
+import sys
+
+from harness.cluster import REPOSITORY
+
+TESTS = """
+import pathlib, time
+import pytest
+from harness import room
+
+room.SECONDS_TO_FILL = 0
+
+def note(line):
+    with pathlib.Path(__file__).with_name("notes").open("a") as notes:
+        notes.write(f"{line}\\n")
+
+@pytest.fixture(scope="module")
+def shared():
+    note("shared")
+
+@pytest.mark.parametrize("number", range(3))
+def test_together(shared, tmp_path, number):
+    note(f"together-{number}")
+
+@pytest.mark.parametrize("shares", [2, 7, 2, 10, 3, 3, 5, 5])
+def test_alone(tmp_path, shares):
+    with room.room(shares):
+        note(shares)
+        time.sleep(0.1)
+        note(-shares)
+
+def test_more_than_there_is_and_then_more(tmp_path):
+    with room.room(50), room.room(50):
+        note("nested")
+"""
+
+
+def test_tests_that_share_a_fixture_stay_together_and_the_others_share_the_machine(tmp_path):
+    (tmp_path / "test_sample.py").write_text(TESTS)
+    command = [sys.executable, "-m", "pytest", "-c", REPOSITORY / "pyproject.toml", "--rootdir", tmp_path, "-n", "4"]
+    command += ["--basetemp", tmp_path / "temporary", "--no-summary", tmp_path / "test_sample.py"]
+    subprocess.run(command, env=os.environ | {"TRIXEL_TEST_SHARES": "10"}, check=True, timeout=300)
+
+    notes = (tmp_path / "notes").read_text().split()
+    assert [note for note in notes if note[0] in "st"] == ["shared", "together-0", "together-1", "together-2"]
+    assert "nested" in notes
+    changes = [int(note) for note in notes if not note[0].isalpha()]
+    assert len(changes) == 16
+    assert max(sum(changes[:end]) for end in range(16)) == 10
