@@ -19,9 +19,10 @@ FORKS = ["-Dtest.forks=3"]
 AT_ONCE = [f"-Djunit.jupiter.execution.parallel.config.fixed.{name}=12" for name in ("parallelism", "max-pool-size")]
 # The cores that a module's tests keep busy; then the same on a large machine, with the options that spread them there.
 DEMANDS = {
-    "server/catalog": (4, 8, AT_ONCE),
+    "server/catalog": (3, 6, AT_ONCE),
     "testing/simulation": (4, 4, []),
-    "server/node": (2, 3, FORKS),
+    "server/node": (1, 2, FORKS),
+    "clients/java": (1, 1, []),
     "core/compute": (2, 4, FORKS),
     "core/piece": (2, 4, FORKS),
 }
