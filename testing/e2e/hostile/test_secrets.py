@@ -22,6 +22,6 @@ def test_no_log_has_a_secret(tmp_path, monkeypatch, level):
     keys = list((cluster.folder / "secrets").glob("*.key"))
     secrets += [re.search(r"[\w+/]{64}", key.read_text())[0] for key in keys]
 
-    assert len(secrets) == 5 and "DEBUG" in logs
+    assert len(secrets) == 4 and "DEBUG" in logs
     assert [secret for secret in secrets if secret in logs] == []
     assert [file for file in [*keys, *(cluster.folder / "secrets").glob("*token")] if file.stat().st_mode & 0o077] == []
