@@ -1,4 +1,4 @@
-"""A removed node's key, at its old address, against a node that has forgotten the removal (B30)."""
+"""A removed node's key, at its old address, against a node that has forgotten the removal."""
 
 import subprocess
 

@@ -1,4 +1,4 @@
-"""Nothing of a request outlives it on a node's heap, be it answered or refused (B31, B32)."""
+"""Nothing of a request outlives it on a node's heap, be it answered or refused."""
 
 import contextlib
 import json

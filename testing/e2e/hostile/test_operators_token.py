@@ -1,4 +1,4 @@
-"""What only an operator may do (B28, B29). With the token that all users share, it is refused, and changes nothing."""
+"""What only an operator may do. With the token that all users share, it is refused, and changes nothing."""
 
 from harness.bare import BareClient, client, compaction, refusal, tile_map
 from harness.cluster import concurrently

@@ -1,4 +1,4 @@
-"""No token or key reaches a log at any level, or a file that others can read (B34)."""
+"""No token or key reaches a log at any level, or a file that others can read."""
 
 import re
 

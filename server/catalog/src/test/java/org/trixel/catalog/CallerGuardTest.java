@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.FakeLeader.Reply;
 import org.trixel.catalog.placement.VoterSeat;
 
-/** Who may say what at a voter's Raft port (B30). */
+/** Who may say what at a voter's Raft port. */
 class CallerGuardTest {
     @TempDir
     Path root;

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.placement.VoterSeat;
 
-/** A voter is restored from a backup while a candidate holds its vote (B1). */
+/** A voter is restored from a backup while a candidate holds its vote. */
 class ConfirmedVotesTest {
     @TempDir
     Path root;

@@ -18,7 +18,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.RecoverRequest;
 
-/** The coordinator of a recovery is paused, and goes on when what it has learnt no longer holds (B70). */
+/** The coordinator of a recovery is paused, and goes on when what it has learnt no longer holds. */
 class PausedRecoveryTest {
     private static final List<String> LOST = List.of("a2", "a3");
 

@@ -40,7 +40,7 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.security.TlsContexts;
 import org.trixel.testing.KnownBug;
 
-/** The key of d1 appends to the voter c1, which has missed d1's removal. Then a1 starts, which has it (B30). */
+/** The key of d1 appends to the voter c1, which has missed d1's removal. Then a1 starts, which has it. */
 class RaftPortLiesTest {
     private static final long FALSE_TERM = 1000;
     private static final int FALSE_ENTRIES = 100;

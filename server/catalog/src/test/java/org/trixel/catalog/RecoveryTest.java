@@ -39,7 +39,7 @@ import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.testing.KnownBug;
 
-/** Founding the catalog again after most of its seats are lost (B3). */
+/** Founding the catalog again after most of its seats are lost. */
 class RecoveryTest {
     @TempDir
     Path root;
@@ -356,7 +356,7 @@ class RecoveryTest {
         }
     }
 
-    /** The removal will be refused, but the survivor has yet to apply it (B69). */
+    /** The removal will be refused, but the survivor has yet to apply it. */
     @Test
     void theOnlySurvivorRecoversThoughItsLogEndsWithItsOwnRemoval() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
@@ -377,7 +377,7 @@ class RecoveryTest {
         }
     }
 
-    /** It is no member, so every node would stop at an entry that gave it a seat (B71). */
+    /** It is no member, so every node would stop at an entry that gave it a seat. */
     @Test
     void aNewNodeAtTheAddressOfALostOneDoesNotAnswerForIt() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
@@ -396,7 +396,7 @@ class RecoveryTest {
         }
     }
 
-    /** Beyond the promise: no disk remembers the first recovery (B85). */
+    /** Beyond the promise: no disk remembers the first recovery. */
     @Test
     void twoRecoveriesFromOneBackupShareNoVersion() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3)) {

@@ -42,7 +42,7 @@ import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.security.TlsContexts;
 import org.trixel.testing.KnownBug;
 
-/** The key of d1, which was removed, answers at its address. The wiped c1 reaches nobody else at first (B30). */
+/** The key of d1, which was removed, answers at its address. The wiped c1 reaches nobody else at first. */
 class RemovedNodeTest {
     private static final List<String> HONEST = List.of("a1", "b1");
 

@@ -159,7 +159,7 @@ class RestoredDisksTest {
         }
     }
 
-    /** Its federation has grown to two nodes, or was recovered from it alone and has one more again (B74). */
+    /** Its federation has grown to two nodes, or was recovered from it alone and has one more again. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aRestoredLoneVoterWaitsForAMemberWithoutASeat(boolean wasRecovered) throws Exception {
@@ -207,7 +207,7 @@ class RestoredDisksTest {
         }
     }
 
-    /** `member join` was repeated for one machine, so the configurations list a name that can never answer (B95). */
+    /** `member join` was repeated for one machine, so the configurations list a name that can never answer. */
     @Test
     void rebootedNodesDoNotWaitForAnUnusedNameOfOneOfThem() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1)) {

@@ -84,7 +84,7 @@ class VoterSurveyTest {
         assertThat(new VoterSurvey(answers).outcome()).isInstanceOf(VoterSurvey.Floor.class);
     }
 
-    /** It stood for election just before its reboot. The leader cannot hear of that term until it runs Ratis (B72). */
+    /** It stood for election just before its reboot. The leader cannot hear of that term until it runs Ratis. */
     @Test
     void aRebootedVoterDoesNotWaitForALeaderOfATermThatOnlyItHas() {
         List<String> nodes = nodes(5);

@@ -62,7 +62,7 @@ class HistoryChainTest {
         assertStopsAt(entry.build());
     }
 
-    /** Older code knows no such field, and goes on with other version numbers (B109). */
+    /** Older code knows no such field, and goes on with other version numbers. */
     @Test
     void aReplicaThatTookARecoveryWithoutItsVersionStopsAtTheNextEntry() {
         try (CatalogReplica older = new CatalogReplica(folder.resolve("older"), real.federation, 100, () -> {})) {

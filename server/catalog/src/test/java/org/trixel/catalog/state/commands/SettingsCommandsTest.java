@@ -14,7 +14,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.SplitSettingsProto;
 
-/** A change of settings that comes late, or twice, undoes no newer one (B108). */
+/** A change of settings that comes late, or twice, undoes no newer one. */
 class SettingsCommandsTest {
     private TestLog log;
 
@@ -52,7 +52,7 @@ class SettingsCommandsTest {
         assertThat(log.view.splitting().isOn()).isFalse();
     }
 
-    /** Older code drops the field. The clients of such a replica must still name what the others accept (B138). */
+    /** Older code drops the field. The clients of such a replica must still name what the others accept. */
     @Test
     void aReplicaThatTookAChangeUnderOlderCodeAgreesOnTheNext(@TempDir Path folder) {
         try (TestLog older = new TestLog(folder)) {

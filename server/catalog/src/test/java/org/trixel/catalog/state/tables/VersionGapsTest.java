@@ -18,7 +18,7 @@ import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
 import org.trixel.model.result.SnapshotName;
 
-/** Recoveries that know nothing of each other give no version twice (B85). */
+/** Recoveries that know nothing of each other give no version twice. */
 class VersionGapsTest {
     private static final Instant NOON = Instant.parse("2027-01-06T12:00:00Z");
     private static final long BACKED_UP = 17;
