@@ -88,6 +88,12 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- Inverts the transverse Mercator projection, for which cdm's series is too short. -->
+    <dependency>
+      <groupId>org.locationtech.proj4j</groupId>
+      <artifactId>proj4j</artifactId>
+      <version>1.4.1</version>
+    </dependency>
     <!-- Writes Zarr results. It runs on the cdm above; its remote stores and Blosc are left out. -->
     <dependency>
       <groupId>dev.zarr</groupId>

@@ -96,7 +96,12 @@ def _inverse(attributes, x, y):
         has_equator = name == "lambert_conformal_conic" and 0 in np.ravel(attributes.get("standard_parallel", []))
         require(is_sphere or not has_equator, "the equator is not computed as a parallel on an ellipsoid")
         is_polar = name == "stereographic" and abs(attributes["latitude_of_projection_origin"]) == 90
-        require(name in _ON_ANY_EARTH or is_polar or (is_sphere and name in _ON_A_SPHERE), f"{name} is not computed")
+        axes = crs.ellipsoid.semi_major_metre, crs.ellipsoid.semi_minor_metre
+        is_like_utm = name == "transverse_mercator" and np.allclose(axes, (6378137, 6356752.314), rtol=0, atol=0.5)
+        require(
+            name in _ON_ANY_EARTH or is_polar or is_like_utm or (is_sphere and name in _ON_A_SPHERE),
+            f"{name} is not computed",
+        )
     metres = {"km": 1000, "rad": attributes.get("perspective_point_height")}
     points = np.meshgrid(*(decode(axis) * metres.get(axis.text("units"), 1) for axis in (x, y)))
     true = crs.source_crs if name == _ROTATED else crs.geodetic_crs

@@ -117,4 +117,20 @@ public final class ChunkCompression {
     private static byte[] trimmed(byte[] bytes, int length) {
         return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
     }
+
+    /** Fletcher's sums of big-endian 16-bit words, an odd byte being the high half of one. */
+    public static byte[] withoutFletcher32(byte[] bytes) {
+        int length = bytes.length - Integer.BYTES;
+        int low = 0;
+        int high = 0;
+        for (int at = 0; at < length; at += 2) {
+            low = (low + ((bytes[at] & 0xff) << 8 | (at + 1 < length ? bytes[at + 1] & 0xff : 0))) % 0xffff;
+            high = (high + low) % 0xffff;
+        }
+        int stored = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(length);
+        if ((stored & 0xffff) % 0xffff != low || (stored >>> 16) % 0xffff != high) {
+            throw UnreadableFile.damaged("a chunk fails its checksum");
+        }
+        return Arrays.copyOf(bytes, length);
+    }
 }

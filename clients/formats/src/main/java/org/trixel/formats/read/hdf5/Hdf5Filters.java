@@ -4,9 +4,6 @@ import io.jhdf.ObjectHeader;
 import io.jhdf.object.message.FilterPipelineMessage;
 import io.jhdf.object.message.FilterPipelineMessage.FilterInfo;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.trixel.formats.read.array.ChunkCompression;
@@ -19,7 +16,6 @@ import org.trixel.formats.read.array.UnreadableFile;
 final class Hdf5Filters {
     private static final int SHUFFLE = 2;
     private static final int FLETCHER32 = 3;
-    private static final int CHECKSUM_BYTES = 4;
 
     private final List<FilterInfo> filters;
     private final List<ChunkCompression.Stage> stages;
@@ -53,7 +49,7 @@ final class Hdf5Filters {
         return switch (filter.getId()) {
             case 1 -> ChunkCompression::zlib;
             case SHUFFLE -> (bytes, _) -> ChunkCompression.unshuffle(bytes, settings[0]);
-            case FLETCHER32 -> (bytes, _) -> withoutChecksum(bytes);
+            case FLETCHER32 -> (bytes, _) -> ChunkCompression.withoutFletcher32(bytes);
             case 32000 -> PluginCompression::lzf;
             case 32001 -> ChunkCompression::blosc;
             case 32004 -> PluginCompression::lz4;
@@ -64,21 +60,5 @@ final class Hdf5Filters {
                         "it needs HDF5 filter %d (%s), which Trixel lacks. Rewrite the file with `h5repack -f GZIP=1`",
                         filter.getId(), filter.getName());
         };
-    }
-
-    /** Fletcher's sums of big-endian 16-bit words, an odd byte being the high half of one. */
-    private static byte[] withoutChecksum(byte[] bytes) {
-        int length = bytes.length - CHECKSUM_BYTES;
-        int low = 0;
-        int high = 0;
-        for (int at = 0; at < length; at += 2) {
-            low = (low + ((bytes[at] & 0xff) << 8 | (at + 1 < length ? bytes[at + 1] & 0xff : 0))) % 0xffff;
-            high = (high + low) % 0xffff;
-        }
-        int stored = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(length);
-        if ((stored & 0xffff) % 0xffff != low || (stored >>> 16) % 0xffff != high) {
-            throw UnreadableFile.damaged("a chunk fails its checksum");
-        }
-        return Arrays.copyOf(bytes, length);
     }
 }

@@ -3,6 +3,9 @@ package org.trixel.formats.read.projection;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.locationtech.proj4j.ProjCoordinate;
+import org.locationtech.proj4j.datum.Ellipsoid;
+import org.locationtech.proj4j.proj.ExtendedTransverseMercatorProjection;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.UnreadableFile;
 import ucar.unidata.geoloc.Earth;
@@ -23,7 +26,7 @@ import ucar.unidata.geoloc.projection.proj4.StereographicAzimuthalProjection;
 import ucar.unidata.geoloc.projection.sat.GEOSTransform;
 
 /**
- * Turns the attributes of a CF grid mapping into an {@link InverseProjection}, by way of netCDF-Java's projections.
+ * Turns the attributes of a CF grid mapping into an {@link InverseProjection}, by way of netCDF-Java and Proj4J.
  * Only projections that agree with PROJ to well within a microdegree are accepted. The library's own parser of the
  * attributes is not used, since it assumes a figure of the Earth where the file gives none.
  */
@@ -49,6 +52,9 @@ public final class GridMapping {
         }
         if (name.equals(GEOSTATIONARY)) {
             return geostationary();
+        }
+        if (name.equals("transverse_mercator")) {
+            return transverseMercator();
         }
         ProjectionImpl projection = name.equals(ROTATED_POLE) ? rotatedPole() : planar();
         // The library would put the edge of a sinusoidal map at 180 degrees, wherever its middle is.
@@ -112,6 +118,26 @@ public final class GridMapping {
             double[] angles = sweepsX ? view.GOES_to_GEOS(x, y) : new double[] {x, y};
             double[] longitudeAndLatitude = view.satToEarth(angles[0], angles[1]);
             return new InverseProjection.Position(longitudeAndLatitude[1], longitudeAndLatitude[0]);
+        };
+    }
+
+    private InverseProjection transverseMercator() {
+        if (Math.abs(majorAxis() - Ellipsoid.WGS84.getA()) > 0.5
+                || Math.abs(minorAxis() - Ellipsoid.WGS84.getB()) > 0.5) {
+            throw unsupported(
+                    "is not on the ellipsoid of WGS 84 or GRS 80, so its datum may lie hundreds of metres from theirs");
+        }
+        var projection = new ExtendedTransverseMercatorProjection();
+        projection.setEllipsoid(new Ellipsoid("", majorAxis(), minorAxis(), 0, ""));
+        projection.setProjectionLatitudeDegrees(originLatitude());
+        projection.setScaleFactor(required("scale_factor_at_central_meridian"));
+        projection.initialize();
+        // The library would stop longitudes at 180 degrees.
+        double turn = centralMeridian();
+        return (easting, northing) -> {
+            ProjCoordinate point = projection.inverseProject(
+                    new ProjCoordinate(easting * METRES_IN_KM, northing * METRES_IN_KM), new ProjCoordinate());
+            return new InverseProjection.Position(point.y, LatLonPointImpl.lonNormal(point.x + turn));
         };
     }
 

@@ -46,9 +46,15 @@ final class ZarrCodecs {
             case "gzip" -> stages.add(ChunkCompression::gzip);
             case "zstd" -> stages.add(ChunkCompression::zstd);
             case "blosc" -> stages.add(ChunkCompression::blosc);
-            case "shuffle" ->
-                stages.add((bytes, _) -> ChunkCompression.unshuffle(
-                        bytes, settings.path("elementsize").asInt(4)));
+            case "shuffle" -> {
+                // netCDF-C writes 0 for the size of the array's own type.
+                int size = settings.path("elementsize").asInt(4);
+                stages.add((bytes, _) -> ChunkCompression.unshuffle(bytes, size == 0 ? numberBytes : size));
+            }
+            case "fletcher32" -> {
+                checksums++;
+                stages.add((bytes, _) -> ChunkCompression.withoutFletcher32(bytes));
+            }
             case "crc32c" -> {
                 checksums++;
                 stages.add((bytes, _) -> withoutChecksum(bytes));

@@ -1,0 +1,74 @@
+"""Files as particular programs write them: scenes in UTM, and netCDF-C's Zarr stores."""
+
+import netCDF4
+import numpy as np
+import pyproj
+import pytest
+import xarray as xr
+
+from harness.mirror import each_of
+
+DAYS = {"units": "days since 2016-01-01", "standard_name": "time"}
+NORTH, EAST = {"units": "degrees_north"}, {"units": "degrees_east"}
+
+
+@pytest.fixture(scope="module")
+def cluster_options():
+    return {"sites": 1, "nodes_per_site": 1}
+
+
+def put(file, name, kind, dimensions, values, attributes, **storage):
+    for dimension, length in zip(dimensions.split(), np.shape(values), strict=True):
+        if dimension not in file.dimensions:
+            file.createDimension(dimension, length)
+    variable = file.createVariable(name, kind, dimensions.split(), **storage)
+    variable.setncatts(attributes)
+    variable[...] = values
+
+
+def answer(mirror, path, compute, group=None, **options):
+    """By the federation alone, since these tests know the right values without the reference."""
+    name = path.stem
+    mirror.cluster.json("dataset", "create", name, like=path, **options)
+    mirror.cluster.json("ingest", name, path)
+    compute = {entry: formula.replace("@", name) for entry, formula in compute.items()}
+    job = {"from": name, "time": ["2016-01-01", "2016-02-01"], "compute": compute} | (group or {})
+    return mirror.run(job)["output"]
+
+
+def test_utm_gives_the_positions_that_proj_does(mirror, tmp_path):
+    x, y = np.linspace(-2e5, 1.2e6, 5), np.linspace(9.2e6, 1.2e6, 4)
+    zones = [32633, 32760, 32601, 25832, 2157]
+
+    for code in zones:
+        with netCDF4.Dataset(tmp_path / f"utm{code}.nc", "w") as file:
+            put(file, "t", "i4", "t", [1], DAYS)
+            put(file, "y", "f8", "y", y, {"units": "metre", "standard_name": "projection_y_coordinate"})
+            put(file, "x", "f8", "x", x, {"units": "metre", "standard_name": "projection_x_coordinate"})
+            put(file, "crs", "i4", "", 0, pyproj.CRS(code).to_cf())
+            put(file, "v", "f4", "t y x", np.arange(20).reshape(1, 4, 5), {"grid_mapping": "crs"})
+    compute = {f"{axis}{i}": f"sum(if(@.v == {i}, {axis}, 0))" for axis in ("lat", "lon") for i in range(20)}
+    outputs = each_of(zones, lambda code: answer(mirror, tmp_path / f"utm{code}.nc", compute))
+    for crs, found in zip(map(pyproj.CRS, zones), map(xr.load_dataset, outputs), strict=True):
+        lon, lat = pyproj.Transformer.from_crs(crs, crs.geodetic_crs, always_xy=True).transform(*np.meshgrid(x, y))
+        assert [found[f"lat{i}"].item() for i in range(20)] == np.round(lat, 6).ravel().tolist()
+        assert [found[f"lon{i}"].item() for i in range(20)] == np.round(lon, 6).ravel().tolist()
+
+
+def test_the_zarr_stores_of_netcdf_c_are_read(mirror, tmp_path):
+    kinds = {
+        "f4": ("nczarr", {"zlib": True}),
+        "f8": ("zarr", {"zlib": True, "fletcher32": True}),
+        "i2": ("nczarr", {"zlib": True, "fill_value": -1}),
+    }
+    for kind, (mode, storage) in kinds.items():
+        with netCDF4.Dataset(f"file://{tmp_path}/{kind}.zarr#mode={mode},file", "w") as file:
+            put(file, "time", "f8", "time", [1], DAYS)
+            put(file, "lat", "f8", "lat", [0, 1], NORTH)
+            put(file, "lon", "f8", "lon", [0, 1, 2], EAST)
+            put(file, "height", "f8", "", 2, {"units": "m", "standard_name": "height"})
+            values = np.ma.masked_equal([[[1, 2, 3], [0, 0, 0]]], 0)
+            put(file, "v", kind, "time lat lon", values, {"coordinates": "height"}, **storage)
+    outputs = each_of(kinds, lambda kind: answer(mirror, tmp_path / f"{kind}.zarr", {"x": "mean(@.v)"}))
+    assert [xr.load_dataset(output).x.item() for output in outputs] == [2, 2, 2]
+    assert "height = 2 m" in mirror.cluster.call("inspect", tmp_path / "f4.zarr").stdout
