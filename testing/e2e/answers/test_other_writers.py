@@ -58,7 +58,7 @@ def test_utm_gives_the_positions_that_proj_does(mirror, tmp_path):
 def test_the_zarr_stores_of_netcdf_c_are_read(mirror, tmp_path):
     kinds = {
         "f4": ("nczarr", {"zlib": True}),
-        "f8": ("zarr", {"zlib": True, "fletcher32": True}),
+        "f8": ("zarr", {"zlib": True, "fletcher32": True, "fill_value": -1}),
         "i2": ("nczarr", {"zlib": True, "fill_value": -1}),
     }
     for kind, (mode, storage) in kinds.items():

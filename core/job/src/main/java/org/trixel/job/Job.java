@@ -104,6 +104,10 @@ public final class Job {
         return formulas;
     }
 
+    JobSpec spec() {
+        return spec;
+    }
+
     public Grouping grouping() {
         return grouping;
     }

@@ -1,5 +1,6 @@
 package org.trixel.job;
 
+import java.util.Map;
 import java.util.Optional;
 import org.trixel.job.region.RegionFile;
 import org.trixel.job.text.JobField;
@@ -50,6 +51,11 @@ public final class JobSpec {
                 .optional()
                 .map(JobField::text)
                 .filter(regions -> !RegionFile.isInline(regions));
+    }
+
+    /** A copy of its keys and values, to be changed. */
+    Map<String, Object> toMap() {
+        return root.toMap();
     }
 
     JobField get(String key) {

@@ -1,7 +1,9 @@
 package org.trixel.job.text;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.FormatMethod;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +36,17 @@ public final class JobField {
 
     public boolean isPresent() {
         return content != null;
+    }
+
+    /** A copy of its members, made of plain maps, lists and text. */
+    public Map<String, Object> toMap() {
+        return new LinkedHashMap<>(Maps.transformValues(members(), JobField::toPlain));
+    }
+
+    private Object toPlain() {
+        return isSingleValue()
+                ? text()
+                : isList() ? items().stream().map(JobField::toPlain).toList() : toMap();
     }
 
     public boolean isList() {

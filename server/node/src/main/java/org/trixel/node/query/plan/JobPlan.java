@@ -16,6 +16,7 @@ import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.job.Job;
+import org.trixel.job.RunningTotals;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.TimeEligibility;
@@ -130,7 +131,10 @@ public final class JobPlan {
         InterruptibleWaits.acquire(estimating, 1);
         try {
             if (estimate == null) {
-                estimate = memory.step(record.getUser(), () -> CostEstimate.of(this));
+                estimate = memory.step(record.getUser(), () -> {
+                    RunningTotals.check(job, (dataset, times) -> StoredSteps.stampsOf(this, dataset, times));
+                    return CostEstimate.of(this);
+                });
             }
             return estimate;
         } finally {

@@ -1,6 +1,7 @@
 package org.trixel.node.query.plan;
 
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.StoredBatch;
@@ -13,18 +14,31 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 
-/** Lists the steps that a grid has at a snapshot, from the catalog alone, for a job that groups by {@code step}. */
+/** Lists the steps that a grid has at a snapshot, from the catalog alone. */
 final class StoredSteps {
     private StoredSteps() {}
 
     static StepPeriods of(JobPlan plan) {
         Job job = plan.job();
-        Dataset driver = job.driver();
+        long[] stamps = stampsOf(plan, job.driver(), job.time(), (batch, stamp) -> isInRange(job, batch, stamp));
+        return new StepPeriods(
+                stamps, job.driver().schema().calendar(), job.timeGroups().range());
+    }
+
+    /** Ascending, and each once. */
+    static long[] stampsOf(JobPlan plan, Dataset dataset, TimeRange range) {
+        return stampsOf(plan, dataset, range, (_, stamp) -> range.contains(stamp));
+    }
+
+    private static long[] stampsOf(
+            JobPlan plan, Dataset dataset, TimeRange range, BiPredicate<StoredBatch, Long> isWanted) {
         LongStream.Builder stamps = LongStream.builder();
         long count = 0;
-        for (DatasetSpan span : plan.spans(driver, job.time())) {
+        for (DatasetSpan span : plan.spans(dataset, range)) {
             long[] found = stampsIn(
                     plan,
+                    dataset,
+                    isWanted,
                     switch (span) {
                         case DatasetSpan.Summarised(BucketStatistics statistics) -> statistics.bucket();
                         case DatasetSpan.Listed(TimeRange times) -> times;
@@ -35,8 +49,7 @@ final class StoredSteps {
             MemoryAccount.current().add(MemoryUse.TILES, 3L * Long.BYTES * found.length);
             Arrays.stream(found).forEach(stamps);
         }
-        long[] all = stamps.build().toArray();
-        return new StepPeriods(all, driver.schema().calendar(), job.timeGroups().range());
+        return stamps.build().toArray();
     }
 
     /** Only at the ends of the job's range can a step's bounds decide that. */
@@ -47,12 +60,12 @@ final class StoredSteps {
         return job.grouping().stamps().at(step, stamp, time -> range.contains(time) ? 1 : 0) == 1;
     }
 
-    private static long[] stampsIn(JobPlan plan, TimeRange times) {
-        return plan.batches(plan.job().driver(), times).stream()
+    private static long[] stampsIn(
+            JobPlan plan, Dataset dataset, BiPredicate<StoredBatch, Long> isWanted, TimeRange times) {
+        return plan.batches(dataset, times).stream()
                 .flatMap(batch -> {
                     YieldPoint.offer();
-                    return batch.stepsIn(times, plan.snapshot()).stream()
-                            .filter(stamp -> isInRange(plan.job(), batch, stamp));
+                    return batch.stepsIn(times, plan.snapshot()).stream().filter(stamp -> isWanted.test(batch, stamp));
                 })
                 .mapToLong(Long::longValue)
                 .sorted()
