@@ -104,6 +104,11 @@ public final class Job {
         return formulas;
     }
 
+    /** Whether scans tell which of its regions hold a cell's centre. */
+    public boolean notesOccupiedRegions() {
+        return spaceGroups() instanceof SpaceGroups.Regions && !spec.isOfFormat6();
+    }
+
     JobSpec spec() {
         return spec;
     }

@@ -55,7 +55,9 @@ final class JobBinder {
                 new ValueGroupReader(names, sets).read(spec.get("group").get("by"));
         JobFormulas formulas = FormulaReader.read(spec.get("where"), by.keys(), spec.get("compute"), names);
 
-        StampRule stamps = StampRule.of(driver.schema(), formulas.layersOf(Expression.Value.DRIVER));
+        StampRule stamps = spec.isOfFormat6()
+                ? StampRule.AS_STAMPED
+                : StampRule.of(driver.schema(), formulas.layersOf(Expression.Value.DRIVER));
         List<Join> joins = new ArrayList<>();
         spec.get("join")
                 .members()

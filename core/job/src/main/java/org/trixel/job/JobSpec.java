@@ -13,8 +13,14 @@ import org.trixel.job.text.JobTextParser;
 public final class JobSpec {
     private final String text;
     private final JobField root;
+    private final boolean isOfFormat6;
 
     private JobSpec(String text, JobField root) {
+        this(text, root, /* isOfFormat6= */ false);
+    }
+
+    private JobSpec(String text, JobField root, boolean isOfFormat6) {
+        this.isOfFormat6 = isOfFormat6;
         this.text = text;
         this.root = root;
     }
@@ -38,6 +44,15 @@ public final class JobSpec {
         root.get("compute").required("Say what to compute, as in 'compute: {total: sum(rain.rate)}'.");
         root.get("group").withKeys("degrees", "trixel", "regions", "label", "time", "grid", "keep", "by");
         return new JobSpec(text, root);
+    }
+
+    /** The same job as nodes of the catalog's format 6 run it, so that all agree while an upgrade is under way. */
+    public JobSpec asInFormat6() {
+        return new JobSpec(text, root, /* isOfFormat6= */ true);
+    }
+
+    boolean isOfFormat6() {
+        return isOfFormat6;
     }
 
     String text() {

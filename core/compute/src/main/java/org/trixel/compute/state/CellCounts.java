@@ -5,7 +5,6 @@ import java.util.BitSet;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 import org.trixel.job.Job;
-import org.trixel.job.group.SpaceGroups;
 
 /**
  * The counters that a job reports beside its result: how many driving cells were in a chunk's time and region, and how
@@ -19,7 +18,7 @@ public final class CellCounts {
 
     public CellCounts(Job job) {
         unmatched = new long[job.joins().size()];
-        hasRegions = job.spaceGroups() instanceof SpaceGroups.Regions;
+        hasRegions = job.notesOccupiedRegions();
     }
 
     /** Notes the groups in space that hold a patch's centres, if they are regions. Negative ones stand for none. */

@@ -82,7 +82,7 @@ final class CoverageWarnings implements Consumer<ResultFrame> {
                         advice(join)));
             }
         }
-        if (job.spaceGroups() instanceof SpaceGroups.Regions regions) {
+        if (job.notesOccupiedRegions() && job.spaceGroups() instanceof SpaceGroups.Regions regions) {
             BitSet empty = new BitSet();
             empty.set(0, regions.names().size());
             empty.andNot(ChunkCounts.regionsOf(counts.getOccupiedRegions()));

@@ -171,7 +171,10 @@ public final class JobPlanner {
         }
     }
 
-    private Checked checkNow(JobRecord record) {
+    private Checked checkNow(JobRecord submitted) {
+        JobRecord record = submitted.toBuilder()
+                .setHasFormat7(catalog.view().format() >= 7)
+                .build();
         Job job =
                 memory.parse(record.getUser(), record.getSerializedSize(), () -> bind(record, catalog.view()::dataset));
         List<String> ids = job.datasets()
@@ -297,7 +300,8 @@ public final class JobPlanner {
     }
 
     private static Job bind(JobRecord record, Function<String, Optional<Dataset>> datasets) {
-        return Job.bind(JobSpec.parse(record.getText()), record.getRegions(), datasets);
+        JobSpec spec = JobSpec.parse(record.getText());
+        return Job.bind(record.getHasFormat7() ? spec : spec.asInFormat6(), record.getRegions(), datasets);
     }
 
     private TrixelException unknown(JobId id) {
