@@ -1,9 +1,11 @@
 package org.trixel.client;
 
+import org.trixel.model.result.SnapshotName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
@@ -97,8 +99,17 @@ final class DatasetClient {
     }
 
     List<DatasetInfo> datasets() {
+        return allPages(DescribeRequest.newBuilder());
+    }
+
+    List<DatasetInfo> survey(Optional<String> dataset, Optional<SnapshotName> snapshot) {
+        DescribeRequest.Builder request = dataset.map(DatasetClient::requestFor).orElseGet(DescribeRequest::newBuilder);
+        snapshot.map(SnapshotName::toString).ifPresent(request::setSnapshot);
+        return allPages(request.setWantsCoverage(true));
+    }
+
+    private List<DatasetInfo> allPages(DescribeRequest.Builder request) {
         List<DatasetInfo> all = new ArrayList<>();
-        DescribeRequest.Builder request = DescribeRequest.newBuilder();
         while (true) {
             DatasetList page = describe(request);
             page.getDatasetsList().stream().map(DatasetInfo::of).forEach(all::add);
@@ -114,10 +125,14 @@ final class DatasetClient {
     }
 
     DatasetList describeOne(String dataset, boolean mayBeStale) {
+        return describe(requestFor(dataset).setMayBeStale(mayBeStale));
+    }
+
+    private static DescribeRequest.Builder requestFor(String dataset) {
         if (dataset.isEmpty()) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "The dataset's name is empty.");
         }
-        return describe(DescribeRequest.newBuilder().setDataset(dataset).setMayBeStale(mayBeStale));
+        return DescribeRequest.newBuilder().setDataset(dataset);
     }
 
     private DatasetList describe(DescribeRequest.Builder request) {
@@ -126,6 +141,9 @@ final class DatasetClient {
                 millis -> request.setTimeoutMillis(millis).build(),
                 timeout);
         nodes.noteVersion(list.getVersion());
+        if (!request.getSnapshot().isEmpty() && !list.hasSnapshot()) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "This node runs an older release, which cannot describe a snapshot. Upgrade it.");
+        }
         return list;
     }
 }

@@ -5,22 +5,26 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.CoverageProto;
 import org.trixel.protocol.v1.DatasetDescription;
 
 /**
- * A dataset and what it holds at the newest version.
+ * A dataset and what it holds at one version.
  *
  * @param units steps or granules
  * @param times empty if the dataset is empty or timeless
  * @param bytes of one copy
+ * @param coverage has the time step, gaps and a swath's box only if it comes from {@link TrixelClient#survey}
  */
-public record DatasetInfo(Dataset dataset, long units, Optional<TimeRange> times, long cells, long bytes) {
+public record DatasetInfo(
+        Dataset dataset, long units, Optional<TimeRange> times, long cells, long bytes, CoverageProto coverage) {
     static DatasetInfo of(DatasetDescription message) {
         return new DatasetInfo(
                 DatasetWire.decode(message.getDataset()),
                 message.getUnits(),
                 message.hasTimes() ? Optional.of(ModelWire.decode(message.getTimes())) : Optional.empty(),
                 message.getCells(),
-                message.getBytes());
+                message.getBytes(),
+                message.getCoverage());
     }
 }

@@ -173,6 +173,11 @@ public final class TrixelClient implements AutoCloseable {
         return datasets.datasets();
     }
 
+    /** Describes one dataset, or else all, with the whole of its coverage. That takes the node a walk over its batches. */
+    public List<DatasetInfo> survey(Optional<String> dataset, Optional<SnapshotName> snapshot) {
+        return datasets.survey(dataset, snapshot);
+    }
+
     public DatasetInfo dataset(String name) {
         return datasets.dataset(name);
     }

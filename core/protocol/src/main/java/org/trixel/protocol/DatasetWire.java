@@ -2,6 +2,8 @@ package org.trixel.protocol;
 
 import com.google.common.base.Ascii;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,12 +11,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetMetadata;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
+import org.trixel.protocol.v1.DatasetMetadataProto;
 import org.trixel.protocol.v1.DatasetProto;
 
 /**
@@ -25,8 +29,11 @@ public final class DatasetWire {
     private DatasetWire() {}
 
     public static DatasetProto encode(Dataset dataset) {
-        return encode(dataset.schema()).toBuilder()
-                .setName(dataset.name())
+        DatasetProto.Builder message = encode(dataset.schema()).toBuilder();
+        if (!dataset.metadata().equals(DatasetMetadata.NONE)) {
+            message.setMetadata(encode(dataset.metadata()));
+        }
+        return message.setName(dataset.name())
                 .setGeneration(dataset.generation())
                 .setCancelledWidenings(dataset.cancelledWidenings())
                 .setHalo(ModelWire.encode(dataset.halo()))
@@ -78,7 +85,31 @@ public final class DatasetWire {
                 ModelWire.decode(message.getIngestHalo()),
                 Map.copyOf(message.getReaderOptionsMap()),
                 message.getGeneration(),
-                message.getCancelledWidenings());
+                message.getCancelledWidenings(),
+                decode(message.getMetadata()));
+    }
+
+    private static DatasetMetadataProto encode(DatasetMetadata metadata) {
+        DatasetMetadataProto.Builder message = DatasetMetadataProto.newBuilder()
+                .addAllAttributes(AttributeWire.encode(metadata.attributes()))
+                .setSpacingMillimetres(metadata.spacingMillimetres());
+        metadata.variables()
+                .forEach((name, attributes) ->
+                        message.addVariablesBuilder().setName(name).addAllAttributes(AttributeWire.encode(attributes)));
+        metadata.box().map(ModelWire::encode).ifPresent(message::setBox);
+        return message.build();
+    }
+
+    private static DatasetMetadata decode(DatasetMetadataProto message) {
+        Map<String, Map<String, Object>> variables = new LinkedHashMap<>();
+        message.getVariablesList()
+                .forEach(variable ->
+                        variables.put(variable.getName(), AttributeWire.decode(variable.getAttributesList())));
+        return new DatasetMetadata(
+                AttributeWire.decode(message.getAttributesList()),
+                Collections.unmodifiableMap(variables),
+                message.hasBox() ? Optional.of(ModelWire.decode(message.getBox())) : Optional.empty(),
+                message.getSpacingMillimetres());
     }
 
     private static <E extends Enum<E>> E constantNamed(String name, E[] constants, String field) {

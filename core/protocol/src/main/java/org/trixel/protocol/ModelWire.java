@@ -2,6 +2,7 @@ package org.trixel.protocol;
 
 import java.util.UUID;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.CentreBox;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.OwnedTimes;
@@ -10,6 +11,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.UnitExtent;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.BatchIdProto;
+import org.trixel.protocol.v1.EdgesProto;
 import org.trixel.protocol.v1.HaloProto;
 import org.trixel.protocol.v1.OwnedTimesProto;
 import org.trixel.protocol.v1.PieceKeyProto;
@@ -54,6 +56,19 @@ public final class ModelWire {
         return new UnitExtent(
                 decode(extent.getTimes()),
                 extent.getTrixelsList().stream().map(Trixel::new).toList());
+    }
+
+    public static EdgesProto encode(CentreBox box) {
+        return EdgesProto.newBuilder()
+                .setSouth(box.south())
+                .setNorth(box.north())
+                .setWest(box.west())
+                .setEast(box.east())
+                .build();
+    }
+
+    public static CentreBox decode(EdgesProto message) {
+        return new CentreBox(message.getSouth(), message.getNorth(), message.getWest(), message.getEast());
     }
 
     public static HaloProto encode(Halo halo) {

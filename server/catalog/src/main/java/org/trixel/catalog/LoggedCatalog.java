@@ -53,8 +53,9 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public void create(UUID request, Dataset dataset, Duration timeout) {
-        Command.Create.Builder create =
-                Command.Create.newBuilder().setRequest(request.toString()).setDataset(DatasetWire.encode(dataset));
+        Command.Create.Builder create = Command.Create.newBuilder()
+                .setRequest(request.toString())
+                .setDataset(FormatGate.cutTo(view().format(), DatasetWire.encode(dataset)));
         write(Command.newBuilder().setCreate(create).build(), timeout);
     }
 

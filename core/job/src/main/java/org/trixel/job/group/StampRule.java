@@ -39,7 +39,7 @@ public enum StampRule {
     }
 
     /** Without a method, CF takes an amount for a sum, and anything else for an instant. */
-    private static boolean isStatistic(Variable variable, Schema schema) {
+    public static boolean isStatistic(Variable variable, Schema schema) {
         String method = variable.sampling().method();
         return method.isEmpty()
                 ? schema.accumulation().isPresent()

@@ -24,7 +24,8 @@ public record Dataset(
         Halo ingestHalo,
         Map<String, String> readerOptions,
         int generation,
-        int cancelledWidenings) {
+        int cancelledWidenings,
+        DatasetMetadata metadata) {
     public Dataset {
         if (!DatasetId.isName(name)) {
             throw new TrixelException(
@@ -36,7 +37,11 @@ public record Dataset(
     }
 
     public Dataset(String name, Schema schema, Halo halo, Map<String, String> readerOptions) {
-        this(name, schema, halo, halo, readerOptions, 0, 0);
+        this(name, schema, halo, halo, readerOptions, 0, 0, DatasetMetadata.NONE);
+    }
+
+    public Dataset with(DatasetMetadata metadata) {
+        return new Dataset(name, schema, halo, ingestHalo, readerOptions, generation, cancelledWidenings, metadata);
     }
 
     /** Whether a widening has begun, and is neither finished nor cancelled. It may be that no node is working on it. */

@@ -1,6 +1,7 @@
 package org.trixel.catalog.view;
 
 import java.util.List;
+import java.util.OptionalLong;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
@@ -81,6 +82,17 @@ public interface StoredBatch {
 
     /** Whether it has a step at this time whose bounds lie before it. It reads the whole record again. */
     boolean hasStepEndingAt(long time);
+
+    /** Its units that are visible at a snapshot. It reads the whole record again. */
+    List<Unit> unitsAt(long snapshot);
+
+    /**
+     * A batch's part of one step, or else of one granule.
+     *
+     * @param times holds its cells' times, and a step's bounds
+     * @param cells an equal share of the batch that it was ingested in
+     */
+    record Unit(OptionalLong step, String granule, TimeRange times, long cells) {}
 
     /**
      * The nodes that keep the piece of a tile, or of a tile around it, as a hinted copy. One may have handed it off

@@ -13,12 +13,14 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.JobId;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DatasetDescription;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.DatasetProto;
 import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.JobRecord;
 
 /**
  * Looks up datasets in this node's replica of the catalog, which may lag behind the leader. Before it reports a dataset
@@ -35,6 +37,7 @@ public final class DatasetLookup {
     private static final int MAX_NAMES_SUGGESTED = 50;
 
     private final Catalog catalog;
+    private final DatasetCoverage coverage;
 
     /** All replies in flight share one message for a dataset, since that message may take megabytes. */
     private final LoadingCache<Dataset, DatasetProto> messages = Caffeine.newBuilder()
@@ -45,6 +48,7 @@ public final class DatasetLookup {
 
     public DatasetLookup(Catalog catalog) {
         this.catalog = catalog;
+        coverage = new DatasetCoverage(catalog);
     }
 
     /**
@@ -95,9 +99,10 @@ public final class DatasetLookup {
         if (!request.getMayBeStale() || !catalog.isReady()) {
             catalog.sync(timeout);
         }
-        DatasetList.Builder page = DatasetList.newBuilder();
+        long snapshot = request.getSnapshot().isEmpty() ? catalog.view().version() : readable(request.getSnapshot(), timeout);
+        DatasetList.Builder page = DatasetList.newBuilder().setSnapshot(snapshot);
         if (!nameOrEmpty.isEmpty()) {
-            return page.addDatasets(describe(require(nameOrEmpty, timeout)));
+            return page.addDatasets(describe(require(nameOrEmpty, timeout), snapshot, request));
         }
         long bytes = 0;
         for (Dataset dataset : catalog.view().datasets()) {
@@ -106,13 +111,20 @@ public final class DatasetLookup {
                 if (page.getDatasetsCount() >= (bytes > MAX_PAGE_BYTES ? 1 : MAX_PAGE_DATASETS)) {
                     return page.setHasMore(true);
                 }
-                page.addDatasets(describe(dataset));
+                page.addDatasets(describe(dataset, snapshot, request));
             }
         }
         return page;
     }
 
-    private DatasetDescription describe(Dataset dataset) {
+    /** Refuses a snapshot that a job would be refused. */
+    private long readable(String name, Duration timeout) {
+        long snapshot = catalog.resolveSnapshot(name, timeout);
+        catalog.retention().check(JobRecord.newBuilder().setId(JobId.random().text()).setSnapshot(snapshot).build());
+        return snapshot;
+    }
+
+    private DatasetDescription describe(Dataset dataset, long snapshot, DescribeRequest request) {
         TrixelException.throwIfInterrupted();
         CatalogView.Summary summary = catalog.view().summary(dataset.name());
         DatasetDescription.Builder description = DatasetDescription.newBuilder()
@@ -121,6 +133,9 @@ public final class DatasetLookup {
                 .setCells(summary.cells())
                 .setBytes(summary.bytes());
         summary.times().ifPresent(times -> description.setTimes(ModelWire.encode(times)));
+        if (!request.getMayBeStale()) {
+            coverage.addTo(description, dataset, snapshot, request);
+        }
         return description.build();
     }
 }

@@ -4,9 +4,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.trixel.cli.command.ClientCommand;
+import org.trixel.cli.command.SnapshotOption;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.DatasetInfo;
 import org.trixel.formats.read.FileReaders;
@@ -129,11 +131,16 @@ public final class DatasetCommand {
 
     @Command(name = "list", description = "Lists the datasets.")
     static final class ListAll extends ClientCommand {
+        @Mixin
+        SnapshotOption snapshot;
+
         @Override
         public void run() {
-            List<DatasetView> views = request("Asking the catalog", (client, _) -> client.datasets()).stream()
-                    .map(DatasetView::of)
-                    .toList();
+            List<DatasetView> views =
+                    request("Asking the catalog", (client, _) -> client.survey(Optional.empty(), snapshot.get()))
+                            .stream()
+                            .map(DatasetView::of)
+                            .toList();
             List<List<String>> rows = new ArrayList<>(List.of(DatasetView.HEADINGS));
             views.forEach(view -> rows.add(view.row()));
             terminal()
@@ -145,9 +152,14 @@ public final class DatasetCommand {
 
     @Command(name = "show", description = "Shows what a dataset holds.")
     static final class Show extends NamedDatasetCommand {
+        @Mixin
+        SnapshotOption snapshot;
+
         @Override
         public void run() {
-            DatasetView view = DatasetView.of(request("Asking the catalog", (client, _) -> client.dataset(name)));
+            DatasetView view = DatasetView.of(
+                    request("Asking the catalog", (client, _) -> client.survey(Optional.of(name), snapshot.get()))
+                            .getFirst());
             terminal().answer(view, view::describe);
         }
     }

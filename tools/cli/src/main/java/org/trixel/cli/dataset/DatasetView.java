@@ -1,11 +1,14 @@
 package org.trixel.cli.dataset;
 
+import com.google.common.base.Strings;
+import com.google.common.collect.ImmutableMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.DatasetInfo;
@@ -14,8 +17,9 @@ import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
-import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Durations;
+import org.trixel.protocol.v1.CoverageProto;
+import org.trixel.protocol.v1.EdgesProto;
 
 /**
  * The answer of {@code trixel dataset}: one dataset's schema, halo and size. The components' names are the keys of the
@@ -26,6 +30,10 @@ import org.trixel.model.time.Durations;
  * @param pendingHalo what ingests store while a widening is pending
  * @param units steps or granules
  * @param bytes of one copy
+ * @param south with the other three, a box round the cells' centres
+ * @param resolution {@code lat} and {@code lon} in degrees for a rectilinear grid, or {@code km} for a curvilinear one
+ * @param gaps the first hundred, each as the steps before and after it
+ * @param attributes those of the file that it was created from
  */
 record DatasetView(
         String name,
@@ -34,7 +42,7 @@ record DatasetView(
         String timing,
         String calendar,
         @Nullable String accumulation,
-        List<Variable> variables,
+        List<VariableView> variables,
         double haloKm,
         String haloTime,
         @Nullable PendingHalo pendingHalo,
@@ -43,7 +51,17 @@ record DatasetView(
         @Nullable String firstTime,
         @Nullable String lastTime,
         long cells,
-        long bytes) {
+        long bytes,
+        @Nullable Double south,
+        @Nullable Double north,
+        @Nullable Double west,
+        @Nullable Double east,
+        Map<String, Double> resolution,
+        @Nullable String timeStep,
+        long gapCount,
+        List<List<String>> gaps,
+        Map<String, Object> attributes) {
+    private static final int MAX_GAPS_PRINTED = 5;
 
     record PendingHalo(double haloKm, String haloTime) {
         static PendingHalo of(Halo halo) {
@@ -59,12 +77,14 @@ record DatasetView(
     static final List<String> HEADINGS = List.of("NAME", "GEOMETRY", "VARIABLES", "HOLDS", "CELLS", "SIZE");
 
     static DatasetView ofEmpty(Dataset dataset) {
-        return of(new DatasetInfo(dataset, 0, Optional.empty(), 0, 0));
+        return of(new DatasetInfo(dataset, 0, Optional.empty(), 0, 0, CoverageProto.getDefaultInstance()));
     }
 
     static DatasetView of(DatasetInfo info) {
         Dataset dataset = info.dataset();
         Schema schema = dataset.schema();
+        CoverageProto coverage = info.coverage();
+        Optional<EdgesProto> box = Optional.of(coverage.getBox()).filter(_ -> coverage.hasBox());
         return new DatasetView(
                 dataset.name(),
                 switch (schema.geometry()) {
@@ -80,7 +100,7 @@ record DatasetView(
                 schema.timing().name().toLowerCase(Locale.ROOT),
                 schema.calendar().cfName(),
                 schema.accumulation().map(Object::toString).orElse(null),
-                schema.variables(),
+                variablesOf(dataset),
                 dataset.halo().millimetres() / 1e6,
                 Durations.format(dataset.halo().millis()),
                 dataset.hasPendingWidening() ? PendingHalo.of(dataset.ingestHalo()) : null,
@@ -93,23 +113,45 @@ record DatasetView(
                         .map(times -> schema.calendar().format(times.end() - 1))
                         .orElse(null),
                 info.cells(),
-                info.bytes());
+                info.bytes(),
+                box.map(edges -> edges.getSouth() / 1e6).orElse(null),
+                box.map(edges -> edges.getNorth() / 1e6).orElse(null),
+                box.map(edges -> edges.getWest() / 1e6).orElse(null),
+                box.map(edges -> edges.getEast() / 1e6).orElse(null),
+                resolution(info),
+                Strings.emptyToNull(coverage.getTimeStep()),
+                coverage.getGapCount(),
+                coverage.getGapsList().stream()
+                        .map(gap -> List.of(
+                                schema.calendar().format(gap.getAfter()),
+                                schema.calendar().format(gap.getBefore())))
+                        .toList(),
+                dataset.metadata().attributes());
     }
 
     List<String> row() {
-        String names = variables.stream().map(Variable::name).collect(Collectors.joining(","));
+        String names = variables.stream().map(view -> view.variable().name()).collect(Collectors.joining(","));
         return List.of(name, shape(), names, holds(), HumanFormat.count(cells), HumanFormat.bytes(bytes));
     }
 
     String describe() {
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("dataset", name));
+        if (attributes.get("title") instanceof String title) {
+            rows.add(List.of("title", title));
+        }
         rows.add(List.of("geometry", shape()));
         rows.add(List.of("time", timing.equals("timeless") ? timing : timing + ", " + calendar + " calendar"));
         if (accumulation != null) {
             rows.add(List.of("steps", "accumulations over " + accumulation));
         }
-        variables.forEach(variable -> rows.add(List.of("variable", describe(variable))));
+        addCoverage(rows);
+        for (VariableView variable : variables) {
+            rows.add(List.of("variable", variable.describe()));
+            Stream.of(variable.longName(), variable.flags())
+                    .filter(text -> !text.isEmpty())
+                    .forEach(text -> rows.add(List.of("", "  " + text)));
+        }
         rows.add(List.of("halo", haloKm + " km and " + haloTime));
         if (pendingHalo != null) {
             rows.add(List.of("pending halo", pendingHalo.describe()));
@@ -120,18 +162,41 @@ record DatasetView(
         return HumanFormat.table(rows);
     }
 
-    private static String describe(Variable variable) {
-        String sampling = variable.sampling().describe();
-        return variable.name()
-                + (variable.units().isEmpty() ? "" : " [" + variable.units() + "]")
-                + variable.dimensions().stream()
-                        .map(dimension -> ", by " + dimension.name() + " ("
-                                + dimension.values().size() + ")")
-                        .collect(Collectors.joining())
-                + variable.scalars().stream()
-                        .map(scalar -> (scalar.doubt().isEmpty() ? ", at " : ", with the ") + scalar)
-                        .collect(Collectors.joining())
-                + (sampling.isEmpty() ? "" : ", " + sampling);
+    private void addCoverage(List<List<String>> rows) {
+        if (south != null) {
+            String loosely = geometry.equals("swath") || resolution.isEmpty() ? "within " : "";
+            rows.add(List.of(
+                    "extent",
+                    "%slatitudes %s to %s, longitudes %s to %s".formatted(loosely, south, north, west, east)));
+        }
+        if (resolution.containsKey("km")) {
+            rows.add(List.of("resolution", "about " + resolution.get("km") + " km"));
+        } else if (!resolution.isEmpty()) {
+            rows.add(List.of("resolution", resolution.get("lat") + " x " + resolution.get("lon") + " degrees"));
+        }
+        if (timeStep != null) {
+            rows.add(List.of(
+                    "time step",
+                    timeStep + ", with " + (gapCount == 0 ? "no gaps" : HumanFormat.count(gapCount, "gap"))));
+            gaps.stream()
+                    .limit(MAX_GAPS_PRINTED)
+                    .forEach(gap -> rows.add(List.of("gap", "between " + String.join(" and ", gap))));
+        }
+    }
+
+    private static Map<String, Double> resolution(DatasetInfo info) {
+        CoverageProto coverage = info.coverage();
+        if (coverage.getRowSpacing() > 0) {
+            return ImmutableMap.of("lat", coverage.getRowSpacing() / 1e6, "lon", coverage.getColumnSpacing() / 1e6);
+        }
+        long millimetres = info.dataset().metadata().spacingMillimetres();
+        return millimetres > 0 ? Map.of("km", millimetres / 1e6) : Map.of();
+    }
+
+    private static List<VariableView> variablesOf(Dataset dataset) {
+        return dataset.schema().variables().stream()
+                .map(variable -> new VariableView(variable, dataset.metadata().attributesOf(variable.name())))
+                .toList();
     }
 
     private String shape() {

@@ -1,5 +1,7 @@
 package org.trixel.cli.job;
 
+import org.trixel.cli.command.SnapshotOption;
+import picocli.CommandLine.Mixin;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -29,15 +31,11 @@ final class JobOptions {
     @Parameters(paramLabel = "JOB.yaml", description = "The job, in YAML or JSON.")
     Path file;
 
-    @Option(
-            names = "--snapshot",
-            paramLabel = "N",
-            description =
-                    "Reads this version instead of the newest. A snapshot_id, N@HASH, is checked against the history.")
-    Optional<String> snapshot = Optional.empty();
+    @Mixin
+    SnapshotOption snapshot;
 
     Optional<SnapshotName> snapshot() {
-        return snapshot.map(SnapshotName::parse);
+        return snapshot.get();
     }
 
     JobText read() {

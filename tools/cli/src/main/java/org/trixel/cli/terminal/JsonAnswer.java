@@ -40,7 +40,9 @@ final class JsonAnswer {
     /** Not a switch on types, which generates a class when it first runs. */
     @SuppressWarnings("IfChainToSwitch")
     private static void write(@Nullable Object value, JsonGenerator out) throws IOException {
-        if (value instanceof Record record) {
+        if (value instanceof JsonObject object) {
+            write(object.members(), out);
+        } else if (value instanceof Record record) {
             out.writeStartObject();
             for (RecordComponent part : record.getClass().getRecordComponents()) {
                 out.writeFieldName(

@@ -5,6 +5,8 @@ import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
@@ -59,6 +61,10 @@ public final class DatasetCheck {
         }
         checkGeometry(dataset.schema());
         checkVariables(dataset.schema());
+        dataset.metadata()
+                .variables()
+                .keySet()
+                .forEach(name -> checkLabel("long name", dataset.metadata().longName(name)));
         if (dataset.ingestHalo().millis() > TimeRange.ALWAYS.end()) {
             throw malformed("its halo is longer than all of time");
         }
@@ -109,7 +115,19 @@ public final class DatasetCheck {
         for (var option : dataset.readerOptions().entrySet()) {
             bytes += heapBytes(option.getKey()) + heapBytes(option.getValue());
         }
-        return bytes;
+        for (var variable : dataset.metadata().variables().entrySet()) {
+            bytes += HEAP_BYTES_A_TEXT + heapBytes(variable.getKey()) + heapBytes(variable.getValue());
+        }
+        return bytes + heapBytes(dataset.metadata().attributes());
+    }
+
+    private static long heapBytes(Map<String, Object> attributes) {
+        return attributes.entrySet().stream()
+                .mapToLong(attribute -> heapBytes(attribute.getKey())
+                        + (attribute.getValue() instanceof List<?> numbers
+                                ? (long) HEAP_BYTES_A_DIMENSION_VALUE * numbers.size()
+                                : heapBytes(attribute.getValue() instanceof String text ? text : "")))
+                .sum();
     }
 
     private static long heapBytes(String text) {

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.tables.TileRuns;
@@ -190,6 +191,21 @@ public final class LoadedBatch implements StoredBatch {
                 ? TimeRange.ALWAYS
                 : extentOf(record, place).times();
         return span.start() < time && span.end() == time + 1;
+    }
+
+    @Override
+    public List<Unit> unitsAt(long snapshot) {
+        BatchRecord record = view.record(serial, id.number());
+        return IntStream.range(0, units.length)
+                .filter(place -> isVisible(units[place], snapshot))
+                .mapToObj(place -> new Unit(
+                        record.getStepsCount() > 0 ? OptionalLong.of(record.getSteps(place)) : OptionalLong.empty(),
+                        record.getGranulesCount() > 0 ? record.getGranules(place) : "",
+                        extentOf(record, place).times(),
+                        record.getOriginsCount() > 0
+                                ? record.getOrigins(place).getCells()
+                                : (cells + place) / units.length))
+                .toList();
     }
 
     /** The places, among the batch's units, of the visible ones that may have cells in a tile or its halo. */

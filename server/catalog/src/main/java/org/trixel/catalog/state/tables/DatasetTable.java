@@ -49,6 +49,7 @@ public final class DatasetTable {
      */
     private static Dataset sharingWith(@Nullable Dataset before, Dataset stored) {
         if (before == null
+                || !before.metadata().equals(stored.metadata())
                 || !before.schema().equals(stored.schema())
                 || !before.readerOptions().equals(stored.readerOptions())) {
             return stored;
@@ -60,7 +61,8 @@ public final class DatasetTable {
                 stored.ingestHalo(),
                 before.readerOptions(),
                 stored.generation(),
-                stored.cancelledWidenings());
+                stored.cancelledWidenings(),
+                before.metadata());
         return shared.equals(before) ? before : shared;
     }
 

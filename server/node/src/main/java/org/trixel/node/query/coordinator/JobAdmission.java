@@ -9,6 +9,7 @@ import org.trixel.catalog.Catalog;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
+import org.trixel.model.result.ResultLayout;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.query.plan.CostEstimate;
 import org.trixel.node.query.plan.JobPlan;
@@ -16,9 +17,11 @@ import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.query.plan.PlanMemory;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.memory.MemoryPool;
+import org.trixel.protocol.HeaderWire;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.Chunking;
 import org.trixel.protocol.v1.Explanation;
+import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.LayoutProto;
 import org.trixel.protocol.v1.SubmitRequest;
@@ -70,7 +73,9 @@ public final class JobAdmission {
             JobPlanner.Checked checked = plans.check(record(request), timeout);
             JobRecord record = checked.record();
             try (var _ = plans.hold(checked)) {
-                beforeWrite.accept(checked.at(snapshot.orElseGet(catalog.view()::version)));
+                JobPlanner.Checked guess = checked.at(snapshot.orElseGet(catalog.view()::version));
+                refuseIfTooLargeForClient(request, guess);
+                beforeWrite.accept(guess);
                 catalog.confirm(record, snapshot, timeout);
             } catch (TrixelException e) {
                 // If this node was behind on a drop, it is no longer, and the name may stand for a new dataset.
@@ -82,7 +87,32 @@ public final class JobAdmission {
         }
         JobPlan plan = admitted(new JobId(request.getId()), timeout);
         checkSameJob(request, snapshot, plan.record());
+        checkClientLimit(request, plan);
         return plan;
+    }
+
+    /** Before the job is written. This node may be behind, so any other refusal is for the log to make. */
+    private void refuseIfTooLargeForClient(SubmitRequest request, JobPlanner.Checked guess) {
+        if (request.hasMaxResultBytes()) {
+            JobPlan plan;
+            try {
+                plan = guessed(guess);
+            } catch (TrixelException _) {
+                return;
+            }
+            checkClientLimit(request, plan);
+        }
+    }
+
+    private static void checkClientLimit(SubmitRequest request, JobPlan plan) {
+        if (request.hasMaxResultBytes() && plan.estimate().resultBytes() > request.getMaxResultBytes()) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The result would take %,d bytes, and max_bytes is %,d. Raise that, select less, or use open() or"
+                            + " download().",
+                    plan.estimate().resultBytes(),
+                    request.getMaxResultBytes());
+        }
     }
 
     private OptionalLong askedSnapshot(SubmitRequest request, Duration timeout) {
@@ -146,10 +176,14 @@ public final class JobAdmission {
     }
 
     /** Encodes the result's axes and entries. The caller must have called {@link #holdFetch}. */
-    LayoutProto layout(JobPlan plan) {
-        return memory.step(
-                plan.record().getUser(),
-                () -> ResultWire.encode(plan.job().layout(plan.snapshot()).withSnapshotId(plan.snapshotId())));
+    LayoutProto layout(JobPlan plan, FetchRequest request) {
+        return memory.step(plan.record().getUser(), () -> {
+            ResultLayout layout = plan.job().layout(plan.snapshot()).withSnapshotId(plan.snapshotId());
+            LayoutProto message = ResultWire.encode(layout);
+            return request.getWantsHeader()
+                    ? message.toBuilder().setHeader(HeaderWire.encode(layout)).build()
+                    : message;
+        });
     }
 
     Chunking chunking(JobPlan plan) {

@@ -171,7 +171,7 @@ public final class JobCoordinator {
     }
 
     private void sendLayout(JobPlan plan, FetchRequest request, Consumer<ResultFrame> replies) {
-        ResultFrame.Builder frame = ResultFrame.newBuilder().setLayout(admission.layout(plan));
+        ResultFrame.Builder frame = ResultFrame.newBuilder().setLayout(admission.layout(plan, request));
         if (request.hasOnly()) {
             frame.setChunking(admission.chunking(plan));
         }
