@@ -4,34 +4,13 @@
 """
 
 import importlib
-import os
-import subprocess
-import sys
-import tempfile
 import uuid
 
-from .cluster import PATIENCE_SECONDS, REPOSITORY
+from . import protocol
+from .cluster import PATIENCE_SECONDS
 
-# gRPC reads these as it loads. Its fork handlers would otherwise run, and log, for every command that a test starts.
-os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
-os.environ.setdefault("GRPC_VERBOSITY", "NONE")
 grpc = importlib.import_module("grpc")
-
-
-def _generate(*modules):
-    """In a folder of this process's own, so that test workers do not race, and no stub is ever out of date."""
-    source = REPOSITORY / "core/protocol/src/main/protobuf"
-    with tempfile.TemporaryDirectory() as folder:
-        options = [f"-I{source}", f"--python_out={folder}", f"--grpc_python_out={folder}"]
-        subprocess.run([sys.executable, "-m", "grpc_tools.protoc", *options, *source.rglob("*.proto")], check=True)
-        sys.path.insert(0, folder)
-        try:
-            return [importlib.import_module(f"trixel.v1.{module}") for module in modules]
-        finally:
-            sys.path.remove(folder)
-
-
-client, ingest, model, tile_map, compaction, peer, _client_stubs, _peer_stubs = _generate(
+client, ingest, model, tile_map, compaction, peer, _client_stubs, _peer_stubs = protocol.modules(
     "client_pb2", "ingest_pb2", "model_pb2", "map_pb2", "compaction_pb2", "peer_pb2", "client_pb2_grpc", "peer_pb2_grpc"
 )
 

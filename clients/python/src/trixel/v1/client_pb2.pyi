@@ -9,6 +9,7 @@ from trixel.v1 import members_pb2 as _members_pb2
 from trixel.v1 import model_pb2 as _model_pb2
 from trixel.v1 import retention_pb2 as _retention_pb2
 from trixel.v1 import status_pb2 as _status_pb2
+from trixel.v1 import upgrade_pb2 as _upgrade_pb2
 from google.protobuf import descriptor as _descriptor
 from typing import ClassVar as _ClassVar
 from trixel.v1.common_pb2 import Empty as Empty
@@ -79,6 +80,9 @@ from trixel.v1.status_pb2 import NodeStatus as NodeStatus
 from trixel.v1.status_pb2 import Risk as Risk
 from trixel.v1.status_pb2 import FederationStatus as FederationStatus
 from trixel.v1.status_pb2 import VectorLoopUse as VectorLoopUse
+from trixel.v1.upgrade_pb2 import UpgradeRequest as UpgradeRequest
+from trixel.v1.upgrade_pb2 import UpgradeStatus as UpgradeStatus
+from trixel.v1.upgrade_pb2 import NodeRelease as NodeRelease
 
 DESCRIPTOR: _descriptor.FileDescriptor
 VECTOR_LOOP_USE_UNKNOWN: _status_pb2.VectorLoopUse

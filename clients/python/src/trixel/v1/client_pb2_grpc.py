@@ -14,6 +14,7 @@ from trixel.v1 import members_pb2 as trixel_dot_v1_dot_members__pb2
 from trixel.v1 import model_pb2 as trixel_dot_v1_dot_model__pb2
 from trixel.v1 import retention_pb2 as trixel_dot_v1_dot_retention__pb2
 from trixel.v1 import status_pb2 as trixel_dot_v1_dot_status__pb2
+from trixel.v1 import upgrade_pb2 as trixel_dot_v1_dot_upgrade__pb2
 
 GRPC_GENERATED_VERSION = '1.85.1'
 GRPC_VERSION = grpc.__version__
@@ -55,6 +56,16 @@ class ClientsStub:
                 '/trixel.v1.Clients/Status',
                 request_serializer=trixel_dot_v1_dot_common__pb2.Empty.SerializeToString,
                 response_deserializer=trixel_dot_v1_dot_status__pb2.FederationStatus.FromString,
+                _registered_method=True)
+        self.ShowUpgrade = channel.unary_unary(
+                '/trixel.v1.Clients/ShowUpgrade',
+                request_serializer=trixel_dot_v1_dot_upgrade__pb2.UpgradeRequest.SerializeToString,
+                response_deserializer=trixel_dot_v1_dot_upgrade__pb2.UpgradeStatus.FromString,
+                _registered_method=True)
+        self.FinalizeUpgrade = channel.unary_unary(
+                '/trixel.v1.Clients/FinalizeUpgrade',
+                request_serializer=trixel_dot_v1_dot_upgrade__pb2.UpgradeRequest.SerializeToString,
+                response_deserializer=trixel_dot_v1_dot_upgrade__pb2.UpgradeStatus.FromString,
                 _registered_method=True)
         self.Compaction = channel.unary_unary(
                 '/trixel.v1.Clients/Compaction',
@@ -152,6 +163,19 @@ class ClientsServicer:
 
     def Status(self, request, context):
         """Missing associated documentation comment in .proto file."""
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ShowUpgrade(self, request, context):
+        """Missing associated documentation comment in .proto file."""
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def FinalizeUpgrade(self, request, context):
+        """Raises the format to the newest, if every member can run that. Needs `trixel-operator-token: <token>` as well.
+        """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
@@ -271,6 +295,16 @@ def add_ClientsServicer_to_server(servicer, server):
                     servicer.Status,
                     request_deserializer=trixel_dot_v1_dot_common__pb2.Empty.FromString,
                     response_serializer=trixel_dot_v1_dot_status__pb2.FederationStatus.SerializeToString,
+            ),
+            'ShowUpgrade': grpc.unary_unary_rpc_method_handler(
+                    servicer.ShowUpgrade,
+                    request_deserializer=trixel_dot_v1_dot_upgrade__pb2.UpgradeRequest.FromString,
+                    response_serializer=trixel_dot_v1_dot_upgrade__pb2.UpgradeStatus.SerializeToString,
+            ),
+            'FinalizeUpgrade': grpc.unary_unary_rpc_method_handler(
+                    servicer.FinalizeUpgrade,
+                    request_deserializer=trixel_dot_v1_dot_upgrade__pb2.UpgradeRequest.FromString,
+                    response_serializer=trixel_dot_v1_dot_upgrade__pb2.UpgradeStatus.SerializeToString,
             ),
             'Compaction': grpc.unary_unary_rpc_method_handler(
                     servicer.Compaction,
@@ -409,6 +443,60 @@ class Clients:
             '/trixel.v1.Clients/Status',
             trixel_dot_v1_dot_common__pb2.Empty.SerializeToString,
             trixel_dot_v1_dot_status__pb2.FederationStatus.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ShowUpgrade(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/trixel.v1.Clients/ShowUpgrade',
+            trixel_dot_v1_dot_upgrade__pb2.UpgradeRequest.SerializeToString,
+            trixel_dot_v1_dot_upgrade__pb2.UpgradeStatus.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def FinalizeUpgrade(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/trixel.v1.Clients/FinalizeUpgrade',
+            trixel_dot_v1_dot_upgrade__pb2.UpgradeRequest.SerializeToString,
+            trixel_dot_v1_dot_upgrade__pb2.UpgradeStatus.FromString,
             options,
             channel_credentials,
             insecure,

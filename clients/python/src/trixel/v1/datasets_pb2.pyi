@@ -70,10 +70,10 @@ class DescribeRequest(_message.Message):
     timeout_millis: int
     may_be_stale: bool
     after: str
-    snapshot: int
+    snapshot: str
     wants_coverage: bool
     wants_steps: bool
-    def __init__(self, dataset: _Optional[str] = ..., timeout_millis: _Optional[int] = ..., may_be_stale: _Optional[bool] = ..., after: _Optional[str] = ..., snapshot: _Optional[int] = ..., wants_coverage: _Optional[bool] = ..., wants_steps: _Optional[bool] = ...) -> None: ...
+    def __init__(self, dataset: _Optional[str] = ..., timeout_millis: _Optional[int] = ..., may_be_stale: _Optional[bool] = ..., after: _Optional[str] = ..., snapshot: _Optional[str] = ..., wants_coverage: _Optional[bool] = ..., wants_steps: _Optional[bool] = ...) -> None: ...
 
 class DatasetDescription(_message.Message):
     __slots__ = ("dataset", "units", "times", "cells", "bytes", "coverage")

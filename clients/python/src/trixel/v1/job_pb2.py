@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13trixel/v1/job.proto\x12\ttrixel.v1\"\xca\x01\n\rSubmitRequest\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04text\x18\x02 \x01(\t\x12\x0f\n\x07regions\x18\x03 \x01(\t\x12\x15\n\x08snapshot\x18\x04 \x01(\x03H\x00\x88\x01\x01\x12\x10\n\x08\x64\x65tached\x18\x05 \x01(\x08\x12\x16\n\x0etimeout_millis\x18\x06 \x01(\x03\x12\x0c\n\x04user\x18\x14 \x01(\t\x12\x1d\n\x10max_result_bytes\x18\x1e \x01(\x03H\x01\x88\x01\x01\x42\x0b\n\t_snapshotB\x13\n\x11_max_result_bytes\"-\n\x0c\x43onfirmation\x12\x0b\n\x03job\x18\x01 \x01(\t\x12\x10\n\x08snapshot\x18\x02 \x01(\x03\"\xb1\x01\n\x0b\x45xplanation\x12\x10\n\x08snapshot\x18\x01 \x01(\x03\x12\r\n\x05tiles\x18\x02 \x01(\x03\x12\r\n\x05nodes\x18\x03 \x03(\t\x12\r\n\x05\x63\x65lls\x18\x04 \x01(\x03\x12\x0e\n\x06\x63hunks\x18\x05 \x01(\x05\x12\x14\n\x0cresult_bytes\x18\x06 \x01(\x03\x12\x12\n\nhalo_bytes\x18\x07 \x01(\x03\x12\x18\n\x10\x63ross_site_bytes\x18\x08 \x01(\x03\x12\x0f\n\x07refusal\x18\t \x01(\tB$\n\x16org.trixel.protocol.v1B\x08JobProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x13trixel/v1/job.proto\x12\ttrixel.v1\"\xdf\x01\n\rSubmitRequest\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04text\x18\x02 \x01(\t\x12\x0f\n\x07regions\x18\x03 \x01(\t\x12\x15\n\x08snapshot\x18\x04 \x01(\x03H\x00\x88\x01\x01\x12\x13\n\x0bsnapshot_id\x18# \x01(\t\x12\x10\n\x08\x64\x65tached\x18\x05 \x01(\x08\x12\x16\n\x0etimeout_millis\x18\x06 \x01(\x03\x12\x0c\n\x04user\x18\x14 \x01(\t\x12\x1d\n\x10max_result_bytes\x18\x1e \x01(\x03H\x01\x88\x01\x01\x42\x0b\n\t_snapshotB\x13\n\x11_max_result_bytes\"B\n\x0c\x43onfirmation\x12\x0b\n\x03job\x18\x01 \x01(\t\x12\x10\n\x08snapshot\x18\x02 \x01(\x03\x12\x13\n\x0bsnapshot_id\x18# \x01(\t\"\xc6\x01\n\x0b\x45xplanation\x12\x10\n\x08snapshot\x18\x01 \x01(\x03\x12\x13\n\x0bsnapshot_id\x18# \x01(\t\x12\r\n\x05tiles\x18\x02 \x01(\x03\x12\r\n\x05nodes\x18\x03 \x03(\t\x12\r\n\x05\x63\x65lls\x18\x04 \x01(\x03\x12\x0e\n\x06\x63hunks\x18\x05 \x01(\x05\x12\x14\n\x0cresult_bytes\x18\x06 \x01(\x03\x12\x12\n\nhalo_bytes\x18\x07 \x01(\x03\x12\x18\n\x10\x63ross_site_bytes\x18\x08 \x01(\x03\x12\x0f\n\x07refusal\x18\t \x01(\tB$\n\x16org.trixel.protocol.v1B\x08JobProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,9 +33,9 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'\n\026org.trixel.protocol.v1B\010JobProtoP\001'
   _globals['_SUBMITREQUEST']._serialized_start=35
-  _globals['_SUBMITREQUEST']._serialized_end=237
-  _globals['_CONFIRMATION']._serialized_start=239
-  _globals['_CONFIRMATION']._serialized_end=284
-  _globals['_EXPLANATION']._serialized_start=287
-  _globals['_EXPLANATION']._serialized_end=464
+  _globals['_SUBMITREQUEST']._serialized_end=258
+  _globals['_CONFIRMATION']._serialized_start=260
+  _globals['_CONFIRMATION']._serialized_end=326
+  _globals['_EXPLANATION']._serialized_start=329
+  _globals['_EXPLANATION']._serialized_end=527
 # @@protoc_insertion_point(module_scope)

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from trixel.v1 import header_pb2 as trixel_dot_v1_dot_header__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16trixel/v1/result.proto\x12\ttrixel.v1\x1a\x16trixel/v1/header.proto\"\x8c\x07\n\x0bLayoutProto\x12)\n\x04\x61xes\x18\x01 \x03(\x0b\x32\x1b.trixel.v1.LayoutProto.Axis\x12-\n\x07\x65ntries\x18\x02 \x03(\x0b\x32\x1c.trixel.v1.LayoutProto.Entry\x12&\n\x06header\x18\x1e \x01(\x0b\x32\x16.trixel.v1.HeaderProto\x12\x10\n\x08job_text\x18\x03 \x01(\t\x12\x10\n\x08snapshot\x18\x04 \x01(\x03\x1a\x42\n\x04Time\x12\x10\n\x08\x63\x61lendar\x18\x01 \x01(\t\x12\x0e\n\x06starts\x18\x02 \x03(\x12\x12\x10\n\x03\x65nd\x18\x03 \x01(\x12H\x00\x88\x01\x01\x42\x06\n\x04_end\x1a\x34\n\x05\x43ycle\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05\x66irst\x18\x02 \x01(\x05\x12\x0e\n\x06length\x18\x03 \x01(\x05\x1a(\n\x07\x44\x65grees\x12\x0e\n\x06values\x18\x01 \x03(\x01\x12\r\n\x05width\x18\x02 \x01(\x05\x1a(\n\x07Regions\x12\r\n\x05names\x18\x01 \x03(\t\x12\x0e\n\x06sha256\x18\x02 \x01(\t\x1a&\n\x06Values\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06labels\x18\x02 \x03(\x01\x1a\x80\x03\n\x04\x41xis\x12+\n\x04time\x18\x01 \x01(\x0b\x32\x1b.trixel.v1.LayoutProto.TimeH\x00\x12-\n\x05\x63ycle\x18\x02 \x01(\x0b\x32\x1c.trixel.v1.LayoutProto.CycleH\x00\x12\x32\n\x08latitude\x18\x03 \x01(\x0b\x32\x1e.trixel.v1.LayoutProto.DegreesH\x00\x12\x33\n\tlongitude\x18\x04 \x01(\x0b\x32\x1e.trixel.v1.LayoutProto.DegreesH\x00\x12\x31\n\x07regions\x18\x05 \x01(\x0b\x32\x1e.trixel.v1.LayoutProto.RegionsH\x00\x12\x16\n\x0ctrixel_level\x18\x06 \x01(\x05H\x00\x12/\n\x06values\x18\x07 \x01(\x0b\x32\x1d.trixel.v1.LayoutProto.ValuesH\x00\x12/\n\x08instants\x18\x08 \x01(\x0b\x32\x1b.trixel.v1.LayoutProto.TimeH\x00\x42\x06\n\x04kind\x1a^\n\x05\x45ntry\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x12\n\nexpression\x18\x02 \x01(\t\x12\r\n\x05units\x18\x03 \x01(\t\x12\x10\n\x08is_count\x18\x04 \x01(\x08\x12\x12\n\nwhen_empty\x18\x05 \x01(\x01\"S\n\nBlockProto\x12\x13\n\x0b\x66irst_group\x18\x01 \x01(\x03\x12\x0f\n\x07periods\x18\x02 \x03(\x05\x12\x0f\n\x07trixels\x18\x03 \x03(\x03\x12\x0e\n\x06values\x18\x04 \x03(\x0c\"V\n\x07Traffic\x12\x0b\n\x03raw\x18\x01 \x01(\x03\x12\x0c\n\x04halo\x18\x02 \x01(\x03\x12\x0f\n\x07partial\x18\x03 \x01(\x03\x12\x0e\n\x06result\x18\x04 \x01(\x03\x12\x0f\n\x07\x63ontrol\x18\x05 \x01(\x03\"\x81\x01\n\x05Usage\x12&\n\ncross_site\x18\x01 \x01(\x0b\x32\x12.trixel.v1.Traffic\x12\'\n\x0bwithin_site\x18\x02 \x01(\x0b\x32\x12.trixel.v1.Traffic\x12\x15\n\rretried_tasks\x18\x03 \x01(\x03\x12\x10\n\x08has_gaps\x18\x64 \x01(\x08\"M\n\tLedgerRow\x12\x0e\n\x06writer\x18\x01 \x01(\x06\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x1e\n\x04sent\x18\x03 \x01(\x0b\x32\x10.trixel.v1.Usage\"\xb5\x01\n\tChunkDone\x12\r\n\x05\x63hunk\x18\x01 \x01(\x05\x12\x15\n\rcells_scanned\x18\x02 \x01(\x03\x12\x36\n\tunmatched\x18\x03 \x03(\x0b\x32#.trixel.v1.ChunkDone.UnmatchedEntry\x12\x18\n\x10occupied_regions\x18\x04 \x01(\x0c\x1a\x30\n\x0eUnmatchedEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x03:\x02\x38\x01\x42\'\n\x16org.trixel.protocol.v1B\x0bResultProtoP\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16trixel/v1/result.proto\x12\ttrixel.v1\x1a\x16trixel/v1/header.proto\"\xa1\x07\n\x0bLayoutProto\x12)\n\x04\x61xes\x18\x01 \x03(\x0b\x32\x1b.trixel.v1.LayoutProto.Axis\x12-\n\x07\x65ntries\x18\x02 \x03(\x0b\x32\x1c.trixel.v1.LayoutProto.Entry\x12&\n\x06header\x18\x1e \x01(\x0b\x32\x16.trixel.v1.HeaderProto\x12\x10\n\x08job_text\x18\x03 \x01(\t\x12\x10\n\x08snapshot\x18\x04 \x01(\x03\x12\x13\n\x0bsnapshot_id\x18# \x01(\t\x1a\x42\n\x04Time\x12\x10\n\x08\x63\x61lendar\x18\x01 \x01(\t\x12\x0e\n\x06starts\x18\x02 \x03(\x12\x12\x10\n\x03\x65nd\x18\x03 \x01(\x12H\x00\x88\x01\x01\x42\x06\n\x04_end\x1a\x34\n\x05\x43ycle\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05\x66irst\x18\x02 \x01(\x05\x12\x0e\n\x06length\x18\x03 \x01(\x05\x1a(\n\x07\x44\x65grees\x12\x0e\n\x06values\x18\x01 \x03(\x01\x12\r\n\x05width\x18\x02 \x01(\x05\x1a(\n\x07Regions\x12\r\n\x05names\x18\x01 \x03(\t\x12\x0e\n\x06sha256\x18\x02 \x01(\t\x1a&\n\x06Values\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06labels\x18\x02 \x03(\x01\x1a\x80\x03\n\x04\x41xis\x12+\n\x04time\x18\x01 \x01(\x0b\x32\x1b.trixel.v1.LayoutProto.TimeH\x00\x12-\n\x05\x63ycle\x18\x02 \x01(\x0b\x32\x1c.trixel.v1.LayoutProto.CycleH\x00\x12\x32\n\x08latitude\x18\x03 \x01(\x0b\x32\x1e.trixel.v1.LayoutProto.DegreesH\x00\x12\x33\n\tlongitude\x18\x04 \x01(\x0b\x32\x1e.trixel.v1.LayoutProto.DegreesH\x00\x12\x31\n\x07regions\x18\x05 \x01(\x0b\x32\x1e.trixel.v1.LayoutProto.RegionsH\x00\x12\x16\n\x0ctrixel_level\x18\x06 \x01(\x05H\x00\x12/\n\x06values\x18\x07 \x01(\x0b\x32\x1d.trixel.v1.LayoutProto.ValuesH\x00\x12/\n\x08instants\x18\x08 \x01(\x0b\x32\x1b.trixel.v1.LayoutProto.TimeH\x00\x42\x06\n\x04kind\x1a^\n\x05\x45ntry\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x12\n\nexpression\x18\x02 \x01(\t\x12\r\n\x05units\x18\x03 \x01(\t\x12\x10\n\x08is_count\x18\x04 \x01(\x08\x12\x12\n\nwhen_empty\x18\x05 \x01(\x01\"S\n\nBlockProto\x12\x13\n\x0b\x66irst_group\x18\x01 \x01(\x03\x12\x0f\n\x07periods\x18\x02 \x03(\x05\x12\x0f\n\x07trixels\x18\x03 \x03(\x03\x12\x0e\n\x06values\x18\x04 \x03(\x0c\"V\n\x07Traffic\x12\x0b\n\x03raw\x18\x01 \x01(\x03\x12\x0c\n\x04halo\x18\x02 \x01(\x03\x12\x0f\n\x07partial\x18\x03 \x01(\x03\x12\x0e\n\x06result\x18\x04 \x01(\x03\x12\x0f\n\x07\x63ontrol\x18\x05 \x01(\x03\"\x81\x01\n\x05Usage\x12&\n\ncross_site\x18\x01 \x01(\x0b\x32\x12.trixel.v1.Traffic\x12\'\n\x0bwithin_site\x18\x02 \x01(\x0b\x32\x12.trixel.v1.Traffic\x12\x15\n\rretried_tasks\x18\x03 \x01(\x03\x12\x10\n\x08has_gaps\x18\x64 \x01(\x08\"M\n\tLedgerRow\x12\x0e\n\x06writer\x18\x01 \x01(\x06\x12\x10\n\x08revision\x18\x02 \x01(\x03\x12\x1e\n\x04sent\x18\x03 \x01(\x0b\x32\x10.trixel.v1.Usage\"\xb5\x01\n\tChunkDone\x12\r\n\x05\x63hunk\x18\x01 \x01(\x05\x12\x15\n\rcells_scanned\x18\x02 \x01(\x03\x12\x36\n\tunmatched\x18\x03 \x03(\x0b\x32#.trixel.v1.ChunkDone.UnmatchedEntry\x12\x18\n\x10occupied_regions\x18\x04 \x01(\x0c\x1a\x30\n\x0eUnmatchedEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x03:\x02\x38\x01\x42\'\n\x16org.trixel.protocol.v1B\x0bResultProtoP\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -36,31 +36,31 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_CHUNKDONE_UNMATCHEDENTRY']._loaded_options = None
   _globals['_CHUNKDONE_UNMATCHEDENTRY']._serialized_options = b'8\001'
   _globals['_LAYOUTPROTO']._serialized_start=62
-  _globals['_LAYOUTPROTO']._serialized_end=970
-  _globals['_LAYOUTPROTO_TIME']._serialized_start=243
-  _globals['_LAYOUTPROTO_TIME']._serialized_end=309
-  _globals['_LAYOUTPROTO_CYCLE']._serialized_start=311
-  _globals['_LAYOUTPROTO_CYCLE']._serialized_end=363
-  _globals['_LAYOUTPROTO_DEGREES']._serialized_start=365
-  _globals['_LAYOUTPROTO_DEGREES']._serialized_end=405
-  _globals['_LAYOUTPROTO_REGIONS']._serialized_start=407
-  _globals['_LAYOUTPROTO_REGIONS']._serialized_end=447
-  _globals['_LAYOUTPROTO_VALUES']._serialized_start=449
-  _globals['_LAYOUTPROTO_VALUES']._serialized_end=487
-  _globals['_LAYOUTPROTO_AXIS']._serialized_start=490
-  _globals['_LAYOUTPROTO_AXIS']._serialized_end=874
-  _globals['_LAYOUTPROTO_ENTRY']._serialized_start=876
-  _globals['_LAYOUTPROTO_ENTRY']._serialized_end=970
-  _globals['_BLOCKPROTO']._serialized_start=972
-  _globals['_BLOCKPROTO']._serialized_end=1055
-  _globals['_TRAFFIC']._serialized_start=1057
-  _globals['_TRAFFIC']._serialized_end=1143
-  _globals['_USAGE']._serialized_start=1146
-  _globals['_USAGE']._serialized_end=1275
-  _globals['_LEDGERROW']._serialized_start=1277
-  _globals['_LEDGERROW']._serialized_end=1354
-  _globals['_CHUNKDONE']._serialized_start=1357
-  _globals['_CHUNKDONE']._serialized_end=1538
-  _globals['_CHUNKDONE_UNMATCHEDENTRY']._serialized_start=1490
-  _globals['_CHUNKDONE_UNMATCHEDENTRY']._serialized_end=1538
+  _globals['_LAYOUTPROTO']._serialized_end=991
+  _globals['_LAYOUTPROTO_TIME']._serialized_start=264
+  _globals['_LAYOUTPROTO_TIME']._serialized_end=330
+  _globals['_LAYOUTPROTO_CYCLE']._serialized_start=332
+  _globals['_LAYOUTPROTO_CYCLE']._serialized_end=384
+  _globals['_LAYOUTPROTO_DEGREES']._serialized_start=386
+  _globals['_LAYOUTPROTO_DEGREES']._serialized_end=426
+  _globals['_LAYOUTPROTO_REGIONS']._serialized_start=428
+  _globals['_LAYOUTPROTO_REGIONS']._serialized_end=468
+  _globals['_LAYOUTPROTO_VALUES']._serialized_start=470
+  _globals['_LAYOUTPROTO_VALUES']._serialized_end=508
+  _globals['_LAYOUTPROTO_AXIS']._serialized_start=511
+  _globals['_LAYOUTPROTO_AXIS']._serialized_end=895
+  _globals['_LAYOUTPROTO_ENTRY']._serialized_start=897
+  _globals['_LAYOUTPROTO_ENTRY']._serialized_end=991
+  _globals['_BLOCKPROTO']._serialized_start=993
+  _globals['_BLOCKPROTO']._serialized_end=1076
+  _globals['_TRAFFIC']._serialized_start=1078
+  _globals['_TRAFFIC']._serialized_end=1164
+  _globals['_USAGE']._serialized_start=1167
+  _globals['_USAGE']._serialized_end=1296
+  _globals['_LEDGERROW']._serialized_start=1298
+  _globals['_LEDGERROW']._serialized_end=1375
+  _globals['_CHUNKDONE']._serialized_start=1378
+  _globals['_CHUNKDONE']._serialized_end=1559
+  _globals['_CHUNKDONE_UNMATCHEDENTRY']._serialized_start=1511
+  _globals['_CHUNKDONE_UNMATCHEDENTRY']._serialized_end=1559
 # @@protoc_insertion_point(module_scope)

@@ -8,7 +8,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class LayoutProto(_message.Message):
-    __slots__ = ("axes", "entries", "header", "job_text", "snapshot")
+    __slots__ = ("axes", "entries", "header", "job_text", "snapshot", "snapshot_id")
     class Time(_message.Message):
         __slots__ = ("calendar", "starts", "end")
         CALENDAR_FIELD_NUMBER: _ClassVar[int]
@@ -85,12 +85,14 @@ class LayoutProto(_message.Message):
     HEADER_FIELD_NUMBER: _ClassVar[int]
     JOB_TEXT_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_ID_FIELD_NUMBER: _ClassVar[int]
     axes: _containers.RepeatedCompositeFieldContainer[LayoutProto.Axis]
     entries: _containers.RepeatedCompositeFieldContainer[LayoutProto.Entry]
     header: _header_pb2.HeaderProto
     job_text: str
     snapshot: int
-    def __init__(self, axes: _Optional[_Iterable[_Union[LayoutProto.Axis, _Mapping]]] = ..., entries: _Optional[_Iterable[_Union[LayoutProto.Entry, _Mapping]]] = ..., header: _Optional[_Union[_header_pb2.HeaderProto, _Mapping]] = ..., job_text: _Optional[str] = ..., snapshot: _Optional[int] = ...) -> None: ...
+    snapshot_id: str
+    def __init__(self, axes: _Optional[_Iterable[_Union[LayoutProto.Axis, _Mapping]]] = ..., entries: _Optional[_Iterable[_Union[LayoutProto.Entry, _Mapping]]] = ..., header: _Optional[_Union[_header_pb2.HeaderProto, _Mapping]] = ..., job_text: _Optional[str] = ..., snapshot: _Optional[int] = ..., snapshot_id: _Optional[str] = ...) -> None: ...
 
 class BlockProto(_message.Message):
     __slots__ = ("first_group", "periods", "trixels", "values")

@@ -1,6 +1,5 @@
 package org.trixel.client;
 
-import org.trixel.model.result.SnapshotName;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
@@ -142,7 +142,9 @@ final class DatasetClient {
                 timeout);
         nodes.noteVersion(list.getVersion());
         if (!request.getSnapshot().isEmpty() && !list.hasSnapshot()) {
-            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "This node runs an older release, which cannot describe a snapshot. Upgrade it.");
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "This node runs an older release, which cannot describe a snapshot. Upgrade it.");
         }
         return list;
     }

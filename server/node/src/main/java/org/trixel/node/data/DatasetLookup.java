@@ -99,7 +99,8 @@ public final class DatasetLookup {
         if (!request.getMayBeStale() || !catalog.isReady()) {
             catalog.sync(timeout);
         }
-        long snapshot = request.getSnapshot().isEmpty() ? catalog.view().version() : readable(request.getSnapshot(), timeout);
+        long snapshot =
+                request.getSnapshot().isEmpty() ? catalog.view().version() : readable(request.getSnapshot(), timeout);
         DatasetList.Builder page = DatasetList.newBuilder().setSnapshot(snapshot);
         if (!nameOrEmpty.isEmpty()) {
             return page.addDatasets(describe(require(nameOrEmpty, timeout), snapshot, request));
@@ -120,7 +121,11 @@ public final class DatasetLookup {
     /** Refuses a snapshot that a job would be refused. */
     private long readable(String name, Duration timeout) {
         long snapshot = catalog.resolveSnapshot(name, timeout);
-        catalog.retention().check(JobRecord.newBuilder().setId(JobId.random().text()).setSnapshot(snapshot).build());
+        catalog.retention()
+                .check(JobRecord.newBuilder()
+                        .setId(JobId.random().text())
+                        .setSnapshot(snapshot)
+                        .build());
         return snapshot;
     }
 

@@ -1,13 +1,16 @@
 package org.trixel.cli.command;
 
-import org.trixel.model.result.SnapshotName;
 import java.util.Optional;
-import java.util.OptionalLong;
+import org.trixel.model.result.SnapshotName;
 import picocli.CommandLine.Option;
 
 /** The option by which a command reads an earlier version. */
 public final class SnapshotOption {
-    @Option(names = "--snapshot", paramLabel = "N", description = "Reads this version instead of the newest. A snapshot_id, N@HASH, is checked against the history.")
+    @Option(
+            names = "--snapshot",
+            paramLabel = "N",
+            description =
+                    "Reads this version instead of the newest. A snapshot_id, N@HASH, is checked against the history.")
     Optional<String> snapshot = Optional.empty();
 
     public Optional<SnapshotName> get() {

@@ -1,7 +1,5 @@
 package org.trixel.cli.job;
 
-import org.trixel.cli.command.SnapshotOption;
-import picocli.CommandLine.Mixin;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -12,13 +10,14 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.trixel.cli.command.SnapshotOption;
 import org.trixel.client.JobText;
 import org.trixel.job.JobSpec;
 import org.trixel.job.region.RegionFile;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.SnapshotName;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /**

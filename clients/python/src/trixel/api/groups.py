@@ -1,0 +1,152 @@
+"""`groupby`, its keys, and the reductions that are built on it."""
+
+from __future__ import annotations
+
+import math
+import numbers
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import TYPE_CHECKING, Any, TypeAlias
+
+from trixel.api.operators import Operators, R
+from trixel.api.reductions import Formula, Reductions, aggregate
+from trixel.errors import bad_job
+from trixel.query import joining
+from trixel.query.area import MICRO
+from trixel.query.expression import Text, substitute
+from trixel.query.frames import CYCLES, Classes, Degrees, Grid, Space, Trixels
+from trixel.query.grouping import Dimensions, Keys, period_named, pooling_of
+from trixel.query.model import Query
+from trixel.query.regions import regions
+
+if TYPE_CHECKING:
+    from trixel.api.arrays import Array, Dataset, Lazy
+
+_CYCLES = {f"time.{cycle.name}": cycle for cycle in CYCLES.values()}
+_NAMED_REDUCTIONS = ("count", "sum", "min", "max", "mean", "median", "var", "std")
+
+
+@dataclass(frozen=True, eq=False)
+class By:
+    name: str
+    array: Array
+    kind: str
+    members: tuple[float, ...] | range
+
+
+Key: TypeAlias = Space | By | str
+Entry: TypeAlias = "str | Callable[[Any], Lazy[Any]]"
+
+
+def degrees(d: float) -> Degrees:
+    """Groups by boxes whose edges are multiples of `d` degrees from -90 and -180."""
+    if not isinstance(d, numbers.Real) or not 1 <= d * MICRO < math.inf:
+        raise bad_job(f"tx.degrees needs a size of at least 0.000001, not {d!r}.")
+    return Degrees(round(float(d) * MICRO))
+
+
+def trixels(level: int) -> Trixels:
+    """Groups by the triangles of the Hierarchical Triangular Mesh, of a level from 0 to 20."""
+    if not isinstance(level, numbers.Integral):
+        raise bad_job(f"tx.trixels needs a whole number, not {level!r}.")
+    return Trixels(int(level))
+
+
+def grid(dataset: Lazy[Any]) -> Grid:
+    """Groups by the cells of a rectilinear dataset or reduction."""
+    cells, _ = _query_of(dataset, "tx.grid").on_cells()
+    return Grid(cells.source, cells.area)
+
+
+def by(name: str, array: Array, *, values: Iterable[float] | None = None, bins: Iterable[float] | None = None) -> By:
+    """Groups by each of some `values` of an array, or between rising edges: `bins` include their lower edge only."""
+    kind, given = ("bins", bins) if values is None else ("values", values)
+    if not isinstance(given, Iterable) or (values is not None and bins is not None):
+        raise bad_job("Give tx.by either its values or the edges of its bins, as a list of numbers.")
+    members = given if isinstance(given, range) and given.step == 1 and kind == "values" else tuple(given)
+    if not members or not all(isinstance(member, numbers.Real) and math.isfinite(member) for member in members):
+        raise bad_job(f"The {kind} of tx.by must be finite numbers, and there must be some.")
+    if len(_query_of(array, "tx.by").entries) != 1:
+        raise bad_job("tx.by needs one variable.")
+    return By(name, array, kind, members if isinstance(members, range) else tuple(map(float, members)))
+
+
+def _query_of(value: object, user: str) -> Query:
+    if isinstance(query := getattr(value, "_query", None), Query):
+        return query
+    raise bad_job(f"{user} needs an Array or a Dataset of the store, not a {type(value).__name__}.")
+
+
+class GroupBy(Reductions[R], Operators[R]):
+    """Grouped values, to be reduced. Arithmetic on a cycle's groups meets each cell with its own month, day or hour."""
+
+    def __init__(self, values: Lazy[R], keys: Iterable[Key | Sequence[Key]], time: str | None) -> None:
+        self._values = type(values)(values._store, values._query.on_cells()[1])
+        self._keys = Keys(None if time is None else period_named(time))
+        for key in keys:
+            for each in key if isinstance(key, list | tuple) else [key]:
+                self._keys = self._with_key(each)
+        if self._keys == Keys():
+            raise bad_job("groupby needs a key, such as tx.degrees(1) or 'time.month', or a time, such as time='1D'.")
+
+    def agg(self, dim: Dimensions = None, **entries: Entry) -> Dataset:
+        """Several reductions from one scan. An entry is a reduction's name, or a function of the grouped values."""
+        return aggregated(self._values, self._keys, dim, entries)
+
+    def __repr__(self) -> str:
+        return f"<trixel.GroupBy of {', '.join(self._values._query.entries)}: reduce it, as with .mean()>"
+
+    def _with_key(self, key: object) -> Keys:
+        keys = self._keys
+        if isinstance(key, By):
+            (of,) = self._values._operands(self._values, key.array)[1].entries.values()
+            return replace(keys, classes=(*keys.classes, Classes(key.name, of, key.kind, key.members)))
+        if isinstance(key, str) and key in _CYCLES:
+            return replace(keys, cycles=(*keys.cycles, _CYCLES[key]))
+        if isinstance(key, Space) and keys.space is None:
+            return replace(keys, space=key)
+        raise bad_job(
+            f"Group by at most one of tx.degrees, tx.trixels, tx.grid and tx.regions; by tx.by; or by"
+            f" {', '.join(map(repr, _CYCLES))}."
+        )
+
+    def _reduce(self, formula: Formula, dim: Dimensions, *others: object) -> R:
+        return self._values._reduce(formula, dim, *others, keys=self._keys)
+
+    def _apply(self, function: str, *operands: object) -> R:
+        return self._values._apply(function, *(self._values if each is self else self._met(each) for each in operands))
+
+    def _met(self, normal: Any) -> Any:
+        query = _query_of(normal, "Arithmetic on groups")
+        cycles = self._keys.cycles
+        if self._keys != Keys(cycles=cycles) or any(cycle.name not in query.levels() for cycle in cycles):
+            raise bad_job(
+                "Arithmetic on groups needs a cycle, such as 'time.month', and a reduction by the same cycle."
+            )
+        query = joining.matched(self._values._operands(normal)[0], self._values._query, {"match": "cell"})
+        for cycle in cycles:
+            dimension, field = query.levels()[cycle.name].dimension, Text(cycle.field)
+            query = query.map(partial(substitute, dimension=dimension, pick=field))
+        return normal._with(query)
+
+
+def aggregated(values: Lazy[Any], keys: Keys | None, dim: Dimensions, entries: Mapping[str, Entry]) -> Dataset:
+    cells, query = values._query.on_cells()
+    pooling = pooling_of(cells, [query], keys, dim)
+    argument = values._with(replace(query, pooling=pooling))
+    results = {}
+    for name, entry in entries.items():
+        if not callable(entry) and entry not in _NAMED_REDUCTIONS:
+            raise bad_job(f"The entry '{name}' must be a function, or one of: {', '.join(_NAMED_REDUCTIONS)}.")
+        results[name] = entry(argument) if callable(entry) else getattr(argument, entry)()
+        if _query_of(results[name], f"The entry '{name}'").frame != pooling.reduction:
+            raise bad_job(f"The entry '{name}' must reduce its argument, as lambda v: v.max() - v.min() does.")
+    if not results:
+        raise bad_job("agg needs an entry, as in agg(rain='mean').")
+    return values._dataset(results)
+
+
+def regridded(values: Lazy[R], target: Any, method: str) -> R:
+    space = grid(target) if isinstance(target, Reductions) else regions(target)  # type: ignore[arg-type]
+    return values._reduce(lambda x: aggregate("mean")(x, Text("weight")), None, keys=Keys(space=space, regrid=method))

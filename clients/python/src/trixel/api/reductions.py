@@ -1,0 +1,83 @@
+"""xarray's reductions, as formulas of a job's aggregates."""
+
+import numbers
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from typing import Generic, TypeAlias
+
+from trixel.api.operators import R
+from trixel.errors import bad_job
+from trixel.query.expression import NULL, Aggregate, Expression, Text, call, number
+from trixel.query.grouping import Dimensions
+
+Formula: TypeAlias = Callable[..., Expression]
+
+_METHODS = ("linear", "hazen", "median_unbiased", "weibull", "inverted_cdf")
+
+
+def aggregate(function: str, *constants: Expression) -> Formula:
+    return lambda *arguments: Aggregate(arguments, function, constants)
+
+
+def _moment(function: str, ddof: float) -> Formula:
+    def corrected(*arguments: Expression) -> Expression:
+        # `least` is missing wherever either of a pair is.
+        n = aggregate("count")(arguments[0] if len(arguments) == 1 else call("least", *arguments))
+        value = call("*", aggregate(function)(*arguments), call("/", n, call("-", n, number(ddof))))
+        return call("if", call(">", n, number(ddof)), value, NULL)
+
+    return corrected if ddof else aggregate(function)
+
+
+class Reductions(ABC, Generic[R]):
+    """Each skips missing values. `dim` names the dimensions to pool: by default all, or those that the keys replace."""
+
+    @abstractmethod
+    def _reduce(self, formula: Formula, dim: Dimensions, *others: object) -> R:
+        """The formula is given these values, and then the others."""
+
+    def count(self, dim: Dimensions = None) -> R:
+        """How many values are not missing."""
+        return self._reduce(aggregate("count"), dim)
+
+    def sum(self, dim: Dimensions = None) -> R:
+        """The exact sum, rounded once. An empty sum is missing."""
+        return self._reduce(aggregate("sum"), dim)
+
+    def min(self, dim: Dimensions = None) -> R:
+        return self._reduce(aggregate("min"), dim)
+
+    def max(self, dim: Dimensions = None) -> R:
+        return self._reduce(aggregate("max"), dim)
+
+    def mean(self, dim: Dimensions = None, *, weights: object = None) -> R:
+        """Every cell weighs the same. For areas on a regular grid, give `weights=np.cos(np.radians(x.lat))`."""
+        return self._reduce(aggregate("mean"), dim, *([] if weights is None else [weights]))
+
+    def var(self, dim: Dimensions = None, *, ddof: float = 0) -> R:
+        return self._reduce(_moment("var", ddof), dim)
+
+    def std(self, dim: Dimensions = None, *, ddof: float = 0) -> R:
+        return self._reduce((lambda x: call("sqrt", _moment("var", ddof)(x))) if ddof else aggregate("std"), dim)
+
+    def median(self, dim: Dimensions = None) -> R:
+        return self.quantile(0.5, dim)
+
+    def quantile(self, q: float, dim: Dimensions = None, *, method: str = "linear") -> R:
+        """An exact quantile, by numpy's `linear`, `hazen`, `median_unbiased`, `weibull` or `inverted_cdf`."""
+        if not isinstance(q, numbers.Real) or not 0 <= q <= 1:
+            raise bad_job(f"q must be one number from 0 to 1, not {q!r}. For several quantiles, use agg.")
+        if method not in _METHODS:
+            raise bad_job(f"There is no quantile method {method!r}. There are: {', '.join(_METHODS)}.")
+        interpolation = [] if method == "inverted_cdf" else [Text(f'"{method}"')]
+        return self._reduce(aggregate("quantile", number(q), *interpolation), dim)
+
+    def cov(self, y: object, dim: Dimensions = None, *, ddof: float = 0) -> R:
+        return self._reduce(_moment("cov", ddof), dim, y)
+
+    def corr(self, y: object, dim: Dimensions = None) -> R:
+        return self._reduce(aggregate("corr"), dim, y)
+
+    def slope(self, x: object, dim: Dimensions = None) -> R:
+        """The least-squares slope of these values against `x`. A trend is `y.slope(y.time.dt.year, "time")`."""
+        return self._reduce(aggregate("slope"), dim, x)

@@ -1,0 +1,165 @@
+"""What the catalog says of datasets, at the newest version or at a snapshot."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from trixel import times
+from trixel.errors import older_release
+from trixel.query.area import MICRO, Arc, Axes, Box
+from trixel.query.expression import Level, variable
+from trixel.query.frames import Cells, Shape, Stored
+from trixel.query.model import Query
+from trixel.result.header import attributes_of
+from trixel.rpc.failover import Federation
+from trixel.v1.datasets_pb2 import DatasetDescription, DatasetList, DescribeRequest
+
+_CALENDARS = {"STANDARD": times.STANDARD, "DAY_360": "360_day", "ALL_LEAP": "all_leap"}
+
+
+class Description:
+    """One dataset's schema and coverage."""
+
+    def __init__(self, message: DatasetDescription) -> None:
+        self.message = message
+        self.name = message.dataset.name
+        self.geometry = str(message.dataset.WhichOneof("geometry"))
+        self._variables = {each.name: each for each in message.dataset.variables}
+
+    @cached_property
+    def shape(self) -> Shape:
+        dataset, grid = self.message.dataset, self.message.dataset.rectilinear
+        axes = Axes(tuple(grid.latitudes), tuple(grid.longitudes)) if self.geometry == "rectilinear" else None
+        has_time = dataset.timing != "TIMELESS"
+        return Shape(_CALENDARS[dataset.calendar], has_time, axes=axes, is_swath=self.geometry == "swath")
+
+    @property
+    def levels(self) -> dict[str, Level]:
+        return {level.dimension: level for name in self._variables for level in self._levels_of(name)}
+
+    def box(self) -> Box | None:
+        box = self.message.coverage.box
+        return (
+            Box(box.south, box.north, Arc.between(box.west, box.east))
+            if self.message.coverage.HasField("box")
+            else None
+        )
+
+    def query(self) -> Query:
+        source = Stored(self.name, self.shape, self.box() if self.shape.axes else None)
+        return Query(Cells(source), {name: variable(name, self._levels_of(name)) for name in self._variables})
+
+    def steps(self) -> np.ndarray[Any, np.dtype[np.int64]]:
+        """In milliseconds. Empty unless they were asked for."""
+        runs = [run.first + run.interval * np.arange(run.count) for run in self.message.coverage.steps]
+        return np.concatenate([np.empty(0, np.int64), *runs])
+
+    def row(self) -> dict[str, Any]:
+        covered, has_times = self.message.times, self.message.HasField("times")
+        box = self.message.coverage.box
+        return {
+            "geometry": self.geometry,
+            "variables": list(self._variables),
+            "start": self._date(covered.start) if has_times else pd.NaT,
+            "end": self._date(covered.end - 1) if has_times else pd.NaT,
+            **{edge: getattr(box, edge) / MICRO if self.box() else np.nan for edge in EDGES},
+            "cells": self.message.cells,
+        }
+
+    def attributes(self) -> dict[str, Any]:
+        """Those of its first file, and what it covers."""
+        coverage, covered, calendar = self.message.coverage, self.message.times, self.shape.calendar
+        found: dict[str, Any] = {"geometry": self.geometry}
+        if self.box():
+            found |= {edge: getattr(coverage.box, edge) / MICRO for edge in EDGES}
+        if coverage.row_spacing:
+            found["resolution"] = {"lat": coverage.row_spacing / MICRO, "lon": coverage.column_spacing / MICRO}
+        elif millimetres := self.message.dataset.metadata.spacing_millimetres:
+            found["resolution"] = {"km": millimetres / 1e6}
+        if self.message.HasField("times"):
+            found |= {"start": times.iso(covered.start, calendar), "end": times.iso(covered.end - 1, calendar)}
+            found["calendar"] = calendar
+        if coverage.time_step:
+            found |= {"time_step": coverage.time_step, "gap_count": coverage.gap_count}
+            found["gaps"] = [(times.iso(gap.after, calendar), times.iso(gap.before, calendar)) for gap in coverage.gaps]
+        return attributes_of(self.message.dataset.metadata.attributes) | found | {"cells": self.message.cells}
+
+    def variable_attributes(self, name: str) -> dict[str, Any]:
+        units = self._variables[name].units
+        described = {each.name: each.attributes for each in self.message.dataset.metadata.variables}
+        return attributes_of(described.get(name, ())) | ({"units": units} if units else {})
+
+    def _levels_of(self, name: str) -> list[Level]:
+        return [Level(dimension.name, tuple(dimension.values)) for dimension in self._variables[name].dimensions]
+
+    def _date(self, millis: int) -> Any:
+        is_standard = self.shape.calendar == times.STANDARD
+        return pd.Timestamp(np.datetime64(millis, "ms")) if is_standard else times.date_of(millis, self.shape.calendar)
+
+
+EDGES = ("south", "north", "west", "east")
+
+
+@dataclass(frozen=True)
+class Catalog:
+    """A federation at one snapshot; or, if that is None, at whichever is the newest when it is asked."""
+
+    federation: Federation
+    snapshot: str | None = None
+
+    @property
+    def version(self) -> int | None:
+        return None if self.snapshot is None else int(self.snapshot.partition("@")[0])
+
+    def is_same_view(self, other: "Catalog") -> bool:
+        return (self.federation.trust.token, self.snapshot) == (other.federation.trust.token, other.snapshot)
+
+    def describe(self, name: str, *, wants_coverage: bool = False, wants_steps: bool = False) -> Description:
+        """The coverage may take the node a walk over all the dataset's batches. Its times never do."""
+        page = self.page(DescribeRequest(dataset=name, wants_coverage=wants_coverage, wants_steps=wants_steps))
+        return Description(page.datasets[0])
+
+    def describe_all(self) -> Iterator[Description]:
+        page = DatasetList(has_more=True)
+        while page.has_more:
+            after = page.datasets[-1].dataset.name if page.datasets else ""
+            page = self.page(DescribeRequest(after=after, wants_coverage=True))
+            yield from map(Description, page.datasets)
+
+    def page(self, request: DescribeRequest) -> DatasetList:
+        def timed(millis: int) -> DescribeRequest:
+            whole = DescribeRequest(timeout_millis=millis, snapshot=self.snapshot)
+            whole.MergeFrom(request)
+            return whole
+
+        page = self.federation.call("DescribeDatasets", timed, DatasetList)
+        if not page.HasField("snapshot"):
+            raise older_release()
+        return page
+
+
+class PinnedCoverage:
+    """Answers the compiler of one job. Its first question fixes the snapshot, which the job must then read."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self.catalog = catalog
+        self._known: dict[tuple[str, bool], Description] = {}
+
+    def times(self, dataset: str) -> tuple[int, int] | None:
+        coverage = self._described(dataset, wants_coverage=False).message.coverage
+        return (coverage.job_times.start, coverage.job_times.end) if coverage.HasField("job_times") else None
+
+    def box(self, dataset: str) -> Box | None:
+        return self._described(dataset, wants_coverage=True).box()
+
+    def _described(self, dataset: str, *, wants_coverage: bool) -> Description:
+        if (dataset, wants_coverage) not in self._known:
+            page = self.catalog.page(DescribeRequest(dataset=dataset, wants_coverage=wants_coverage))
+            self._known[dataset, wants_coverage] = Description(page.datasets[0])
+            if self.catalog.snapshot is None:
+                self.catalog = replace(self.catalog, snapshot=str(page.snapshot))
+        return self._known[dataset, wants_coverage]

@@ -1,0 +1,49 @@
+"""Stores files, through the command and its readers, and datasets that are in memory."""
+
+import os
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any, TypeAlias
+
+import xarray as xr
+
+from trixel import command
+from trixel.catalog import Catalog
+from trixel.errors import bad_argument
+
+Data: TypeAlias = xr.Dataset | str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
+
+_ONLY_FOR_CREATE = {"like", "variables", "halo_km", "halo_time", "force", "reading"}
+_ONLY_FOR_INGEST = {"replace"}
+
+
+def store(
+    catalog: Catalog, name: str, data: Data, is_new: bool, granule: str | None, options: Mapping[str, Any]
+) -> dict[str, Any]:
+    if not (name.isascii() and name.isidentifier()):
+        raise bad_argument(f"{name!r} cannot name a dataset. Use letters, digits and _, and start with no digit.")
+    if isinstance(data, xr.Dataset):
+        raise bad_argument("Only files can be ingested. Write the dataset with to_netcdf first.")
+    paths: list[Any] = list(data) if isinstance(data, Iterable) and not isinstance(data, str) else [data]
+    if not paths or not all(isinstance(path, str | os.PathLike) for path in paths):
+        raise bad_argument("Give ingest a path, a list of paths, or an xarray.Dataset.")
+    if granule is not None:
+        raise bad_argument("A file's granule is named by the file. Give granule only with an xarray.Dataset.")
+    return _store_files(catalog, name, [str(Path(path).expanduser().absolute()) for path in paths], is_new, options)
+
+
+def _store_files(
+    catalog: Catalog, name: str, files: list[str], is_new: bool, options: Mapping[str, Any]
+) -> dict[str, Any]:
+    federation = catalog.federation
+    environment = {
+        "TRIXEL_URL": ",".join(f"https://{node.address}" for node in federation.nodes),
+        "TRIXEL_TOKEN": federation.trust.token,
+    }
+    timeout = {"timeout": options.get("timeout", f"{federation.timeout_seconds:.3f}s")}
+    if is_new:
+        creation = {"like": files[0]} | {key: options[key] for key in options if key not in _ONLY_FOR_INGEST}
+        command.run("dataset", "create", name, *command.flags(creation | timeout), environment=environment)
+    # A new dataset has just stored how its files are to be read.
+    rest = {key: options[key] for key in options if key in _ONLY_FOR_INGEST or not (is_new or key in _ONLY_FOR_CREATE)}
+    return command.run("ingest", name, *files, *command.flags(rest | timeout), environment=environment)

@@ -1,0 +1,173 @@
+"""Runs compiled jobs, and fetches their results."""
+
+import json
+import os
+import uuid
+import warnings
+from collections.abc import Callable, Sequence
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import xarray as xr
+
+from trixel.catalog import Catalog, PinnedCoverage
+from trixel.errors import CoverageWarning, older_release
+from trixel.progress import ProgressBar
+from trixel.query import compiler
+from trixel.query.model import Query
+from trixel.query.regions import Regions
+from trixel.query.written import WrittenJob, groups_of
+from trixel.result.assembly import Assembly, MemoryTable, is_sparse
+from trixel.result.files import result_file
+from trixel.result.labels import labelled
+from trixel.result.lazy import lazy_dataset
+from trixel.rpc.failover import Federation
+from trixel.rpc.fetch import Download
+from trixel.v1.job_pb2 import Confirmation, Explanation, SubmitRequest
+from trixel.v1.result_pb2 import BlockProto, LayoutProto
+
+MAX_BYTES = 2**30
+_MAX_INLINE_CHARACTERS = 100_000
+
+
+class _Result:
+    """The ways to fetch one job's result. `job` is its id, or a submission that the fetch is to carry."""
+
+    def __init__(self, federation: Federation, job: str | SubmitRequest, regions: Regions | None) -> None:
+        self._federation = federation
+        self._job = job
+        self._regions = regions
+
+    def report(self) -> dict[str, Any]:
+        with closing(ProgressBar()) as bar:
+            return Download(self._federation, self._job, on_progress=bar.reached).run().report()
+
+    def lazily(self, job_id: str) -> xr.Dataset:
+        def fetch(chunks: Sequence[int], accept: Callable[[BlockProto], None]) -> None:
+            with closing(ProgressBar()) as bar:
+                Download(self._federation, job_id, only=chunks, on_block=accept, on_progress=bar.reached).run()
+
+        layouts: list[LayoutProto] = []
+        chunking = Download(self._federation, self._job, only=(), on_layout=layouts.append).run().chunking
+        if is_sparse(layouts[0]):
+            # Its trixels are known only once all of it has been computed.
+            return _Result(self._federation, job_id, self._regions).in_memory(MAX_BYTES)
+        return labelled(lazy_dataset(layouts[0], chunking, fetch), job_id, self._regions)
+
+    def _into(self, assembly: Assembly) -> dict[str, Any]:
+        with closing(ProgressBar()) as bar:
+            download = Download(
+                self._federation, self._job, on_layout=assembly.begin, on_block=assembly.accept, on_progress=bar.reached
+            ).run()
+        assembly.finish()
+        return download.report()
+
+    def in_memory(self, max_bytes: int) -> xr.Dataset:
+        with Assembly(table := MemoryTable(max_bytes)) as assembly:
+            report = self._into(assembly)
+        _warn(report)
+        return labelled(table.header.decoded(table.values), report["job"], self._regions)
+
+    def in_file(self, path: str | os.PathLike[str]) -> Path:
+        with result_file(target := Path(path).expanduser()) as assembly:
+            report = self._into(assembly)
+        _warn(report)
+        return target
+
+
+def _warn(report: dict[str, Any]) -> None:
+    for message in report["warnings"]:
+        warnings.warn(message, CoverageWarning, stacklevel=5)
+
+
+class Job:
+    """A submitted job. Fetching it waits for its end, and interrupting that cancels nothing."""
+
+    def __init__(self, federation: Federation, id: str, snapshot: int, regions: Regions | None = None) -> None:
+        self.id = id
+        self.snapshot = snapshot
+        self._federation = federation
+        self._result = _Result(federation, id, regions)
+
+    def report(self) -> dict[str, Any]:
+        """What `trixel run --json` prints: the cells scanned, those without a partner, and the bytes between nodes."""
+        return self._result.report()
+
+    def result(self, *, max_bytes: int = MAX_BYTES) -> xr.Dataset:
+        return self._result.in_memory(max_bytes)
+
+    def download(self, path: str | os.PathLike[str]) -> Path:
+        """Streams the result into a `.nc`, `.zarr` or `.csv` file, which appears only when it is whole."""
+        return self._result.in_file(path)
+
+    def __repr__(self) -> str:
+        return f"<trixel.Job {self.id} at snapshot {self.snapshot}>"
+
+
+def _texts(job: dict[str, Any]) -> tuple[str, str]:
+    """A job's text is limited, so large regions travel beside it, as the command sends a file."""
+    text = json.dumps(job, ensure_ascii=False)
+    inline = [json.dumps(group["regions"], ensure_ascii=False) for group in groups_of(job) if "regions" in group]
+    if len(text) < _MAX_INLINE_CHARACTERS or not inline:
+        return text, ""
+    largest = max(inline, key=len)
+    return text.replace(largest, '"regions.geojson"'), largest
+
+
+class Submission:
+    """A query's job, compiled for one snapshot, and the ways to run it. Use one of them, once."""
+
+    def __init__(self, catalog: Catalog, query: Query) -> None:
+        coverage = PinnedCoverage(catalog)
+        self.job = compiler.to_job(query, coverage)
+        self._federation = catalog.federation
+        self._request = SubmitRequest(
+            id=str(uuid.uuid4()),
+            snapshot=coverage.catalog.version,
+            snapshot_id=catalog.snapshot,
+            user=self._federation.user,
+        )
+        if (
+            isinstance(job := query.frame, WrittenJob)
+            and query.entries == compiler.entries_of(job)
+            and len(job.files) < 2
+        ):
+            self._request.text, self._request.regions = job.text, job.files[0][1] if job.files else ""
+        else:
+            self._request.text, self._request.regions = _texts(self.job)
+        self._regions = Regions(self._request.regions) if self._request.regions else None
+
+    def explain(self) -> dict[str, Any]:
+        plan = self._federation.call("Explain", self._timed, Explanation)
+        return {
+            "snapshot": plan.snapshot,
+            "snapshot_id": plan.snapshot_id,
+            "tiles": plan.tiles,
+            "nodes": list(plan.nodes),
+            "cells": plan.cells,
+            "chunks": plan.chunks,
+            "bytes": {"result": plan.result_bytes, "halo": plan.halo_bytes, "cross_site": plan.cross_site_bytes},
+            "refusal": plan.refusal or None,
+        }
+
+    def compute(self, max_bytes: int) -> xr.Dataset:
+        self._request.max_result_bytes = int(min(max_bytes, 2**62))
+        return _Result(self._federation, self._request, self._regions).in_memory(max_bytes)
+
+    def download(self, path: str | os.PathLike[str]) -> Path:
+        return _Result(self._federation, self._request, self._regions).in_file(path)
+
+    def submit(self) -> Job:
+        self._request.detached = True
+        confirmed = self._federation.call("Submit", self._timed, Confirmation)
+        if self._request.snapshot_id and not confirmed.snapshot_id:
+            raise older_release()
+        return Job(self._federation, confirmed.job, confirmed.snapshot, self._regions)
+
+    def open(self) -> xr.Dataset:
+        return _Result(self._federation, self._request, self._regions).lazily(self._request.id)
+
+    def _timed(self, millis: int) -> SubmitRequest:
+        self._request.timeout_millis = millis
+        return self._request

@@ -1,0 +1,131 @@
+"""Selections of latitudes and longitudes, in microdegrees, and the `region` that they give."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
+from functools import reduce
+from typing import NamedTuple, Self
+
+from trixel.errors import bad_job
+
+MICRO = 1_000_000
+POLE, HALF_TURN, TURN = 90 * MICRO, 180 * MICRO, 360 * MICRO
+
+
+def wrapped(longitude: int) -> int:
+    return (longitude + HALF_TURN) % TURN - HALF_TURN
+
+
+class Axes(NamedTuple):
+    """The centres of a rectilinear grid. Longitudes are wrapped."""
+
+    latitudes: Sequence[int]
+    longitudes: Sequence[int]
+
+
+class Arc(NamedTuple):
+    """Longitudes from `west` eastward, both ends included."""
+
+    west: int = -HALF_TURN
+    width: int = TURN
+
+    @classmethod
+    def between(cls, west: int, east: int) -> "Arc":
+        return Arc() if abs(east - west) >= TURN else Arc(wrapped(west), (east - west) % TURN)
+
+    @property
+    def east(self) -> int:
+        """It may lie past 180 degrees."""
+        return self.west + self.width
+
+    def holds(self, longitude: int) -> bool:
+        return (longitude - self.west) % TURN <= self.width
+
+    def overlap(self, other: "Arc") -> "Arc":
+        if TURN in (self.width, other.width):
+            return min(self, other, key=lambda arc: arc.width)
+        parts = {
+            Arc(inner.west, min(inner.width, outer.width - (inner.west - outer.west) % TURN))
+            for outer, inner in ((self, other), (other, self))
+            if outer.holds(inner.west)
+        }
+        if len(parts) != 1:
+            raise bad_job("The selected longitudes overlap in no single range. Select them once.")
+        return parts.pop()
+
+
+class Box(NamedTuple):
+    """All four edges are included."""
+
+    south: int = -POLE
+    north: int = POLE
+    arc: Arc = Arc()
+
+    def region(self, axes: Axes | None) -> dict[str, float]:
+        """A job excludes its north and east edges, so they move out a hair wherever a centre may lie on them."""
+        north = min(POLE, self.north + (axes is None or self.north in axes.latitudes))
+        south = min(self.south, POLE - 1)
+        west, east = self.arc.west, self.arc.east + (axes is None or wrapped(self.arc.east) in axes.longitudes)
+        if south >= north or west == east:
+            raise bad_job("The grid has no centre at the selected latitude or longitude. Select a slice around it.")
+        if east - west >= TURN:
+            west, east = -HALF_TURN, HALF_TURN
+        edges = {"south": south, "north": north, "west": west, "east": east if east <= HALF_TURN else east - TURN}
+        return {name: edge // MICRO if edge % MICRO == 0 else edge / MICRO for name, edge in edges.items()}
+
+    def around(self, axes: Axes) -> "Box":
+        """The least box that holds the same centres of a grid."""
+        rows = [row for row in axes.latitudes if self.south <= row <= self.north]
+        columns = [(column - self.arc.west) % TURN for column in axes.longitudes if self.arc.holds(column)]
+        if not rows or not columns:
+            return self
+        return Box(min(rows), max(rows), Arc.between(self.arc.west + min(columns), self.arc.west + max(columns)))
+
+    def group_centres(self, size: int) -> "Box":
+        """The box round the centres of those groups of `degrees` that this one overlaps."""
+
+        def centre(position: int, origin: int) -> int:
+            return position - (position - origin) % size + size // 2
+
+        east = min(self.arc.east, self.arc.west + TURN - 1)
+        arc = Arc.between(
+            centre(self.arc.west, -HALF_TURN), centre(east, HALF_TURN if east >= HALF_TURN else -HALF_TURN)
+        )
+        return Box(centre(min(self.south, POLE - 1), -POLE), centre(min(self.north, POLE - 1), -POLE), arc)
+
+
+@dataclass(frozen=True)
+class Area:
+    """Every slice that has been selected. None is an omitted limit."""
+
+    latitudes: frozenset[tuple[int | None, int | None]] = frozenset()
+    longitudes: frozenset[tuple[int | None, int | None]] = frozenset()
+
+    def with_latitudes(self, south: int | None, north: int | None) -> Self:
+        if south is not None and north is not None and south > north:
+            south, north = north, south
+        return replace(self, latitudes=self.latitudes | {(south, north)} - {(None, None)})
+
+    def with_longitudes(self, west: int | None, east: int | None) -> Self:
+        if west is not None and east is not None:
+            arc = Arc.between(west, east)
+            west, east = arc.west, arc.east
+        return replace(self, longitudes=self.longitudes | {(west, east)} - {(None, None)})
+
+    def within(self, other: "Area") -> "Area":
+        return Area(self.latitudes | other.latitudes, self.longitudes | other.longitudes)
+
+    def bounded(self) -> "Area":
+        """Makes an axis that was never selected end with the coverage too, rather than with the globe."""
+        omitted = frozenset({(None, None)})
+        return Area(self.latitudes or omitted, self.longitudes or omitted)
+
+    def box(self, coverage: Callable[[], Box]) -> Box:
+        south = max([-POLE, *(coverage().south if edge is None else edge for edge, _ in self.latitudes)])
+        north = min([POLE, *(coverage().north if edge is None else edge for _, edge in self.latitudes)])
+        if south > north:
+            raise bad_job("No latitude of the dataset lies in the selection.")
+        arcs = [
+            Arc.between(coverage().arc.west if west is None else west, coverage().arc.east if east is None else east)
+            for west, east in self.longitudes
+        ]
+        return Box(south, north, reduce(Arc.overlap, sorted(arcs, key=lambda arc: arc.width), Arc()))

@@ -1,0 +1,145 @@
+"""Turns a query, with all the stages behind it, into one job."""
+
+import re
+from collections.abc import Mapping
+from functools import partial, reduce
+from typing import Any
+
+from trixel.errors import bad_job
+from trixel.query import limits, regions
+from trixel.query.area import MICRO
+from trixel.query.expression import Aggregate, Expression, Level, Number, Text, all_levels, call
+from trixel.query.formulas import Formulas, counted_once, members, plain, shared_masks, unmasked, unused
+from trixel.query.frames import Cells, Degrees, Grid, Reduction, Shape, Source, Stage, Stored, Trixels
+from trixel.query.grouping import as_reduction
+from trixel.query.model import Query
+from trixel.query.regions import Regions
+from trixel.query.written import WrittenJob
+
+
+def to_job(query: Query, coverage: limits.Coverage) -> dict[str, Any]:
+    return _Compiler(coverage).whole_job(as_reduction(query))
+
+
+def entries_of(job: WrittenJob) -> dict[str, Expression]:
+    return {str(name): Text(f"({formula})") for name, formula in job.document()["compute"].items()}
+
+
+class _Compiler:
+    def __init__(self, coverage: limits.Coverage) -> None:
+        self._coverage = coverage
+        self._datasets: set[str] = set()
+        self._names: dict[Stage, str] = {}
+        self._variables: dict[Stage, dict[Expression, str]] = {}
+        self._outdated: dict[Stage, None] = {}
+        self._with: dict[str, Any] = {}
+
+    def whole_job(self, query: Query) -> dict[str, Any]:
+        assert not isinstance(query.frame, Cells)
+        entries: dict[str, Expression] = {}
+        for name, entry in query.entries.items():
+            entries[unused(re.sub(r"[^\w.+@%()-]|^\W", "_", name), entries)] = entry
+        job = self._job(query.frame, query.kept(), entries)
+        # A stage is written again whenever another asks it for a further variable.
+        while self._outdated:
+            stage, _ = self._outdated.popitem()
+            variables = {name: formula for formula, name in self._variables[stage].items()}
+            variables = variables or {"cells": Aggregate((Number(1),), "count")}
+            self._with[self._names[stage]] = self._job(stage.reduction, stage.kept, variables)
+        if hidden := self._datasets & self._with.keys():
+            raise bad_job(f"A stage would hide the dataset '{hidden.pop()}'. Write this job for store.query.")
+        return ({"with": self._with} if self._with else {}) | job
+
+    def _source_name(self, source: Source) -> str:
+        if isinstance(source, Stored):
+            self._datasets.add(source.name)
+            return source.name
+        if source not in self._names:
+            if isinstance(source.reduction, WrittenJob):
+                self._take_stages(source.reduction.document())
+            name = self._names[source] = unused("_stage", self._with)
+            self._with[name], self._variables[source], self._outdated[source] = None, {}, None
+        return self._names[source]
+
+    def _variable_name(self, source: Source, content: str | Expression) -> str:
+        if isinstance(content, str):
+            return content
+        assert isinstance(source, Stage)
+        variables = self._variables[source]
+        if content not in variables:
+            variables[content], self._outdated[source] = unused("value", variables.values()), None
+        return variables[content]
+
+    def _job(
+        self, frame: Reduction | WrittenJob, kept: tuple[Level, ...], entries: Mapping[str, Expression]
+    ) -> dict[str, Any]:
+        if isinstance(frame, WrittenJob):
+            return self._rewritten(frame, entries)
+        levels = all_levels(*kept, *entries.values(), *(classes.of for classes in frame.classes))
+        pooled = [level for level in levels.values() if level not in kept]
+        formulas = Formulas(frame.cells.source, levels.values(), self._source_name, self._variable_name)
+        masks = shared_masks(entries.values())
+        compute = {name: formulas.write(counted_once(unmasked(each, masks), pooled)) for name, each in entries.items()}
+        where = formulas.write(reduce(partial(call, "and"), masks)) if masks else None
+        group = self._group(frame, kept, formulas)
+        return _without_empty(
+            {
+                "from": self._source_name(frame.cells.source),
+                "join": formulas.joins(),
+                "time": limits.time_of(frame.cells, self._coverage),
+                "region": limits.region_of(frame, self._coverage),
+                "for_each": formulas.for_each,
+                "select": formulas.select(),
+                "where": where,
+                "group": group,
+                "compute": compute,
+            }
+        )
+
+    def _group(self, reduction: Reduction, kept: tuple[Level, ...], formulas: Formulas) -> dict[str, Any]:
+        by: dict[str, Any] = {}
+        for level in kept:
+            loop = formulas.write(level)
+            by[level.dimension] = "each" if loop == level.dimension else {"of": loop, "values": members(level.values)}
+        for classes in reduction.classes:
+            if classes.name in by:
+                raise bad_job(f"The result would have two dimensions called '{classes.name}'.")
+            by[classes.name] = {"of": formulas.write(classes.of), classes.kind: members(classes.members)}
+        rest = {"keep": reduction.keep, "regrid": reduction.regrid, "time": reduction.time, "by": by}
+        return self._space(reduction) | _without_empty(rest)
+
+    def _space(self, reduction: Reduction) -> dict[str, Any]:
+        match reduction.space:
+            case Degrees(microdegrees=size):
+                return {"degrees": plain(size / MICRO)}
+            case Trixels(level=level):
+                return {"trixel": level}
+            case Grid(source=source):
+                return {"grid": self._source_name(source)}
+            case Regions(text=text):
+                return {"regions": regions.parse(text, "The regions")}
+            case None:
+                return {}
+
+    def _rewritten(self, written: WrittenJob, entries: Mapping[str, Expression]) -> dict[str, Any]:
+        """Its entries are made of its own formulas, as text, so they name no variable or level here."""
+        job = written.document()
+        self._take_stages(job)
+        own = dict(zip(entries_of(written).values(), job["compute"].values(), strict=True))
+        formulas = Formulas(Stored("", Shape("", has_time=False)), (), lambda _: "", self._variable_name)
+        return job | {"compute": {name: own.get(entry) or formulas.write(entry) for name, entry in entries.items()}}
+
+    def _take_stages(self, job: dict[str, Any]) -> None:
+        """A stage cannot have stages, so those of a written job move to the outer one."""
+        stages = job.pop("with", {})
+        for name, stage in stages.items():
+            if self._with.setdefault(name, stage) != stage:
+                raise bad_job(f"Two different stages are called '{name}'. Rename one.")
+        for part in (job, *stages.values()):
+            read = [part.get("from"), part.get("group", {}).get("grid")]
+            read += [join.get("dataset", alias) for alias, join in part.get("join", {}).items()]
+            self._datasets.update(name for name in read if isinstance(name, str) and name not in stages)
+
+
+def _without_empty(mapping: dict[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in mapping.items() if value}

@@ -1,0 +1,160 @@
+"""The formulas of a job, as trees."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import TYPE_CHECKING
+
+from trixel.errors import Refused, bad_job
+
+if TYPE_CHECKING:
+    from trixel.query.frames import Join
+    from trixel.query.regions import Regions
+
+# Trees are walked by recursion, and a shared branch once for each use.
+_MAX_DEPTH = 200
+_MAX_STEPS = 10_000
+
+
+@dataclass(frozen=True)
+class Expression:
+    @property
+    def children(self) -> tuple[Expression, ...]:
+        return ()
+
+    @cached_property
+    def depth(self) -> int:
+        return 1 + max((child.depth for child in self.children), default=0)
+
+    @cached_property
+    def steps(self) -> int:
+        return 1 + sum(child.steps for child in self.children)
+
+
+@dataclass(frozen=True)
+class Number(Expression):
+    value: float
+
+
+@dataclass(frozen=True)
+class Text(Expression):
+    """What a job writes as it stands: `lat`, a time field, `null`, or a formula in brackets."""
+
+    text: str
+
+
+@dataclass(frozen=True)
+class Level(Expression):
+    """The coordinate of a further dimension from which no single value has been picked: a job's loop variable."""
+
+    dimension: str
+    values: tuple[float, ...] | range
+    regions: Regions | None = None
+
+
+@dataclass(frozen=True)
+class Branch(Expression):
+    arguments: tuple[Expression, ...]
+
+    @property
+    def children(self) -> tuple[Expression, ...]:
+        return self.arguments
+
+
+@dataclass(frozen=True)
+class Variable(Branch):
+    """A variable of the driver, or of a partner. Its arguments pick along its further dimensions.
+
+    `content` is its name in a dataset, or its formula in a stage.
+    """
+
+    dimensions: tuple[str, ...]
+    content: str | Expression
+    join: Join | None = None
+
+
+@dataclass(frozen=True)
+class Call(Branch):
+    """An operator or a function."""
+
+    function: str
+
+
+@dataclass(frozen=True)
+class Aggregate(Branch):
+    """`pooled` names the further dimensions that it reduces; None is all."""
+
+    function: str
+    constants: tuple[Expression, ...] = ()
+    pooled: frozenset[str] | None = None
+
+    def pools(self, dimension: str) -> bool:
+        return self.pooled is None or dimension in self.pooled
+
+
+NULL = Text("null")
+
+
+def number(value: float) -> Expression:
+    if math.isinf(value):
+        raise bad_job("A formula cannot hold an infinity. No stored value is infinite, so leave the term out.")
+    return NULL if math.isnan(value) else Number(float(value))
+
+
+def call(function: str, *arguments: Expression) -> Call:
+    result = Call(arguments, function)
+    if result.depth > _MAX_DEPTH or result.steps > _MAX_STEPS:
+        message = f"A formula may have {_MAX_STEPS:,} steps, {_MAX_DEPTH} of them in a row. Simplify it."
+        raise Refused("LIMIT_EXCEEDED", message)
+    return result
+
+
+def variable(content: str | Expression, levels: Iterable[Level]) -> Variable:
+    picks = tuple(levels)
+    return Variable(picks, tuple(level.dimension for level in picks), content)
+
+
+def walk(*expressions: Expression) -> Iterator[Expression]:
+    """Parents before children, left to right. The formula of a stage's variable is no part of the tree."""
+    waiting = list(reversed(expressions))
+    while waiting:
+        yield (node := waiting.pop())
+        waiting.extend(reversed(node.children))
+
+
+def rewrite(expression: Expression, change: Callable[[Expression], Expression]) -> Expression:
+    """Applies a change to every node, children first."""
+    if isinstance(expression, Branch):
+        expression = replace(expression, arguments=tuple([rewrite(child, change) for child in expression.arguments]))
+    return change(expression)
+
+
+def substitute(expression: Expression, dimension: str, pick: Expression) -> Expression:
+    return rewrite(expression, lambda node: pick if isinstance(node, Level) and node.dimension == dimension else node)
+
+
+def all_levels(*expressions: Expression) -> dict[str, Level]:
+    found: dict[str, Level] = {}
+    for node in walk(*expressions):
+        if isinstance(node, Level):
+            first = found.setdefault(node.dimension, node)
+            if first is not node and (set(first.values) != set(node.values) or first.regions != node.regions):
+                raise bad_job(
+                    f"The operands differ along '{node.dimension}', and nothing aligns implicitly."
+                    " Select the same values in each."
+                )
+    return found
+
+
+def open_levels(*expressions: Expression) -> dict[str, Level]:
+    """The further dimensions that the values still have: those that are neither picked nor pooled."""
+    levels = all_levels(*expressions)
+    aggregates = [node for node in walk(*expressions) if isinstance(node, Aggregate)]
+    uses = {(name, aggregate.pools(name)) for aggregate in aggregates for name in all_levels(aggregate)}
+    for name in levels:
+        if {(name, True), (name, False)} <= uses:
+            raise bad_job(f"One operand pools '{name}' and another keeps it. Align them with match_cell.")
+    return {name: level for name, level in levels.items() if (name, True) not in uses}

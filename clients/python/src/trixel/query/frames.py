@@ -1,0 +1,161 @@
+"""What values lie on: the selected cells of a dataset or of a stage, or the groups of a reduction.
+
+Operands combine only if their frames are equal.
+"""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, NamedTuple, TypeAlias
+
+from trixel.errors import bad_job
+from trixel.query.area import HALF_TURN, POLE, Area, Axes, Box
+from trixel.query.expression import Expression, Level
+from trixel.query.regions import Regions
+
+if TYPE_CHECKING:
+    from trixel.query.written import WrittenJob
+
+
+class Cycle(NamedTuple):
+    """`name` is xarray's, `dimension` a job's, and `field` the time field that gives a cell's value."""
+
+    name: str
+    dimension: str
+    field: str
+    values: range
+
+
+CYCLES = {
+    cycle.dimension: cycle
+    for cycle in (
+        Cycle("month", "month_of_year", "month", range(1, 13)),
+        Cycle("dayofyear", "day_of_year", "day_of_year", range(1, 367)),
+        Cycle("hour", "hour_of_day", "hour", range(24)),
+    )
+}
+MAP = ("lat", "lon")
+
+
+def public_name(dimension: str) -> str:
+    return CYCLES[dimension].name if dimension in CYCLES else dimension
+
+
+class Shape(NamedTuple):
+    """`space` is those of `lat` and `lon` that it has. `axes` is None unless they are rectilinear, and known."""
+
+    calendar: str
+    has_time: bool
+    space: tuple[str, ...] = MAP
+    axes: Axes | None = None
+    is_swath: bool = False
+
+
+@dataclass(frozen=True)
+class Stored:
+    """A dataset. It has a `box` if that is the same at every snapshot, as a rectilinear grid's is."""
+
+    name: str
+    shape: Shape = field(compare=False)
+    box: Box | None = field(compare=False, default=None)
+
+
+@dataclass(frozen=True)
+class Stage:
+    """A reduction read as a dataset. Its variables are known only once the whole job has been compiled."""
+
+    reduction: Reduction | WrittenJob
+    kept: tuple[Level, ...]
+
+    @property
+    def shape(self) -> Shape:
+        return self.reduction.shape
+
+    def levels(self) -> tuple[Level, ...]:
+        return self.reduction.levels(self.kept)
+
+
+Source: TypeAlias = Stored | Stage
+
+
+@dataclass(frozen=True)
+class Join:
+    source: Source
+    options: tuple[tuple[str, str | float], ...]
+
+
+@dataclass(frozen=True)
+class Cells:
+    """The driving cells. The end of their times is excluded, and None is an omitted limit."""
+
+    source: Source
+    start: int | None = None
+    end: int | None = None
+    area: Area = Area()
+
+
+@dataclass(frozen=True)
+class Degrees:
+    microdegrees: int
+
+
+@dataclass(frozen=True)
+class Trixels:
+    level: int
+
+
+@dataclass(frozen=True)
+class Grid:
+    source: Source
+    area: Area = Area()
+
+
+@dataclass(frozen=True)
+class Classes:
+    """An entry of `by`. `kind` is `values` or `bins`."""
+
+    name: str
+    of: Expression
+    kind: str
+    members: tuple[float, ...] | range
+
+    def level(self) -> Level:
+        return Level(self.name, self.members[:-1] if self.kind == "bins" else self.members)
+
+
+Space: TypeAlias = Degrees | Trixels | Grid | Regions
+
+
+@dataclass(frozen=True)
+class Reduction:
+    """Cells, and their job's `group`."""
+
+    cells: Cells
+    time: str | None = None
+    space: Space | None = None
+    keep: str | None = None
+    regrid: str | None = None
+    classes: tuple[Classes, ...] = ()
+
+    @property
+    def shape(self) -> Shape:
+        shape = Shape(self.cells.source.shape.calendar, self.time is not None and self.time not in CYCLES, ())
+        if isinstance(self.space, Grid):
+            shape = shape._replace(space=self.space.source.shape.space, axes=self.space.source.shape.axes)
+        elif isinstance(self.space, Degrees):
+            size = self.space.microdegrees
+            axes = Axes(range(size // 2 - POLE, POLE, size), range(size // 2 - HALF_TURN, HALF_TURN, size))
+            shape = shape._replace(space=MAP, axes=axes)
+        return shape._replace(space=(self.keep,)) if self.keep else shape
+
+    def levels(self, kept: tuple[Level, ...]) -> tuple[Level, ...]:
+        """Its further dimensions as a stage, in the order of its result."""
+        cycle = [Level(self.time, CYCLES[self.time].values)] if self.time in CYCLES else []
+        space = self.space
+        region = [Level("region", range(len(space.labels())), space)] if isinstance(space, Regions) else []
+        return (*cycle, *kept, *(classes.level() for classes in self.classes), *region)
+
+    def stage(self, kept: tuple[Level, ...]) -> Stage:
+        if isinstance(self.space, Trixels):
+            raise bad_job("A result by trixels cannot be reduced, selected or matched again. Group by tx.degrees.")
+        return Stage(self, kept)

@@ -1,0 +1,75 @@
+"""A query: named formulas on one frame. It is all that a lazy array or dataset holds, besides its store."""
+
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import NamedTuple, Self
+
+from trixel.errors import bad_job
+from trixel.query.expression import Expression, Level, all_levels, open_levels, variable
+from trixel.query.frames import Cells, Reduction, Shape, Stage, Trixels, public_name
+from trixel.query.written import WrittenJob
+
+
+class Pooling(NamedTuple):
+    """The groups that a reduction will have, and the dimensions that it pools; None is all."""
+
+    reduction: Reduction
+    dimensions: frozenset[str] | None
+
+
+@dataclass(frozen=True)
+class Query:
+    """`pooling` is set on what `agg` hands to its functions, whose reductions are to use it."""
+
+    frame: Cells | Reduction | WrittenJob
+    entries: Mapping[str, Expression]
+    pooling: Pooling | None = None
+
+    @property
+    def shape(self) -> Shape:
+        return self.frame.source.shape if isinstance(self.frame, Cells) else self.frame.shape
+
+    def kept(self) -> tuple[Level, ...]:
+        """The further dimensions of its variables that it has neither picked nor pooled."""
+        return tuple(open_levels(*self.entries.values()).values())
+
+    def levels(self) -> dict[str, Level]:
+        """All its dimensions besides time and space, by their names in xarray."""
+        levels = self.kept() if isinstance(self.frame, Cells) else self.frame.levels(self.kept())
+        return {public_name(level.dimension): level for level in levels}
+
+    def dimensions(self) -> tuple[str, ...]:
+        by_trixel = isinstance(self.frame, Reduction) and isinstance(self.frame.space, Trixels)
+        return (*["time"] * self.shape.has_time, *self.levels(), *self.shape.space, *["trixel"] * by_trixel)
+
+    def map(self, change: Callable[[Expression], Expression]) -> Self:
+        return replace(self, entries={name: change(entry) for name, entry in self.entries.items()})
+
+    def on_cells(self) -> tuple[Cells, "Query"]:
+        """The same values as cells: a reduction becomes a stage."""
+        if isinstance(self.frame, Cells):
+            return self.frame, self
+        stage = self.frame.stage(self.kept())
+        return Cells(stage), self._read_from(stage)
+
+    def _read_from(self, stage: Stage) -> "Query":
+        levels = stage.levels()
+        return Query(Cells(stage), {name: variable(entry, levels) for name, entry in self.entries.items()})
+
+
+def aligned(queries: Sequence[Query]) -> list[Query]:
+    """Puts operands on their one frame. A reduction also lies on the cells of its own stage."""
+    frame = next((query.frame for query in queries if isinstance(query.frame, Cells)), queries[0].frame)
+    if isinstance(frame, Cells) and isinstance(stage := frame.source, Stage):
+        queries = [
+            query._read_from(stage) if query.frame == stage.reduction and {*query.kept()} <= {*stage.kept} else query
+            for query in queries
+        ]
+    if any(query.frame != frame for query in queries):
+        raise bad_job(
+            "Nothing aligns implicitly: operands must share their dataset, time, region and groups."
+            " Put one on the other's cells first, as in b.match_cell(a)."
+        )
+    all_levels(*(entry for query in queries for entry in query.entries.values()))
+    pooling = next((query.pooling for query in queries if query.pooling), None)
+    return [replace(query, pooling=pooling) for query in queries]

@@ -1,0 +1,114 @@
+"""`sel`: narrows a query's time, area and further dimensions by their labels."""
+
+import math
+import numbers
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+
+from trixel import times
+from trixel.errors import bad_job
+from trixel.query.area import MICRO
+from trixel.query.expression import Expression, Level, Number, substitute
+from trixel.query.frames import Cells, public_name
+from trixel.query.model import Query
+
+
+def check_dimensions(names: Iterable[str], known: Iterable[str]) -> None:
+    if unknown := [name for name in names if name not in known]:
+        raise bad_job(f"There is no dimension {unknown[0]!r}. There are: {', '.join(known) or 'none'}.")
+
+
+def select(query: Query, labels: Mapping[str, Any]) -> Query:
+    check_dimensions(labels, query.dimensions())
+    for name, label in labels.items():
+        cells, query = query.on_cells()
+        if name == "time":
+            query = replace(query, frame=_select_times(cells, *_limits(name, label)))
+        elif name in ("lat", "lon"):
+            low, high = (None if limit is None else _microdegrees(name, limit) for limit in _limits(name, label))
+            area = cells.area.with_latitudes(low, high) if name == "lat" else cells.area.with_longitudes(low, high)
+            query = replace(query, frame=replace(cells, area=area))
+        else:
+            query = _select_levels(query, query.levels()[name], label)
+    return query
+
+
+def _unwrapped(label: Any) -> Any:
+    """A label that was taken from a coordinate is an array of no dimensions."""
+    return np.asarray(label)[()] if getattr(label, "ndim", None) == 0 else label
+
+
+def _is_list(label: Any) -> bool:
+    return isinstance(label, Iterable) and not isinstance(label, str) and getattr(label, "ndim", 1) > 0
+
+
+def _limits(name: str, label: Any) -> tuple[Any, Any]:
+    if _is_list(label) or (isinstance(label, slice) and label.step is not None):
+        raise bad_job(f"Select '{name}' by one label, or by a slice without a step.")
+    first, last = (label.start, label.stop) if isinstance(label, slice) else (label, label)
+    return _unwrapped(first), _unwrapped(last)
+
+
+def _select_times(cells: Cells, first: Any, last: Any) -> Cells:
+    calendar = cells.source.shape.calendar
+    starts = [cells.start, None if first is None else times.period_of(first, calendar)[0]]
+    ends = [cells.end, None if last is None else times.period_of(last, calendar)[1]]
+    start = max((time for time in starts if time is not None), default=None)
+    end = min((time for time in ends if time is not None), default=None)
+    if start is not None and end is not None and start >= end:
+        raise bad_job(f"No time is selected: {times.iso(start, calendar)} is not before {times.iso(end, calendar)}.")
+    return replace(cells, start=start, end=end)
+
+
+def _number(name: str, label: Any) -> float:
+    if not isinstance(label, numbers.Real) or not math.isfinite(label):
+        raise bad_job(f"{label!r} is no label of '{name}'. Give a number.")
+    return float(label)
+
+
+def _microdegrees(name: str, label: Any) -> int:
+    # A float32 axis was stored as its shortest decimals, so a label that comes from one is read likewise.
+    return round(_number(name, float(str(label)) if isinstance(label, np.float32) else label) * MICRO)
+
+
+def _select_levels(query: Query, level: Level, label: Any) -> Query:
+    pick: Expression
+    if isinstance(label, slice):
+        pick = _narrowed(level, _values_between(level, *_limits(level.dimension, label)))
+    elif _is_list(label):
+        pick = _narrowed(level, [_value_of(level, _unwrapped(each)) for each in label])
+    else:
+        pick = Number(_value_of(level, _unwrapped(label)))
+    return query.map(lambda entry: substitute(entry, level.dimension, pick))
+
+
+def _values_between(level: Level, first: Any, last: Any) -> list[float]:
+    low, high = sorted(
+        omitted if limit is None else _value_of(level, limit) if level.regions else _number(level.dimension, limit)
+        for limit, omitted in ((first, -math.inf), (last, math.inf))
+    )
+    return [value for value in level.values if low <= value <= high]
+
+
+def _narrowed(level: Level, values: list[float]) -> Level:
+    if not values or len(set(values)) < len(values):
+        raise bad_job(f"Select at least one value of '{public_name(level.dimension)}', and none twice.")
+    return replace(level, values=tuple(values))
+
+
+def _value_of(level: Level, label: Any) -> float:
+    labels = labels_of(level)
+    if labels.count(label) != 1:
+        listed = ", ".join(map(repr, labels[:40])) + (", ..." if len(labels) > 40 else "")
+        raise bad_job(f"'{public_name(level.dimension)}' has no single value {label!r}. It has: {listed}.")
+    return float(level.values[labels.index(label)])
+
+
+def labels_of(level: Level) -> list[Any]:
+    if level.regions is None:
+        return list(level.values)
+    names = level.regions.labels()
+    return [names[int(value)] for value in level.values]

@@ -1,0 +1,114 @@
+"""Turns the blocks of a result, which come in any order and perhaps twice, into writes of consecutive groups."""
+
+import math
+import tempfile
+import threading
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import ExitStack
+from typing import IO, Protocol
+
+import numpy as np
+
+from trixel.errors import Refused
+from trixel.result.header import Header, Values
+from trixel.v1.result_pb2 import BlockProto, LayoutProto
+
+
+class Table(Protocol):
+    """Where the values go. Groups are numbered in the result's row-major order. Several threads may write at once."""
+
+    def begin(self, header: Header) -> None: ...
+
+    def write(self, first_group: int, entries: Sequence[Values]) -> None: ...
+
+
+class MemoryTable:
+    def __init__(self, max_bytes: int) -> None:
+        self._max_bytes = max_bytes
+
+    def begin(self, header: Header) -> None:
+        if (size := 8 * len(header.entries) * math.prod(header.shape)) > self._max_bytes:
+            message = (
+                f"The result takes {size:,} bytes, and max_bytes is {self._max_bytes:,}. Raise that, or use download()."
+            )
+            raise Refused("LIMIT_EXCEEDED", message)
+        self.header = header
+        self.values = {name: np.empty(header.shape) for name in header.entries}
+
+    def write(self, first_group: int, entries: Sequence[Values]) -> None:
+        for whole, part in zip(self.values.values(), entries, strict=True):
+            whole.reshape(-1)[first_group : first_group + len(part)] = part
+
+
+def is_sparse(layout: LayoutProto) -> bool:
+    return any(axis.HasField("trixel_level") for axis in layout.axes)
+
+
+def values_of(block: BlockProto) -> list[Values]:
+    return [np.frombuffer(values, "<f8") for values in block.values]
+
+
+class Assembly(ExitStack):
+    """Use it in `with`, which removes what it had to keep on disk."""
+
+    def __init__(self, table: Table, scratch: str | None = None) -> None:
+        super().__init__()
+        self._table = table
+        self._scratch = scratch
+        self._sparse: _SparseGroups | None = None
+
+    def begin(self, layout: LayoutProto) -> None:
+        if is_sparse(layout):
+            self._sparse = _SparseGroups(layout, self.enter_context(tempfile.TemporaryFile(dir=self._scratch)))
+        else:
+            self._table.begin(Header.of(layout))
+
+    def accept(self, block: BlockProto) -> None:
+        if self._sparse:
+            self._sparse.add(block)
+        else:
+            self._table.write(block.first_group, values_of(block))
+
+    def finish(self) -> None:
+        if self._sparse:
+            self._sparse.write_to(self._table)
+
+
+class _SparseGroups:
+    """Groups by trixel wait on disk until all their ids are known. Only the ids, and then one period, are in memory."""
+
+    def __init__(self, layout: LayoutProto, file: IO[bytes]) -> None:
+        self._layout = layout
+        self._file = file
+        self._lock = threading.Lock()
+        self._record = np.dtype([("id", np.int64), ("values", np.float64, (len(layout.entries),))])
+        self._runs: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
+        self._ids = [np.empty(0, np.int64)]
+
+    def add(self, block: BlockProto) -> None:
+        groups = np.empty(len(block.trixels), self._record)
+        groups["id"], groups["values"] = block.trixels, np.transpose(values_of(block))
+        periods = np.array(block.periods)
+        order = np.argsort(periods)
+        numbers, starts = np.unique(periods[order], return_index=True)
+        with self._lock:
+            for period, run in zip(numbers.tolist(), np.split(groups[order], starts[1:]), strict=True):
+                self._runs[period].append((self._file.tell(), run.nbytes))
+                self._file.write(run.tobytes())
+            self._ids.append(groups["id"].copy())
+            if sum(map(len, self._ids)) > 2 * len(self._ids[0]):
+                self._ids = [np.unique(np.concatenate(self._ids))]
+
+    def write_to(self, table: Table) -> None:
+        # A file cannot have an empty dimension, so a result without groups lists the first trixel.
+        ids = np.unique(np.concatenate(self._ids) if self._runs else [8 << 2 * self._layout.axes[-1].trixel_level])
+        table.begin(header := Header.of(self._layout).with_trixels(ids))
+        when_empty = np.array([[entry.when_empty] for entry in self._layout.entries])
+        for period in range(math.prod(header.shape[:-1])):
+            values = when_empty.repeat(len(ids), axis=1)
+            for offset, length in self._runs[period]:
+                self._file.seek(offset)
+                run = np.frombuffer(self._file.read(length), self._record)
+                values[:, np.searchsorted(ids, run["id"])] = run["values"].T
+            table.write(period * len(ids), list(values))

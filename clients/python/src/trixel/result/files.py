@@ -1,0 +1,117 @@
+"""Writes a result of any size as NetCDF, Zarr or CSV. The file appears only when it is whole."""
+
+import math
+import os
+import re
+import tempfile
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import xarray as xr
+
+from trixel.errors import Error, bad_argument
+from trixel.result.assembly import Assembly
+from trixel.result.netcdf import NetcdfTable
+
+_GROUPS_AT_ONCE = 1 << 19
+_COMPRESSING_THREADS = 8
+_ZARR_MARKS = ("zarr.json", ".zgroup")
+# How a formula may begin, with the full-width signs that East Asian spreadsheets take too.
+_FORMULA = re.compile(r"[\t\r\n]|\W*?[-=+@\uff0d\uff1d\uff0b\uff20]")
+
+
+@contextmanager
+def result_file(path: Path) -> Iterator[Assembly]:
+    """Blocks go straight into a NetCDF file beside the target, which takes them in any order. The rest are copies."""
+    if path.suffix not in (".nc", ".zarr", ".csv"):
+        raise bad_argument(f"{path} must end in .nc, .zarr or .csv.")
+    if not path.parent.is_dir() or not os.access(path.parent, os.W_OK):
+        raise bad_argument(f"{path.parent} is not a folder that may be written to.")
+    if path.is_dir() and not (path.suffix == ".zarr" and any((path / mark).exists() for mark in _ZARR_MARKS)):
+        raise bad_argument(f"{path} is a folder, and no Zarr store, so it is not replaced.")
+    try:
+        with tempfile.TemporaryDirectory(prefix=".trixel-", dir=path.parent) as scratch:
+            staged, whole = Path(scratch, "result.nc"), Path(scratch, "result" + path.suffix)
+            with closing(NetcdfTable(staged)) as table, Assembly(table, scratch) as assembly:
+                yield assembly
+                if whole != staged:
+                    (_copy_as_zarr if path.suffix == ".zarr" else _copy_as_csv)(table, whole)
+            if whole.is_dir() and path.exists():
+                path.rename(Path(scratch, "replaced"))
+            whole.replace(path)
+    # netCDF4 reports a full disk as a RuntimeError.
+    except (OSError, RuntimeError) as error:
+        raise Error("IO_FAILURE", f"Cannot write {path}: {error}") from error
+
+
+def _chunk_shape(shape: Sequence[int]) -> list[int]:
+    """The largest box of consecutive groups that is handled at once."""
+    return [max(1, min(length, _GROUPS_AT_ONCE // math.prod(shape[axis + 1 :]))) for axis, length in enumerate(shape)]
+
+
+def _chunks(shape: Sequence[int]) -> Iterator[tuple[slice, ...]]:
+    sides = _chunk_shape(shape)
+    for place in np.ndindex(*(-(-length // side) for length, side in zip(shape, sides, strict=True))):
+        yield tuple(slice(index * side, (index + 1) * side) for index, side in zip(place, sides, strict=True))
+
+
+def _copy_as_zarr(table: NetcdfTable, path: Path) -> None:
+    import zarr  # It takes longer to import than all the rest of this package.
+
+    header = table.header
+    if "zarr.json" in header.entries:
+        raise bad_argument("Zarr keeps the name 'zarr.json' for itself. Rename that entry.")
+    group = zarr.create_group(path, attributes=header.attributes)
+    for name, coordinate in header.coordinates.items():
+        kind = str if coordinate.dtype == object else coordinate.dtype
+        names = [str(dimension) for dimension in coordinate.dims]
+        array = group.create_array(
+            name, shape=coordinate.shape, dtype=kind, dimension_names=names, attributes=coordinate.attrs
+        )
+        array[...] = coordinate.values
+    layout: dict[str, Any] = {
+        "shape": header.shape,
+        "chunks": tuple(_chunk_shape(header.shape)),
+        "dimension_names": list(header.sizes),
+    }
+    arrays = {
+        name: group.create_array(name, dtype=np.float64, fill_value=np.nan, attributes=attributes, **layout)
+        for name, attributes in header.entries.items()
+    }
+
+    def copy(box: tuple[slice, ...]) -> None:
+        for name, values in table.read(box).items():
+            arrays[name][box] = values
+
+    with ThreadPoolExecutor(_COMPRESSING_THREADS) as pool:
+        list(pool.map(copy, _chunks(header.shape)))
+
+
+def _copy_as_csv(table: NetcdfTable, path: Path) -> None:
+    header = table.header
+    given = {name: each for name, each in header.coordinates.items() if each.dims and {*each.dims} <= {*header.sizes}}
+    labels = xr.decode_cf(xr.Dataset(coords=given), decode_times=xr.coders.CFDatetimeCoder(use_cftime=True))
+    for name in given:
+        if labels[name].dtype.kind in "OU":
+            labels.coords[name] = labels[name].dims, np.array([*map(_as_text, labels[name].values)], object)
+    with path.open("w", encoding="utf-8", newline="") as file:
+        file.write(",".join([*given, *header.entries]) + "\n")
+        for box in _chunks(header.shape):
+            entries = {name: (tuple(header.sizes), values) for name, values in table.read(box).items()}
+            part = labels.isel(dict(zip(header.sizes, box, strict=True))).assign(entries)
+            model = part[next(iter(entries))]
+            lines = pd.DataFrame({name: part[name].broadcast_like(model).values.ravel() for name in [*given, *entries]})
+            lines = lines.astype(dict.fromkeys(header.counts, np.int64))
+            lines.to_csv(file, header=False, index=False, na_rep="NaN", lineterminator="\n")
+
+
+def _as_text(label: Any) -> str:
+    """Quotation marks do not stop a spreadsheet from computing a field, but an apostrophe before it does."""
+    if not isinstance(label, str):
+        return str(label.isoformat(timespec="milliseconds")).removesuffix(".000")
+    return "'" + label if _FORMULA.match(label) else label

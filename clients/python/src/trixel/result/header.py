@@ -1,0 +1,65 @@
+"""A result's dimensions, coordinates and attributes. The nodes describe them, as they do for the command's files."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, replace
+from typing import Any, Self, TypeAlias
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+
+from trixel.errors import older_release
+from trixel.v1.attribute_pb2 import AttributeProto
+from trixel.v1.result_pb2 import LayoutProto
+
+Values: TypeAlias = NDArray[np.float64]
+
+
+def attributes_of(attributes: Iterable[AttributeProto]) -> dict[str, Any]:
+    def value(attribute: AttributeProto) -> Any:
+        numbers = [*attribute.integers, *attribute.numbers]
+        return numbers[0] if len(numbers) == 1 else numbers or attribute.text
+
+    return {attribute.name: value(attribute) for attribute in attributes}
+
+
+@dataclass(frozen=True)
+class Header:
+    """All of it as a file would hold it, before xarray has decoded it. `entries` gives each one's attributes."""
+
+    sizes: dict[str, int]
+    coordinates: dict[str, xr.Variable]
+    entries: dict[str, dict[str, Any]]
+    counts: list[str]
+    attributes: dict[str, Any]
+
+    @classmethod
+    def of(cls, layout: LayoutProto) -> Self:
+        if not layout.HasField("header"):
+            raise older_release()
+        message = layout.header
+        lengths = {dimension.name: dimension.length for dimension in message.dimensions}
+        coordinates = {}
+        for each in message.coordinates:
+            values = np.array(each.texts, object) if each.texts else np.frombuffer(each.values, "<f8").astype(each.type)
+            shaped = values.reshape([lengths[name] for name in each.dimensions])
+            coordinates[each.name] = xr.Variable(tuple(each.dimensions), shaped, attributes_of(each.attributes))
+        sizes = {name: lengths[name] for name in message.entries[0].dimensions}
+        entries = {each.name: attributes_of(each.attributes) for each in message.entries}
+        counts = [entry.name for entry in layout.entries if entry.is_count]
+        return cls(sizes, coordinates, entries, counts, attributes_of(message.attributes))
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return tuple(self.sizes.values())
+
+    def with_trixels(self, ids: NDArray[np.int64]) -> Self:
+        """The nodes leave that dimension empty, since its ids are known only once all groups have come."""
+        empty = self.coordinates["trixel"]
+        trixel = xr.Variable(empty.dims, ids.astype(empty.dtype), empty.attrs)
+        return replace(self, sizes=self.sizes | {"trixel": len(ids)}, coordinates=self.coordinates | {"trixel": trixel})
+
+    def decoded(self, values: Mapping[str, Any]) -> xr.Dataset:
+        """The dataset that xarray would open from such a file."""
+        entries = {name: xr.Variable(tuple(self.sizes), values[name], attrs) for name, attrs in self.entries.items()}
+        return xr.decode_cf(xr.Dataset(self.coordinates | entries, attrs=self.attributes))

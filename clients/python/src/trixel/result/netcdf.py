@@ -1,0 +1,82 @@
+"""A NetCDF file that takes a result's groups in any order."""
+
+import math
+import threading
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import netCDF4
+import numpy as np
+import xarray as xr
+
+from trixel.result.header import Header, Values
+
+# The NetCDF library crashes if two threads call it at once, even for different files.
+_LIBRARY = threading.Lock()
+
+
+def hyperslabs(shape: Sequence[int], first: int, count: int) -> Iterator[tuple[slice, ...]]:
+    """Cuts a run of groups, in row-major order, into the fewest boxes."""
+    if not shape:
+        yield ()
+        return
+    stride, end = math.prod(shape[1:]), first + count
+    while first < end:
+        row, within = divmod(first, stride)
+        if within == 0 and (rows := (end - first) // stride):
+            yield (slice(row, row + rows), *(slice(0, length) for length in shape[1:]))
+            first += rows * stride
+        else:
+            part = min(end - first, stride - within)
+            yield from ((slice(row, row + 1), *inner) for inner in hyperslabs(shape[1:], within, part))
+            first += part
+
+
+class NetcdfTable:
+    def __init__(self, path: Path) -> None:
+        with _LIBRARY:
+            self._file = netCDF4.Dataset(path, "w")
+
+    def begin(self, header: Header) -> None:
+        self.header = header
+        with _LIBRARY:
+            self._write_header(header)
+
+    def _write_header(self, header: Header) -> None:
+        self._file.setncatts(header.attributes)
+        for dimension, length in xr.Dataset(header.coordinates).sizes.items():
+            self._file.createDimension(str(dimension), length)
+        for name, coordinate in header.coordinates.items():
+            kind = str if coordinate.dtype == object else coordinate.dtype
+            self._define(name, kind, coordinate.dims, coordinate.attrs)[...] = coordinate.values
+        # Every value will be written, so filling the file first would only double the work.
+        self._file.set_fill_off()
+        self._entries = [
+            self._define(name, np.float64, tuple(header.sizes), attrs, np.nan) for name, attrs in header.entries.items()
+        ]
+
+    def write(self, first_group: int, entries: Sequence[Values]) -> None:
+        done = 0
+        for box in hyperslabs(self.header.shape, first_group, len(entries[0])):
+            extent = [edge.stop - edge.start for edge in box]
+            with _LIBRARY:
+                for variable, values in zip(self._entries, entries, strict=True):
+                    variable[box or ...] = values[done : done + math.prod(extent)].reshape(extent)
+            done += math.prod(extent)
+
+    def read(self, box: tuple[slice, ...]) -> dict[str, Values]:
+        with _LIBRARY:
+            return {
+                name: variable[box or ...] for name, variable in zip(self.header.entries, self._entries, strict=True)
+            }
+
+    def close(self) -> None:
+        with _LIBRARY:
+            self._file.close()
+
+    def _define(self, name: str, kind: Any, dimensions: Any, attributes: Any, fill: float | None = None) -> Any:
+        variable = self._file.createVariable(name, kind, dimensions, fill_value=fill)
+        variable.setncatts(attributes)
+        variable.set_auto_maskandscale(False)
+        return variable

@@ -1,0 +1,152 @@
+"""Calls to one node. They have no deadline, since work may take any time: pings tell a frozen node from a busy one."""
+
+import threading
+import time
+from collections.abc import Callable
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+import grpc
+from google.protobuf.message import Message
+
+from trixel.errors import Error, Refused, Unavailable, bad_argument
+from trixel.rpc.trust import Trust
+from trixel.v1.common_pb2 import Empty
+from trixel.v1.status_pb2 import Pong
+
+Reply = TypeVar("Reply", bound=Message)
+
+_QUIET_SECONDS = 0.5
+_PING_SECONDS = 4.0
+_OPTIONS = [
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.max_metadata_size", 1 << 16),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.initial_reconnect_backoff_ms", 200),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    # Pings get a socket of their own, so that they do not queue behind megabytes on a slow link.
+    ("grpc.use_local_subchannel_pool", 1),
+]
+_ERRORS = {
+    grpc.StatusCode.INVALID_ARGUMENT: Refused,
+    grpc.StatusCode.UNAUTHENTICATED: Refused,
+    grpc.StatusCode.UNAVAILABLE: Unavailable,
+}
+
+
+def _host_and_port(url: str) -> tuple[str, int]:
+    try:
+        parts = urlsplit(url if "://" in url else f"https://{url}")
+        if parts.scheme == "https" and parts.hostname and parts.port:
+            return parts.hostname, parts.port
+    except ValueError:
+        pass
+    raise bad_argument(f"'{url}' is not of the form https://HOST:PORT.")
+
+
+class Node:
+    """Thread-safe. It connects when it is first called."""
+
+    def __init__(self, url: str, trust: Trust) -> None:
+        self._host, self._port = _host_and_port(url)
+        self.address = f"[{self._host}]:{self._port}" if ":" in self._host else f"{self._host}:{self._port}"
+        self.pong = Pong()
+        self._trust = trust
+        self._channels: dict[bool, grpc.Channel] = {}
+
+    @property
+    def stretch(self) -> float:
+        """By how much a shortage of processors makes the node slower."""
+        return max(1.0, self.pong.timeout_stretch)
+
+    def ping(self) -> "Node":
+        try:
+            self.pong = next(self._start("Ping", Empty(), Pong, _PING_SECONDS * self.stretch))
+        except grpc.RpcError as failure:
+            raise self._error(failure) from None
+        return self
+
+    def call(self, method: str, request: Message, reply: type[Reply]) -> Reply:
+        replies: list[Reply] = []
+        self.stream(method, request, reply, replies.append)
+        return replies[-1]
+
+    def stream(
+        self,
+        method: str,
+        request: Message,
+        reply: type[Reply],
+        accept: Callable[[Reply], None],
+        check: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Hands each reply to `accept`. Any exception, such as Ctrl-C's, cancels the call at the node too.
+
+        Another thread runs `check` twice a second while this one waits. An error that it raises ends the call.
+        """
+        call = self._start(method, request, reply)
+        watch = _Watch(self, call, check)
+        try:
+            watch.start()
+            for message in call:
+                watch.waiting_since = None
+                accept(message)
+                watch.waiting_since = time.monotonic()
+        except grpc.RpcError as failure:
+            raise watch.error or self._error(failure) from None
+        finally:
+            watch.has_ended.set()
+            call.cancel()
+
+    def close(self) -> None:
+        while self._channels:
+            self._channels.popitem()[1].close()
+
+    def _start(self, method: str, request: Message, reply: type[Reply], seconds: float | None = None) -> Any:
+        is_ping = method == "Ping"
+        if is_ping not in self._channels:
+            credentials = self._trust.credentials(self._host, self._port, _PING_SECONDS)
+            self._channels.setdefault(is_ping, grpc.secure_channel(self.address, credentials, _OPTIONS))
+        start = self._channels[is_ping].unary_stream(
+            f"/trixel.v1.Clients/{method}", type(request).SerializeToString, reply.FromString
+        )
+        return start(request, timeout=seconds, metadata=(("authorization", f"Bearer {self._trust.token}"),))
+
+    def _error(self, failure: grpc.RpcError) -> Error:
+        code = next(
+            (str(entry.value) for entry in failure.trailing_metadata() or () if entry.key == "trixel-error"), ""
+        )
+        # A node cancels its work only when it stops, which is no reason for its caller to give up.
+        if code not in ("", "CANCELLED"):
+            return _ERRORS.get(failure.code(), Error)(code, failure.details() or code)
+        if failure.code() == grpc.StatusCode.RESOURCE_EXHAUSTED:
+            return Refused("LIMIT_EXCEEDED", f"A message to {self.address} is too large: {failure.details()}")
+        return Unavailable("NODE_UNREACHABLE", f"Node {self.address} does not answer ({failure.details()}).")
+
+
+class _Watch(threading.Thread):
+    """Cancels a call whose node has stopped answering, or whose check fails."""
+
+    def __init__(self, node: Node, call: grpc.RpcContext, check: Callable[[], None]) -> None:
+        super().__init__(name="trixel-watch", daemon=True)
+        self._node, self._call, self._check = node, call, check
+        self.has_ended = threading.Event()
+        self.waiting_since: float | None = time.monotonic()
+        self.error: Error | None = None
+
+    def run(self) -> None:
+        try:
+            while not self.has_ended.wait(_QUIET_SECONDS):
+                if (since := self.waiting_since) is not None:
+                    self._check()
+                    if time.monotonic() - since >= _QUIET_SECONDS:
+                        self._ping(since)
+        except Error as error:
+            self.error = error
+            self._call.cancel()
+
+    def _ping(self, since: float) -> None:
+        try:
+            self._node.ping()
+        except Error:
+            if self.waiting_since == since:
+                raise

@@ -1,0 +1,148 @@
+"""The way in: a connection to a federation, or to one node on this machine."""
+
+import getpass
+import json
+import os
+import re
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, Self
+
+import pandas as pd
+
+from trixel import command, ingest, times
+from trixel.api.arrays import Dataset
+from trixel.catalog import EDGES, Catalog
+from trixel.errors import NotFound, Refused, bad_argument
+from trixel.query import compiler
+from trixel.query.model import Query
+from trixel.query.written import WrittenJob
+from trixel.rpc.failover import Federation
+from trixel.times import Duration
+from trixel.v1.retention_pb2 import RetainRequest, RetentionStatus
+
+
+class Store:
+    """A federation's datasets, by name. Get one from `connect` or `local`. Several threads may use it."""
+
+    def __init__(self, catalog: Catalog, on_close: Callable[[], None] = lambda: None) -> None:
+        self._catalog = catalog
+        self._on_close = on_close
+
+    @property
+    def version(self) -> int:
+        """The newest version, or the one that this view was made at."""
+        if self._catalog.version is not None:
+            return self._catalog.version
+        status = self._catalog.federation.call("Retain", lambda ms: RetainRequest(timeout_millis=ms), RetentionStatus)
+        return status.newest_version
+
+    def at(self, snapshot: int | str) -> "Store":
+        """A read-only view of a version, given by its number or by a result's `snapshot_id`."""
+        if not re.fullmatch(r"[0-9]{1,18}(@[0-9a-f]+)?", name := str(snapshot).strip().lower()):
+            raise bad_argument(f"{snapshot!r} is neither a version nor a snapshot_id.")
+        return Store(replace(self._catalog, snapshot=name))
+
+    def datasets(self) -> pd.DataFrame:
+        """What each dataset holds: its first and last time, and a box round its cells."""
+        rows = {each.name: each.row() for each in self._catalog.describe_all()}
+        columns = ["geometry", "variables", "start", "end", *EDGES, "cells"]
+        return pd.DataFrame(list(rows.values()), pd.Index(list(rows), name="name"), columns)
+
+    def query(self, job: Mapping[str, Any] | str | os.PathLike[str]) -> Dataset:
+        """The lazy result of any job, given as a dict or as the path of its YAML or JSON."""
+        written = WrittenJob.read(job, self._catalog.describe)
+        return Dataset(self, Query(written, compiler.entries_of(written)))
+
+    def ingest(
+        self, name: str, data: ingest.Data, *, create: bool = False, granule: str | None = None, **options: Any
+    ) -> dict[str, Any]:
+        """Stores files or an `xarray.Dataset` as one version, wholly or not at all.
+
+        `create` makes the dataset first, if there is none of that name. `granule` names a swath that is in memory.
+        The options are those of `trixel dataset create` and `trixel ingest`, as in `halo_km=25` or `timeless=True`.
+        """
+        if self._catalog.snapshot is not None:
+            raise bad_argument("A view of a snapshot is read-only. Ingest through the store that it was made from.")
+        return ingest.store(self._catalog, name, data, create and name not in self, granule, options)
+
+    def export(self, name: str, folder: str | os.PathLike[str], *, time: Any = None, region: Any = None) -> list[Path]:
+        raise bad_argument(
+            "These nodes cannot export cells. For a grid's values, download x.resample(time='step').max() instead."
+        )
+
+    def close(self) -> None:
+        """Ends the connections, and stops a node that `local` started. A view leaves both to its store."""
+        self._on_close()
+
+    def __getitem__(self, name: str) -> Dataset:
+        if not isinstance(name, str) or not name:
+            raise NotFound("BAD_ARGUMENT", f"{name!r} is not the name of a dataset.")
+        try:
+            return Dataset(self, self._catalog.describe(name).query())
+        except Refused as error:
+            raise (NotFound(error.code, error.message) if error.code == "UNKNOWN_DATASET" else error) from None
+
+    def __contains__(self, name: str) -> bool:
+        try:
+            self[name]
+        except NotFound:
+            return False
+        return True
+
+    def __iter__(self) -> Iterator[str]:
+        return (each.name for each in self._catalog.describe_all())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        first, *others = self._catalog.federation.nodes
+        more = f" and {len(others)} more nodes" if others else ""
+        at = "" if self._catalog.snapshot is None else f", snapshot {self._catalog.snapshot}"
+        return f"<trixel.Store at {first.address}{more}{at}>"
+
+    def _repr_html_(self) -> str:
+        return self.datasets().to_html(max_rows=60)
+
+    def _ipython_key_completions_(self) -> list[str]:
+        return list(self)
+
+
+def connect(url: str | None = None, token: str | None = None, *, timeout: Duration = "60s") -> Store:
+    """Connects to the nodes in `url`, comma-separated. The defaults are `TRIXEL_URL` and `TRIXEL_TOKEN`.
+
+    `timeout` bounds the time that a request may wait without progress, not the whole request.
+    """
+    federation = _federation(url, token, timeout)
+    return Store(Catalog(federation), federation.close)
+
+
+def local(path: str | os.PathLike[str]) -> Store:
+    """Starts one node with its data in a folder, or rejoins it. Closing the store stops the node if this started it."""
+    folder = Path(path).expanduser().resolve()
+    listing, option = folder / "cluster.json", f"--dir={folder}"
+    before = json.loads(listing.read_text())["nodes"] if listing.exists() else []
+    nodes = command.run("cluster", "up", option, *([] if before else ["--sites=1", "--nodes-per-site=1"]))["nodes"]
+    with ExitStack() as cleanup:
+        if {node["pid"] for node in nodes}.isdisjoint(node["pid"] for node in before):
+            cleanup.callback(command.run, "cluster", "down", option)
+        environment = command.run("cluster", "env", option)
+        federation = _federation(environment["TRIXEL_URL"], environment["TRIXEL_TOKEN"], "60s")
+        cleanup.callback(federation.close)
+        return Store(Catalog(federation), cleanup.pop_all().close)
+
+
+def _federation(url: str | None, token: str | None, timeout: Duration) -> Federation:
+    urls = (os.environ.get("TRIXEL_URL", "") if url is None else url).replace(",", " ").split()
+    if not urls:
+        raise bad_argument("No node is given. Pass its address, set TRIXEL_URL, or start one here with tx.local(path).")
+    if not (millis := times.duration_millis(timeout)):
+        raise bad_argument("The timeout must be longer than 0s.")
+    token = os.environ.get("TRIXEL_TOKEN", "") if token is None else token
+    return Federation(urls, token, millis / times.SECOND, os.environ.get("TRIXEL_USER") or getpass.getuser())

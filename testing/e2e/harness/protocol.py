@@ -1,0 +1,21 @@
+"""Importing this generates the protocol's modules afresh, and makes the checkout's package `trixel` importable."""
+
+import importlib
+import os
+import subprocess
+import sys
+
+from .cluster import REPOSITORY
+
+PYTHON_CLIENT = REPOSITORY / "clients/python"
+
+# gRPC reads these as it loads. Its fork handlers would otherwise run, and log, for every command that a test starts.
+os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
+os.environ.setdefault("GRPC_VERBOSITY", "NONE")
+
+subprocess.run([sys.executable, PYTHON_CLIENT / "hatch_build.py"], check=True)
+sys.path.insert(0, str(PYTHON_CLIENT / "src"))
+
+
+def modules(*names):
+    return [importlib.import_module(f"trixel.v1.{name}") for name in names]

@@ -1,0 +1,97 @@
+"""Whole analyses, each as one job, against the same analysis in xarray.
+
+The nodes round once where numpy rounds often, so these agree to twelve digits. `answers/` checks the nodes' bits.
+"""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import trixel as tx
+
+MAP = ["lat", "lon"]
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+
+
+def weights(x):
+    return np.cos(np.radians(x.lat))
+
+
+# Each is a dataset, the analysis, and its form in xarray where that differs.
+ANALYSES = {
+    "the cells": ("rain", lambda d: d.rate.resample(time="step").max(), lambda d: d.rate),
+    "a map": ("obs", lambda d: d.tas.mean("time")),
+    "a series": ("obs", lambda d: d.tas.sel(time="2001", lon=slice(170, 190)).median(MAP)),
+    "a hovmoeller": ("obs", lambda d: d.tas.sel(lat=slice(0, 10)).mean("lat")),
+    "zonal means on levels": ("model", lambda d: d.mean("lon")),
+    "some levels": ("model", lambda d: d.u.sel(plev=[25000, 85000]).max(["time", *MAP])),
+    "pooled levels": ("model", lambda d: d.u.sel(plev=slice(85000, 50000)).std(["time", "plev"], ddof=1)),
+    "a level against all": ("model", lambda d: (d.u - d.u.sel(plev=85000)).min("time")),
+    "unlike dimensions": ("model", lambda d: d.assign(low=d.u.sel(plev=85000)).count()),
+    "seasons": ("obs", lambda d: d.resample(time="QS-DEC").sum()),
+    "pentads": ("obs", lambda d: d.pr.resample(time="5D").var(ddof=4)),
+    "a climatology": ("obs", lambda d: d.tas.groupby("time.dayofyear").mean("time")),
+    "a percentile": ("obs", lambda d: d.pr.groupby("time.month").quantile(0.9, method="hazen")),
+    "odd days": ("obs", lambda d: d.tas.where(d.time.dt.day % 2 == 1).mean("time")),
+    "after a date": ("obs", lambda d: d.tas.where(d.time >= np.datetime64("2001-03-04")).count("time")),
+    "a direction": ("model", lambda d: np.arctan2(d.v, d.u).max(["time", "plev"])),
+    "area weights": (
+        "obs",
+        lambda d: d.tas.mean(MAP, weights=weights(d)),
+        lambda d: d.tas.weighted(weights(d)).mean(MAP),
+    ),
+    "eddy fluxes": ("model", lambda d: d.u.cov(d.v, "lon", ddof=1), lambda d: xr.cov(d.u, d.v, "lon")),
+    "a correlation": ("obs", lambda d: d.tas.corr(d.pr, "time"), lambda d: xr.corr(d.tas, d.pr, "time")),
+    "classes": (
+        "model",
+        lambda d: d.u.sel(plev=85000).groupby(tx.by("v", d.v, bins=[0, 4, 8])).count(["time", "plev"]),
+        lambda d: xr.concat(
+            [d.u[:, 0].where((d.v >= v) & (d.v < v + 4)).count().assign_coords(v=v) for v in (0, 4)], "v"
+        ),
+    ),
+    "hours of months": (
+        "rain",
+        lambda d: d.rate.sel(time="2015-02").groupby("time.hour", time="MS").mean(MAP),
+        lambda d: (
+            d.rate.sel(time="2015-02")
+            .groupby("time.hour")
+            .mean(...)
+            .reindex(hour=range(24))
+            .expand_dims(time=[np.datetime64("2015-02-01", "ns")])
+        ),
+    ),
+}
+
+
+def as_results_are(dataset):
+    """Latitudes ascend, and a global grid starts at -180 degrees."""
+    if np.ptp(dataset.lon.values) > 300:
+        dataset = dataset.assign_coords(lon=(dataset.lon + 180) % 360 - 180)
+    return dataset.sortby(MAP)
+
+
+@pytest.mark.parametrize("name", ANALYSES)
+def test_an_analysis_agrees_with_xarray(store, data, name):
+    dataset, *forms = ANALYSES[name]
+    lazy, expected = forms[0](store[dataset]), forms[-1](as_results_are(data[dataset]))
+    result = lazy.compute()
+    xr.testing.assert_allclose(result.reset_coords(drop=True), expected.reset_coords(drop=True), rtol=1e-12, atol=1e-12)
+    opened = lazy.open()
+    xr.testing.assert_equal(opened[result.name] if isinstance(lazy, tx.Array) else opened, result)
+    assert lazy.dims == next(iter(opened.values())).dims
+    assert all(np.array_equal(values, result[name]) for name, values in lazy.coords.items())
+    assert "<table>" in lazy._repr_html_()
+
+
+def test_a_swath_is_grouped_by_the_cells_of_a_grid(store, data):
+    result = store["track"].wind.groupby(tx.grid(store["land"].sel(lat=slice(42, 44)))).count().compute()
+    edges = np.arange(41.5, 45) - 1e-9, np.arange(-5.5, 9) - 1e-9
+    np.testing.assert_array_equal(result, np.histogram2d(data["track"].lat, data["track"].lon, edges)[0])
+
+
+def test_no_steps_give_an_empty_result(store, tmp_path):
+    lazy = store["rain"].rate.sel(time="1999").mean("lon")
+    for result in (lazy.open(), lazy.submit().result(), xr.load_dataset(lazy.download(tmp_path / "none.nc"))):
+        assert result.rate.values.shape == (0, 20)
+    assert lazy.download(tmp_path / "none.csv").read_text() == "time,lat,rate\n"
+    assert xr.open_zarr(lazy.download(tmp_path / "none.zarr"), consolidated=False).rate.shape == (0, 20)
