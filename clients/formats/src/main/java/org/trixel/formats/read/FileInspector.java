@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 import org.trixel.formats.read.cf.CfFile;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Geometry;
@@ -19,10 +21,12 @@ import org.trixel.model.dataset.Variable;
 final class FileInspector {
     private final FileSource source;
     private final Schema schema;
+    private final Reading reading;
     private final LongSummaryStatistics times = new LongSummaryStatistics();
     private long droppedEachUnit;
 
-    FileInspector(FileSource source) {
+    FileInspector(FileSource source, Reading reading) {
+        this.reading = reading;
         this.source = source;
         schema = source.schema().withoutRootGroups();
     }
@@ -60,7 +64,8 @@ final class FileInspector {
                         .toList(),
                 sources.leftOut().entrySet().stream()
                         .map(left -> new Inspection.LeftOut(left.getKey(), left.getValue()))
-                        .toList());
+                        .toList(),
+                reading.with(ReadingKey.FOUND, "").toMap());
     }
 
     private void count(CellPositions band) {

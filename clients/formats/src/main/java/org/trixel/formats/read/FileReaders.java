@@ -3,8 +3,17 @@ package org.trixel.formats.read;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.trixel.formats.read.array.ArrayFile;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingDraft;
+import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
@@ -12,43 +21,80 @@ import org.trixel.model.error.TrixelException;
  * which an ingest reads cells. Every failure is a {@link TrixelException} that names the file and the remedy.
  *
  * <p>Each format's package presents a file as {@link ArrayFile arrays with attributes}, and only the package {@code cf}
- * interprets them. {@code docs/datasets.md} gives the rules.
+ * interprets them. {@code docs/files.md} gives the rules.
  */
 public final class FileReaders {
-    /** The keys that {@code options} may have. */
-    public static final List<String> OPTIONS = List.of(
-            "latitude",
-            "longitude",
-            "time",
-            "accumulation",
-            "timeless",
-            "swath",
-            "leap-seconds",
-            "packing",
-            "ignore-levels",
-            "variables");
-
     /** For each open file. It fills only where chunks are read in parts. */
     private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 5;
 
     private FileReaders() {}
 
-    /** @param variables exactly those that the schema is to list, in order; empty for all that can be used */
+    /**
+     * What a new dataset takes from its sample file.
+     *
+     * @param leftOut the reason for each variable that was passed over, by its path
+     */
+    public record SampleFile(Schema schema, Reading reading, Map<String, String> leftOut) {}
+
+    /** Completes the reading from a sample file, or refuses the file with every doubt that is left. */
+    public static SampleFile sample(Path file, Reading given) {
+        var draft = new ReadingDraft(given);
+        try (var source = openSample(file, draft)) {
+            return new SampleFile(
+                    source.schema().withoutRootGroups(),
+                    draft.settled().with(ReadingKey.READING, "1"),
+                    source.cells().sources().leftOut());
+        }
+    }
+
+    /**
+     * Opens a file by its dataset's reading, and by any entries that the user gives for this file alone.
+     *
+     * @param outOfRange is told, after each read, how many values so far lay outside their valid range
+     */
+    public static CellSource open(Path file, Dataset dataset, Reading given, LongConsumer outOfRange) {
+        return FileSource.open(
+                        file,
+                        new ReadingDraft(given.over(Reading.of(dataset.readerOptions()))),
+                        dataset.schema().variables().stream()
+                                .map(Variable::name)
+                                .toList(),
+                        Optional.of(dataset.schema()),
+                        CACHE_BYTES)
+                .reportingTo(outOfRange);
+    }
+
+    /**
+     * Opens a file by itself, as a sample file is.
+     *
+     * @param variables exactly those that the schema is to list, in order; empty for all that can be used
+     */
     public static CellSource open(Path file, Map<String, String> options, List<String> variables) {
-        return FileSource.open(file, ReadOptions.of(options), variables, CACHE_BYTES);
+        return FileSource.open(file, new ReadingDraft(Reading.of(options)), variables, Optional.empty(), CACHE_BYTES);
     }
 
-    /** The reason for each variable, by its path, that {@link #open} passes over if none are named. */
-    public static Map<String, String> leftOut(Path file, Map<String, String> options) {
-        try (var source = FileSource.open(file, ReadOptions.of(options), List.of(), CACHE_BYTES)) {
-            return source.cells().sources().leftOut();
-        }
-    }
-
-    /** Says how {@link #open} would understand a file if no variables were named. */
+    /** Says how {@link #sample} would understand a file. */
     public static Inspection inspect(Path file, Map<String, String> options) {
-        try (var source = FileSource.open(file, ReadOptions.of(options), List.of(), CACHE_BYTES)) {
-            return source.errors().run(new FileInspector(source)::inspect);
+        var draft = new ReadingDraft(Reading.of(options));
+        try (var source = openSample(file, draft)) {
+            return source.errors().run(new FileInspector(source, draft.settled())::inspect);
         }
+    }
+
+    /** The reading as far as a sample file settles it. A file that cannot be opened at all is refused. */
+    public static ReadingDraft draft(Path file, Reading given) {
+        var draft = new ReadingDraft(given);
+        try {
+            openSample(file, draft).close();
+        } catch (TrixelException e) {
+            if (draft.doubts().isEmpty() || e.code() != ErrorCode.BAD_FILE) {
+                throw e;
+            }
+        }
+        return draft;
+    }
+
+    private static FileSource openSample(Path file, ReadingDraft draft) {
+        return FileSource.open(file, draft, List.of(), Optional.empty(), CACHE_BYTES);
     }
 }

@@ -5,9 +5,16 @@ import static com.google.common.base.Preconditions.checkState;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.ChunkCache;
+import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.cf.CfFile;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingDraft;
+import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
@@ -20,25 +27,69 @@ import org.trixel.model.dataset.Schema;
  * The {@link CellSource} that {@link FileReaders} returns. It joins a file's raw arrays with their interpretation as
  * cells ({@link CfFile}), and runs every read through the {@link ReadErrorTranslator}. Not thread-safe.
  */
-record FileSource(ReadErrorTranslator errors, FileEdition edition, ArrayFile arrays, CfFile cells)
+record FileSource(
+        ReadErrorTranslator errors, FileEdition edition, ArrayFile arrays, CfFile cells, LongConsumer outOfRange)
         implements CellSource {
 
-    static FileSource open(Path path, ReadOptions options, List<String> variables, long cacheBytes) {
+    private static final int DOUBTS_SHOWN = 8;
+
+    /**
+     * Refuses a file that leaves doubts, which the draft then holds.
+     *
+     * @param dataset that which the file is to join; empty for a sample file
+     */
+    static FileSource open(
+            Path path, ReadingDraft draft, List<String> variables, Optional<Schema> dataset, long cacheBytes) {
         var errors = new ReadErrorTranslator(path);
         return errors.run(() -> {
             FileEdition edition = FileEdition.of(path);
-            ArrayFile arrays = FormatDetector.open(path, options);
+            ArrayFile arrays = FormatDetector.open(path, draft.settled());
             try {
-                var cache = new ChunkCache(cacheBytes);
-                var cells = new CfFile(
-                        arrays, baseName(path), options.hints(), options.packing(), options.pathsOf(variables), cache);
+                List<String> paths = pathsOf(variables, draft.settled());
+                CfFile cells;
+                try {
+                    cells = new CfFile(arrays, baseName(path), paths, dataset, draft, new ChunkCache(cacheBytes));
+                } catch (UnreadableFile e) {
+                    draft.ask(e.getMessage());
+                    throw e;
+                }
+                checkNoDoubts(draft.doubts());
                 edition.checkStillThere();
-                return new FileSource(errors, edition, arrays, cells);
+                return new FileSource(errors, edition, arrays, cells, _ -> {});
             } catch (Throwable e) {
                 arrays.close();
                 throw e;
             }
         });
+    }
+
+    FileSource reportingTo(LongConsumer listener) {
+        return new FileSource(errors, edition, arrays, cells, listener);
+    }
+
+    private static void checkNoDoubts(List<String> doubts) {
+        if (!doubts.isEmpty()) {
+            throw new UnreadableFile(
+                    "%s%s",
+                    doubts.stream().limit(DOUBTS_SHOWN).collect(Collectors.joining(". Also, ")),
+                    doubts.size() > DOUBTS_SHOWN
+                            ? ". `trixel inspect FILE --write-reading DRAFT` lists all %d doubts"
+                                    .formatted(doubts.size())
+                            : "");
+        }
+    }
+
+    /** A schema keeps only the last part of each variable's path, and the reading keeps the rest. */
+    private static List<String> pathsOf(List<String> variables, Reading reading) {
+        List<String> paths = reading.items(ReadingKey.VARIABLES);
+        return variables.isEmpty()
+                ? paths
+                : variables.stream()
+                        .map(name -> paths.stream()
+                                .filter(path -> path.endsWith("/" + name))
+                                .findFirst()
+                                .orElse(name))
+                        .toList();
     }
 
     @Override
@@ -75,7 +126,9 @@ record FileSource(ReadErrorTranslator errors, FileEdition edition, ArrayFile arr
     public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
         Objects.checkIndex(unit, units().size());
         Objects.checkFromIndexSize(firstRow, rowCount, rows());
-        return readUnchanged(() -> cells.read(unit, layer, firstRow, rowCount));
+        LayerValues values = readUnchanged(() -> cells.read(unit, layer, firstRow, rowCount));
+        outOfRange.accept(cells.outOfRange());
+        return values;
     }
 
     @Override
@@ -103,7 +156,7 @@ record FileSource(ReadErrorTranslator errors, FileEdition edition, ArrayFile arr
         });
     }
 
-    private <T> T readUnchanged(ReadErrorTranslator.Reading<T> reading) {
+    private <T> T readUnchanged(ReadErrorTranslator.Attempt<T> reading) {
         return errors.run(() -> {
             T read = reading.run();
             edition.checkNotRewritten();

@@ -11,7 +11,10 @@ import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.grib.Grib2File;
 import org.trixel.formats.read.hdf5.Hdf5File;
 import org.trixel.formats.read.netcdf3.Netcdf3File;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.formats.read.zarr.ZarrStore;
+import org.trixel.model.time.Durations;
 
 /**
  * Detects a file's format from its magic bytes, never from its name, and opens it with that format's reader. A folder
@@ -29,7 +32,7 @@ final class FormatDetector {
 
     private FormatDetector() {}
 
-    static ArrayFile open(Path path, ReadOptions options) throws IOException {
+    static ArrayFile open(Path path, Reading reading) throws IOException {
         if (Files.isDirectory(path)) {
             return ZarrStore.open(path);
         }
@@ -41,14 +44,14 @@ final class FormatDetector {
         }
         var bytes = new FileBytes(path);
         try {
-            return open(path, bytes, options);
+            return open(path, bytes, reading);
         } catch (Throwable e) {
             bytes.close();
             throw e;
         }
     }
 
-    private static ArrayFile open(Path path, FileBytes bytes, ReadOptions options) throws IOException {
+    private static ArrayFile open(Path path, FileBytes bytes, Reading reading) throws IOException {
         String head = new String(bytes.read(0, Math.min(HEAD_BYTES, bytes.size())), StandardCharsets.ISO_8859_1);
         if (head.startsWith("CDF\1") || head.startsWith("CDF\2")) {
             return Netcdf3File.open(path, bytes);
@@ -70,7 +73,8 @@ final class FormatDetector {
                     "it is TIFF, which Trixel does not read. Convert it with `gdal_translate -of netCDF -co WRITE_LONLAT=YES`");
         }
         if (head.contains("GRIB") || Grib2File.followsHeader(bytes)) {
-            return Grib2File.open(path, bytes, options.accumulation());
+            return Grib2File.open(
+                    path, bytes, reading.get(ReadingKey.ACCUMULATION).map(Durations::parse));
         }
         throw new UnreadableFile(
                 head.isEmpty()

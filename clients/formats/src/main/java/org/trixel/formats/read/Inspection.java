@@ -2,6 +2,7 @@ package org.trixel.formats.read;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A dry run's report of how an ingest would understand a file: its geometry, its times, the variables that would be
@@ -31,7 +32,8 @@ public record Inspection(
         long cells,
         long dropped,
         List<Used> variables,
-        List<LeftOut> leftOut) {
+        List<LeftOut> leftOut,
+        Map<String, String> reading) {
 
     /** @param dimensions the further ones, such as {@code plev (17)}
      * @param scalars the scalar coordinates, such as {@code height = 2 m} */
@@ -51,6 +53,7 @@ public record Inspection(
             String at = used.scalars.isEmpty() ? "" : ", at " + String.join(", ", used.scalars);
             lines.add("variable   %s [%s], %s%s%s".formatted(used.name, used.units, used.type, further, at));
         }
+        reading.forEach((key, value) -> lines.add("reading    %s: %s".formatted(key, value)));
         leftOut.forEach(left -> lines.add("left out   %s: %s".formatted(left.name, left.reason)));
         return String.join("\n", lines);
     }

@@ -19,12 +19,12 @@ import org.trixel.model.error.TrixelException;
  */
 record ReadErrorTranslator(Path file) {
 
-    interface Reading<T> {
+    interface Attempt<T> {
         T run() throws IOException;
     }
 
     /** Errors are caught too: the libraries allocate and recurse as far as a damaged file tells them to. */
-    <T> T run(Reading<T> reading) {
+    <T> T run(Attempt<T> reading) {
         try {
             return reading.run();
         } catch (TrixelException e) {

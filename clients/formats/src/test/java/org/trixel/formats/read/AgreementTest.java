@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.model.cells.CellSource;
 
 /** Every position, time, bound and value is what netCDF4, h5py, zarr or cfgrib reads, bit for bit. */
@@ -31,7 +34,8 @@ class AgreementTest {
     void theSizeOfTheCacheChangesNoValue(Fixtures.Case expected) {
         for (long cacheBytes : new long[] {0, 500, 2000}) {
             Path file = Fixtures.FILES.resolve(expected.file());
-            try (var source = FileSource.open(file, ReadOptions.of(expected.options()), List.of(), cacheBytes)) {
+            try (var source = FileSource.open(
+                    file, new ReadingDraft(Reading.of(expected.options())), List.of(), Optional.empty(), cacheBytes)) {
                 assertThat(Fixtures.digests(source, 2)).isEqualTo(expected.digests());
             }
         }

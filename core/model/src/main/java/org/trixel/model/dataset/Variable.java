@@ -32,6 +32,13 @@ public record Variable(
                 this.mark = mark;
             }
 
+            /** Empty unless the scalar has this mark. */
+            public Optional<String> placeOf(ScalarCoordinate scalar) {
+                return Optional.of(scalar.name)
+                        .filter(name -> name.startsWith(mark))
+                        .map(name -> name.substring(mark.length()));
+            }
+
             public ScalarCoordinate about(String place, String value) {
                 return new ScalarCoordinate(mark + place, value);
             }

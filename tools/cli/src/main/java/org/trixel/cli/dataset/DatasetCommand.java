@@ -6,13 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.command.SnapshotOption;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.DatasetInfo;
 import org.trixel.formats.read.FileReaders;
-import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -40,7 +38,7 @@ public final class DatasetCommand {
             name = "create",
             description = {
                 "Creates an empty dataset with a file's grid and variables.",
-                "Options that say how to read the file are kept, and used for every ingest."
+                "How the file is read is stored with the dataset, and holds for every ingest."
             })
     static final class Create extends NamedDatasetCommand {
         @Option(
@@ -50,42 +48,22 @@ public final class DatasetCommand {
                 description = "NetCDF, HDF5, Zarr or GRIB2. Its cells are not ingested.")
         Path like;
 
-        @Option(
-                names = "--variables",
-                paramLabel = "NAME",
-                split = ",",
-                description = "Default: all that `inspect` lists.")
-        List<String> variables = List.of();
-
         @Mixin
         HaloOptions halo;
 
         @Mixin
-        ReaderOptions reader;
+        SampleOptions reader;
 
         @Override
         public void run() {
-            if (variables.contains("") || Set.copyOf(variables).size() < variables.size()) {
-                throw new TrixelException(
-                        ErrorCode.BAD_ARGUMENT, "--variables must name each variable once, not %s.", variables);
-            }
-            Map<String, String> options = reader.toMap();
-            // The schema keeps only the last part of each path.
-            if (variables.stream().anyMatch(variable -> variable.contains("/"))) {
-                options.put("variables", String.join(",", variables));
-            }
-            Dataset dataset;
-            try (CellSource source = FileReaders.open(like, reader.toMap(), variables)) {
-                dataset = new Dataset(name, source.schema().withoutRootGroups(), halo.orDefault(), options);
-            }
+            FileReaders.SampleFile sample = FileReaders.sample(like, reader.toReading());
+            var dataset = new Dataset(
+                    name, sample.schema(), halo.orDefault(), sample.reading().toMap());
             DatasetView view = request("Creating " + name, (client, _) -> {
                 client.createDataset(dataset, halo.force);
                 return DatasetView.ofEmpty(dataset);
             });
-            if (variables.isEmpty()) {
-                FileReaders.leftOut(like, reader.toMap())
-                        .forEach((path, reason) -> terminal().note("Left out %s: %s".formatted(path, reason)));
-            }
+            sample.leftOut().forEach((path, reason) -> terminal().note("Left out %s: %s".formatted(path, reason)));
             terminal().answer(view, view::describe);
         }
     }

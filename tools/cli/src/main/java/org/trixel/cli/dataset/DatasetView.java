@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.DatasetInfo;
+import org.trixel.formats.read.reading.Reading;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -156,7 +157,7 @@ record DatasetView(
         if (pendingHalo != null) {
             rows.add(List.of("pending halo", pendingHalo.describe()));
         }
-        readerOptions.forEach((option, value) -> rows.add(List.of("read with", "--" + option + " " + value)));
+        Reading.describe(readerOptions).forEach(line -> rows.add(List.of("reading", line)));
         rows.add(List.of("holds", holds() + (firstTime == null ? "" : ", " + firstTime + " to " + lastTime)));
         rows.add(List.of("cells", HumanFormat.count(cells) + ", in " + HumanFormat.bytes(bytes) + " a copy"));
         return HumanFormat.table(rows);

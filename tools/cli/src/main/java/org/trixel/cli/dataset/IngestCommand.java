@@ -1,16 +1,19 @@
 package org.trixel.cli.dataset;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.IngestReport;
 import org.trixel.client.Namesakes;
 import org.trixel.formats.read.FileReaders;
+import org.trixel.formats.read.reading.Reading;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
-import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Command;
@@ -43,6 +46,12 @@ public final class IngestCommand extends NamedDatasetCommand {
     @Mixin
     ReaderOptions reader;
 
+    /** By file, since an ingest that starts again reads them again. */
+    private final Map<Path, Long> outOfRange = new ConcurrentHashMap<>();
+
+    /** @param outOfRange how many values were made missing for lying outside their valid range */
+    record IngestAnswer(@JsonUnwrapped IngestReport report, long outOfRange) {}
+
     @Override
     public void run() {
         // A mistyped last name should not cost the upload of all the files before it.
@@ -57,10 +66,11 @@ public final class IngestCommand extends NamedDatasetCommand {
                 "Ingesting " + HumanFormat.count(files.size(), "file") + " into " + name,
                 (client, progress) ->
                         client.ingest(name, sources, replace ? Namesakes.REPLACE : Namesakes.REFUSE, progress));
-        terminal().answer(report, () -> describe(report));
+        long outside = outOfRange.values().stream().mapToLong(Long::longValue).sum();
+        terminal().answer(new IngestAnswer(report, outside), () -> describe(report, outside));
     }
 
-    private String describe(IngestReport report) {
+    private String describe(IngestReport report, long outside) {
         StringBuilder text = new StringBuilder("Saved %s in %s as version %d"
                 .formatted(HumanFormat.count(report.cells(), "cell"), name, report.version()));
         if (report.replaced() > 0) {
@@ -71,16 +81,18 @@ public final class IngestCommand extends NamedDatasetCommand {
                                     : HumanFormat.count(report.replaced()) + " steps or granules"));
         }
         if (report.dropped() > 0) {
+            text.append("; dropped %s that lack a time or position, or repeat others"
+                    .formatted(HumanFormat.count(report.dropped(), "cell")));
+        }
+        if (outside > 0) {
             text.append(
-                    "; dropped %s without a time or position".formatted(HumanFormat.count(report.dropped(), "cell")));
+                    "; stored %s outside the valid range as missing".formatted(HumanFormat.count(outside, "value")));
         }
         return text.append('.').toString();
     }
 
     private Function<Dataset, CellSource> opener(Path file) {
-        return dataset -> FileReaders.open(
-                file,
-                reader.over(dataset.readerOptions()),
-                dataset.schema().variables().stream().map(Variable::name).toList());
+        Reading given = reader.toReading();
+        return dataset -> FileReaders.open(file, dataset, given, count -> outOfRange.put(file, count));
     }
 }

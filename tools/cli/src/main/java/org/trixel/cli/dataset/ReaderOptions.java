@@ -1,8 +1,10 @@
 package org.trixel.cli.dataset;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.trixel.formats.read.reading.Reading;
 import picocli.CommandLine.Option;
 
 /**
@@ -25,8 +27,8 @@ final class ReaderOptions {
     Optional<String> time = Optional.empty();
 
     /**
-     * Admits a mask whose title or source has a date; there is no gain to measure. Off because dated files would then
-     * match in every year, and replace each other. Give it only for cells that do hold at every time
+     * Needed for every mask or elevation model; there is no gain to measure. Off because dated files would then match in
+     * every year, and replace each other. Give it only for cells that do hold at every time
      * (journal/bugs/b21-dated-file-timeless.md).
      */
     @Option(names = "--timeless", description = "The cells hold at every time, whatever date the file gives.")
@@ -70,18 +72,43 @@ final class ReaderOptions {
                     "Files may differ in their groups, and in auxiliary coordinates and attributes that look like levels.")
     boolean ignoreLevels;
 
-    /** These options, and those of a dataset that they do not contradict. */
-    Map<String, String> over(Map<String, String> stored) {
-        Map<String, String> options = new TreeMap<>(stored);
-        if (time.isPresent() || timeless) {
-            options.remove("time");
-            options.remove("timeless");
-        }
-        options.putAll(toMap());
-        return options;
-    }
+    @Option(
+            names = "--totals",
+            paramLabel = "[VARIABLE=]running|per-step",
+            description = "Whether an accumulation holds running totals, or only each step's own amount.")
+    List<String> totals = List.of();
 
-    Map<String, String> toMap() {
+    @Option(
+            names = "--valid-range",
+            paramLabel = "[VARIABLE=]applied|ignored",
+            description = "Whether values outside the valid range are missing.")
+    List<String> validRange = List.of();
+
+    @Option(
+            names = "--zarr-fill",
+            paramLabel = "[VARIABLE=]missing|data",
+            description = "What a Zarr array's fill value stands for.")
+    List<String> zarrFill = List.of();
+
+    @Option(
+            names = "--round-times",
+            paramLabel = "T|none",
+            description = "Round times that are stored too coarsely to multiples of this, as in 1h.")
+    Optional<String> roundTimes = Optional.empty();
+
+    @Option(
+            names = "--constant",
+            paramLabel = "NAMES",
+            description = "Unexplained numbers that are no packing or lead time, and that every file must repeat.")
+    List<String> constant = List.of();
+
+    @Option(
+            names = "--ignore",
+            paramLabel = "NAMES",
+            description = "Unexplained attributes and arrays that change no cell, and may differ between files.")
+    List<String> ignore = List.of();
+
+    Reading toReading() {
         Map<String, String> options = new TreeMap<>();
         latitude.ifPresent(value -> options.put("latitude", value));
         longitude.ifPresent(value -> options.put("longitude", value));
@@ -98,6 +125,23 @@ final class ReaderOptions {
         if (ignoreLevels) {
             options.put("ignore-levels", "true");
         }
-        return options;
+        roundTimes.ifPresent(value -> options.put("round-times", value));
+        Map.of(
+                        "totals",
+                        totals,
+                        "valid-range",
+                        validRange,
+                        "zarr-fill",
+                        zarrFill,
+                        "constant",
+                        constant,
+                        "ignore",
+                        ignore)
+                .forEach((key, items) -> {
+                    if (!items.isEmpty()) {
+                        options.put(key, String.join(",", items));
+                    }
+                });
+        return Reading.of(options);
     }
 }

@@ -24,6 +24,9 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
      */
     public static final List<Object> UNREADABLE = List.of(new Object());
 
+    /** Not a file's attribute: a Zarr array's fill value, where the store does not say what that means. */
+    public static final String ZARR_FILL = "/zarr_fill";
+
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final Pattern FORTRAN_EXPONENT = Pattern.compile("(?<=[\\d.])[dD](?=[-+]?\\d)");
 
@@ -93,6 +96,12 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
         var more = new HashMap<>(values);
         more.put(name, List.of(value));
         return new ArrayAttributes(more);
+    }
+
+    public ArrayAttributes without(String... names) {
+        var fewer = new HashMap<>(values);
+        List.of(names).forEach(fewer::remove);
+        return new ArrayAttributes(fewer);
     }
 
     private boolean isReadable(String name) {

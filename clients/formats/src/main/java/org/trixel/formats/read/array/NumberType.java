@@ -45,6 +45,12 @@ public enum NumberType {
         return this == UINT8 || this == UINT16 || this == UINT32 || this == UINT64;
     }
 
+    /** The bits of NetCDF's default fill, for an integer type. */
+    public long netcdfIntegerFill() {
+        long spare = bytes == Long.BYTES ? 1 : 0;
+        return isUnsigned() ? -1 - spare : (-1L << (Byte.SIZE * bytes - 1)) + 1 + spare;
+    }
+
     /** The stored form of a number, which must fit. */
     public byte[] encode(Number number, ByteOrder order) {
         ByteBuffer stored = ByteBuffer.allocate(bytes).order(order);

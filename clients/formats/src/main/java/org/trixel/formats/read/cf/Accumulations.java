@@ -38,15 +38,16 @@ final class Accumulations {
     private Accumulations() {}
 
     /** The commonest length, since a month's last dekad, say, is not typical. Refuses steps of unlike lengths. */
-    static Optional<Accumulation> lengthOf(VariableSelection selection, FileIngestUnits fileUnits, Calendar calendar) {
+    static Optional<Accumulation> lengthOf(
+            List<FileArray> variables, CoordinateFrame frame, FileIngestUnits fileUnits) {
         if (fileUnits.timing() != Schema.Timing.BOUNDED
-                || selection.variables().stream().noneMatch(variable -> isSum(variable, selection.frame()))) {
+                || variables.stream().noneMatch(variable -> isSum(variable, frame))) {
             return Optional.empty();
         }
         List<TimeRange> bounds = fileUnits.units().stream()
                 .map(unit -> ((IngestUnit.Step) unit).bounds())
                 .toList();
-        return usualLengthOf(bounds, calendar);
+        return usualLengthOf(bounds, frame.calendar());
     }
 
     private static Optional<Accumulation> usualLengthOf(List<TimeRange> bounds, Calendar calendar) {
@@ -61,7 +62,7 @@ final class Accumulations {
             if (usual.isPresent() && !usual.get().admits(step, calendar)) {
                 throw new UnreadableFile(
                         "it has accumulations over %s and over %s, which are not one series. Keep the steps of one"
-                                + " length, or subtract running totals from each other",
+                                + " length; or if they are running totals, give `--totals running`",
                         usual.get(), Accumulation.describe(step.length()));
             }
         }
@@ -125,21 +126,6 @@ final class Accumulations {
         return directory.all().stream()
                 .filter(array ->
                         TimeOffsets.isLeadTime(array) && !array.dimensions().isEmpty() && !directory.isListed(array));
-    }
-
-    /** cfgrib drops the intervals, and most forecasts' accumulations are running totals from their start. */
-    static void checkNotRunningTotals(FileArray variable, CoordinateFrame frame, ArrayDirectory directory) {
-        if (variable.attributes().text("GRIB_stepType").equals("accum")
-                && !(frame.time().orElse(null) instanceof TimeCoordinates.Elapsed time
-                        && time.array().attributes().has("bounds"))
-                && directory
-                        .axesOf(variable)
-                        .filter(axis -> axis.shape()[0] > 1)
-                        .anyMatch(axis -> CoordinateRole.standardName(axis).equals("forecast_period"))) {
-            throw new UnreadableFile(
-                    "it has accumulations for several forecast steps, which may be running totals, and does not say"
-                            + " over how long. Give its time bounds of one length");
-        }
     }
 
     /** Any statistic of GRIB's counts, since forecasts give them all over overlapping intervals. */

@@ -1,6 +1,7 @@
 package org.trixel.formats.read.cf;
 
 import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayDimension;
@@ -21,6 +23,7 @@ import org.trixel.formats.read.array.FileArray;
 final class ArrayDirectory {
     private final Map<String, FileArray> byPath = new LinkedHashMap<>();
     private final Set<String> bounds = new HashSet<>();
+    private final Supplier<Set<String>> referredTo = Suppliers.memoize(this::findReferredTo);
 
     ArrayDirectory(List<FileArray> arrays) {
         arrays.forEach(array -> byPath.put("/" + array.path(), array));
@@ -37,6 +40,21 @@ final class ArrayDirectory {
 
     boolean isBounds(FileArray array) {
         return bounds.contains(array.path());
+    }
+
+    /** Whether any of CF's attributes that link arrays names it. */
+    boolean isReferredTo(FileArray array) {
+        return isBounds(array) || referredTo.get().contains(array.path());
+    }
+
+    private Set<String> findReferredTo() {
+        var links = List.of("coordinates", "grid_mapping", "formula_terms", "ancillary_variables", "cell_measures");
+        return all().stream()
+                .flatMap(array -> links.stream()
+                        .flatMap(link -> Stream.of(array.attributes().text(link).split("[\\s,:]+")))
+                        .flatMap(name -> seenFrom(array, name).stream()))
+                .map(FileArray::path)
+                .collect(Collectors.toSet());
     }
 
     /** What a name in one array's attribute means: a path, or the nearest such array in its group or those above. */

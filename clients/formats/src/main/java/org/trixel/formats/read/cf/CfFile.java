@@ -1,124 +1,147 @@
 package org.trixel.formats.read.cf;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntToDoubleFunction;
-import java.util.stream.IntStream;
 import org.trixel.formats.read.array.ArrayAttributes;
-import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingDraft;
+import org.trixel.formats.read.reading.ReadingKey;
+import org.trixel.formats.read.reading.ShippedReading;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Schema;
-import org.trixel.model.dataset.TimeSampling;
-import org.trixel.model.dataset.Variable;
-import org.trixel.model.time.Calendar;
 
 /**
- * Interprets an {@link ArrayFile} by the CF conventions, as a dataset's schema, units (time steps or a granule) and
- * cells. The constructor does all the interpreting, and refuses a file whose meaning is in doubt; values are read
- * later, in bands of rows, as the ingest asks for them. Not thread-safe.
+ * Interprets an {@link ArrayFile} by a {@link Reading} and the CF conventions, as a dataset's schema, units (time steps
+ * or a granule) and cells. The constructor does all the interpreting: it completes the reading from a sample file, or
+ * holds a later file to it. Values are read later, in bands of rows, as the ingest asks for them. Not thread-safe.
  *
  * <p>In order: {@link ProductAttributes} restates other conventions as CF, {@link ProjectedPositions} adds positions to
  * projected grids, {@link VariableSelection} chooses variables that share their coordinates, {@link FileIngestUnits}
- * reads the time steps, {@link RivalTimes} looks for other times that may be meant, and {@link FileGeometry} tells a grid from a swath.
+ * reads the time steps, {@link FileGeometry} tells a grid from a swath, and {@link Leftovers} asks about the rest.
  */
 public final class CfFile {
-    private final ArrayDirectory directory;
     private final VariableSelection selection;
     private final CoordinateFrame frame;
     private final ChunkCache cache;
-    private final FileGeometry fileGeometry;
     private final FileIngestUnits fileUnits;
     private final Experiment experiment;
     private final String timeSource;
     private final Schema schema;
-    private final List<Layer> layers = new ArrayList<>();
+    private final LayerReaders layers;
     private final PositionReader positions;
 
-    private record Layer(PlaneReader reader, List<ArrayDimension> further, int index) {}
-
-    /** @param variables empty for all that can be used */
+    /**
+     * The caller must refuse the file if this leaves doubts in the draft.
+     *
+     * @param variables empty for all that can be used
+     * @param dataset that which the file is to join; empty for a sample file
+     */
     public CfFile(
             ArrayFile file,
             String granule,
-            CoordinateHints hints,
-            PackingChoice packing,
             List<String> variables,
+            Optional<Schema> dataset,
+            ReadingDraft draft,
             ChunkCache cache)
             throws IOException {
         this.cache = cache;
-        directory = new ArrayDirectory(
+        ArrayAttributes global = file.globalAttributes();
+        ShippedReading shipped = ShippedReading.of(global);
+        boolean isSample = dataset.isEmpty();
+        // A dataset from before readings has no answers, and goes on reading its files as it did.
+        boolean asks = isSample || draft.settled().has(ReadingKey.READING);
+        if (isSample) {
+            draft.settled()
+                    .checkVariablesAreAmong(
+                            file.arrays().stream().map(FileArray::name).toList());
+            shipped.fillIn(draft);
+        }
+        CoordinateHints hints = CoordinateHints.of(draft.settled());
+        PackingChoice packing = PackingChoice.of(draft.settled());
+        var directory = new ArrayDirectory(
                 ProjectedPositions.addTo(ProductAttributes.restate(file, packing, cache), hints, cache));
         var finder = new CoordinateFinder(directory, hints, packing);
         selection = variables.isEmpty()
                 ? VariableSelection.ofAllUsable(directory, finder)
                 : VariableSelection.of(variables, directory, finder);
-        frame = selection.frame();
-        var fileDate = new FileDate(granule, directory, file.groupAttributes().get(), cache);
-        Optional<TimeCoverage> coverage = hints.datedByAttributes()
-                ? Optional.of(fileDate.statedCoverageOf(selection))
-                : frame.time().isPresent() || hints.timeless() ? Optional.empty() : fileDate.coverageOf(selection);
+        List<FileArray> chosen = selection.variables();
+
+        var fixed = new FixedPositions(selection.frame(), cache);
+        frame = isSample
+                ? fixed.settle(global, shipped, draft)
+                : fixed.heldTo(dataset.get().geometry());
+        var fileDate = new FileDate(directory, file.groupAttributes().get(), cache);
+        Optional<TimeCoverage> coverage = fileDate.coverageOf(selection, hints, dataset);
         FileIngestUnits dated = coverage.isPresent()
                 ? FileIngestUnits.of(coverage.get())
                 : FileIngestUnits.of(frame, granule, directory, cache);
-        ArrayAttributes global = file.globalAttributes();
         if (frame.time().isPresent() && hints.time().isEmpty()) {
-            new RivalTimes(directory, frame, frame.time().get(), cache).checkNone(selection.variables(), global);
+            new RivalTimes(directory, frame, frame.time().get(), cache).checkNone(chosen, global);
         }
         OptionalLong granuleTime = GranuleTime.of(frame, dated, global, hints);
-        fileUnits = granuleTime.isPresent() ? FileIngestUnits.ofGranule(granule) : dated;
+        fileUnits = granuleTime.isPresent()
+                ? FileIngestUnits.ofGranule(granule)
+                : CoarseTimes.settle(frame, dated, asks, draft, cache);
         experiment = fileUnits.areTimeSteps() ? SeriesAttributes.experimentOf(global) : Experiment.UNKNOWN;
         timeSource = coverage.map(TimeCoverage::source).orElse(frame.timeNames());
-        fileGeometry = FileGeometry.of(frame, fileUnits, cache);
-        positions = new PositionReader(frame, granuleTime, fileGeometry.plane(), cache);
 
-        Calendar calendar = frame.time().map(TimeCoordinates::calendar).orElse(Calendar.STANDARD);
-        var scalars = new ScalarCoordinates(global, directory, frame, fileUnits, cache);
-        var otherLevels = new OtherLevels(directory, global, frame, fileUnits.isGranule(), cache);
-        Function<FileArray, TimeSampling> samplingOf = fileUnits.areTimeSteps()
-                ? new SamplingFinder(global, frame, fileUnits, calendar)::of
-                : _ -> TimeSampling.UNKNOWN;
-        var unexplained = new UnexplainedScalars(directory, frame, cache);
-        var described = new ArrayList<Variable>();
-        for (FileArray variable : selection.variables()) {
-            var identifying = new ArrayList<>(scalars.of(variable));
-            if (!hints.ignoresLevels()) {
-                identifying.addAll(otherLevels.of(variable, identifying));
-                identifying.add(UnexplainedScalars.groupOf(variable));
-            }
-            boolean comparesNumbers = !hints.ignoresLevels() && !fileUnits.isGranule();
-            if (comparesNumbers) {
-                identifying.addAll(UnexplainedScalars.on(variable));
-            }
-            // The first variable keeps those of the whole file.
-            if (described.isEmpty() && comparesNumbers) {
-                identifying.addAll(unexplained.beside(selection.variables()));
-            }
-            if (described.isEmpty() && fileUnits.timing() == Schema.Timing.TIMELESS && !hints.timeless()) {
-                identifying.addAll(
-                        unexplained.dates(granule, file.groupAttributes().get(), selection.variables()));
-            }
-            described.add(describe(variable, identifying, samplingOf.apply(variable)));
+        FileGeometry layout = FileGeometry.of(frame, fileUnits, cache);
+        Function<Reading, LayerReaders> valuesBy = reading -> new LayerReaders(
+                chosen, frame, layout.plane(), fileUnits.units().size(), reading, cache);
+        if (isSample) {
+            ZarrFills.settle(chosen, valuesBy.apply(ZarrFills.allAsData(chosen)), draft);
+            RangeCheck.settle(chosen, valuesBy.apply(draft.settled().with(ReadingKey.VALID_RANGE, "")), draft);
+        } else if (!asks) {
+            ZarrFills.settleAsBeforeReadings(chosen, file, draft);
         }
+        LayerReaders toCheck = valuesBy.apply(draft.settled());
+        if (asks) {
+            new RunningTotalsCheck(directory, frame, fileUnits, shipped, cache)
+                    .settle(chosen, Optional.of(toCheck).filter(_ -> isSample), draft);
+        }
+        var everyPosition = new PositionReader(frame, granuleTime, layout.plane(), RepeatedEdges.NONE, cache);
+        RepeatedEdges repeated = layout.isCurvilinear()
+                ? RepeatFinder.settle(everyPosition, toCheck, isSample, draft)
+                : RepeatedEdges.NONE;
+        positions = new PositionReader(frame, granuleTime, layout.plane(), repeated, cache);
+        layers = valuesBy.apply(draft.settled());
+
+        var describer = new VariableDescriber(directory, global, frame, fileUnits, draft.settled(), dataset, cache);
+        List<FileArray> ofOneStepEach =
+                chosen.stream().filter(each -> !describer.isRunningTotal(each)).toList();
         schema = new Schema(
-                fileGeometry.geometry(),
+                layout.geometry(positions),
                 fileUnits.timing(),
-                calendar,
-                List.copyOf(described),
-                Accumulations.lengthOf(selection, fileUnits, calendar));
-        addLayers();
+                frame.calendar(),
+                describer.describe(chosen),
+                Accumulations.lengthOf(ofOneStepEach, frame, fileUnits));
+
+        var harmless = new HarmlessNames(shipped, draft.settled());
+        var constants = new SeriesConstants(directory, global, selection, harmless, cache);
+        var sources = new FoundSources(directory, selection);
+        Set<String> held;
+        if (isSample) {
+            sources.settle(shipped, draft);
+            held = constants.settle(schema.variables(), !fileUnits.isGranule(), draft);
+        } else {
+            sources.check(draft);
+            held = constants.check(dataset.get(), draft);
+        }
+        if (asks) {
+            new Leftovers(directory, frame, harmless, draft, cache).ask(chosen, schema.variables(), held);
+        }
     }
 
     public Schema schema() {
@@ -134,19 +157,19 @@ public final class CfFile {
     }
 
     public int rows() {
-        return fileGeometry.plane().rows();
+        return layers.plane().rows();
     }
 
     public int columns() {
-        return fileGeometry.plane().columns();
+        return layers.plane().columns();
     }
 
     public LayerValues read(int unit, int layer, int firstRow, int rowCount) throws IOException {
-        Layer chosen = layers.get(layer);
-        var fixed = new HashMap<ArrayDimension, Integer>();
-        ArrayPlane.locate(unit, frame.stepDimensions(), fixed);
-        ArrayPlane.locate(chosen.index(), chosen.further(), fixed);
-        return chosen.reader().read(fixed, firstRow, rowCount);
+        return layers.readSettled(unit, layer, firstRow, rowCount);
+    }
+
+    public long outOfRange() {
+        return layers.outOfRange();
     }
 
     public void recycle(LayerValues values) {
@@ -154,7 +177,7 @@ public final class CfFile {
     }
 
     public int chunkRows(int layer) {
-        return layers.get(layer).reader().chunkRows();
+        return layers.chunkRows(layer);
     }
 
     public CellPositions positions(int firstRow, int rowCount) throws IOException {
@@ -185,46 +208,5 @@ public final class CfFile {
     private static String storedType(FileArray variable) {
         var decoder = new ValueDecoder(variable);
         return (decoder.isPacked() ? "packed " : "") + decoder.type();
-    }
-
-    private Variable describe(FileArray variable, List<Variable.ScalarCoordinate> scalars, TimeSampling sampling)
-            throws IOException {
-        var dimensions = new ArrayList<Variable.Dimension>();
-        for (ArrayDimension further : frame.furtherDimensionsOf(variable)) {
-            Optional<FileArray> axis = directory.axisOf(variable, further).filter(FileArray::holdsNumbers);
-            IntToDoubleFunction valueAt = axis.isPresent()
-                    ? PlaneReader.readAll(axis.get(), ArrayPlane.oneColumn(List.of(further)), cache)::value
-                    : index -> index;
-            dimensions.add(new Variable.Dimension(
-                    further.name(),
-                    IntStream.range(0, further.length())
-                            .mapToDouble(valueAt)
-                            .boxed()
-                            .toList(),
-                    DimensionMeanings.of(variable, further, directory)));
-        }
-        return new Variable(
-                variable.name(), variable.attributes().text("units"), List.copyOf(dimensions), scalars, sampling);
-    }
-
-    private void addLayers() {
-        double stepBytes = 0;
-        for (int index = 0; index < schema.variables().size(); index++) {
-            int numberBytes = selection.variables().get(index).numbers().type().bytes();
-            stepBytes +=
-                    (double) rows() * columns() * schema.variables().get(index).layerCount() * numberBytes;
-        }
-        // Leaves room for the cache's own overhead.
-        long stepsThatFit = (long) (0.8 * cache.capacityBytes() / stepBytes);
-        for (int index = 0; index < schema.variables().size(); index++) {
-            FileArray variable = selection.variables().get(index);
-            var reader = new PlaneReader(variable, fileGeometry.plane(), cache);
-            if (!frame.stepDimensions().isEmpty()) {
-                reader.keepAtMost(frame.stepDimensions().getLast(), stepsThatFit);
-            }
-            List<ArrayDimension> further = frame.furtherDimensionsOf(variable);
-            IntStream.range(0, schema.variables().get(index).layerCount())
-                    .forEach(layer -> layers.add(new Layer(reader, further, layer)));
-        }
     }
 }

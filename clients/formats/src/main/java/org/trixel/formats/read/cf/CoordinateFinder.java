@@ -115,7 +115,8 @@ final class CoordinateFinder {
                 spatial.latitude(),
                 spatial.longitude(),
                 timeCoordinates,
-                timeCoordinates.isEmpty() ? singleSteps : List.of());
+                timeCoordinates.isEmpty() ? singleSteps : List.of(),
+                false);
         for (ArrayDimension further : frame.furtherDimensionsOf(variable)) {
             checkFurther(further, frame);
         }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.FileArray;
+import org.trixel.model.time.Calendar;
 
 /**
  * The coordinate arrays that place a variable's values in space and time. Their dimensions decide the geometry: the
@@ -14,19 +15,35 @@ import org.trixel.formats.read.array.FileArray;
  *
  * @param ignoredDimensions without a time coordinate, the time dimensions of length 1: the step is dated by attributes,
  *     or is declared timeless
+ * @param hasFixedPositions whether positions that run along time are the same at every step, and so a grid's
  */
 record CoordinateFrame(
         FileArray latitude,
         FileArray longitude,
         Optional<TimeCoordinates> time,
-        List<ArrayDimension> ignoredDimensions) {
+        List<ArrayDimension> ignoredDimensions,
+        boolean hasFixedPositions) {
 
     CoordinateFrame(FileArray latitude, FileArray longitude, Optional<TimeCoordinates> time) {
-        this(latitude, longitude, time, List.of());
+        this(latitude, longitude, time, List.of(), false);
+    }
+
+    /** With the positions of its first step for all. */
+    CoordinateFrame asGrid() {
+        return new CoordinateFrame(latitude, longitude, time, ignoredDimensions, true);
+    }
+
+    Calendar calendar() {
+        return time.map(TimeCoordinates::calendar).orElse(Calendar.STANDARD);
     }
 
     List<ArrayDimension> positionDimensions() {
-        return union(latitude.dimensions(), longitude.dimensions());
+        List<ArrayDimension> all = union(latitude.dimensions(), longitude.dimensions());
+        return hasFixedPositions
+                ? all.stream()
+                        .filter(dimension -> !timeDimensions().contains(dimension))
+                        .toList()
+                : all;
     }
 
     List<ArrayDimension> timeDimensions() {

@@ -12,39 +12,55 @@ import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
 /**
- * Finds the time of variables that have no time coordinate, from attributes such as {@code time_coverage_start}. The
- * variables are accepted as timeless only if nothing in the file {@link DateSigns may be} a time of observation. A mistake there
- * would be costly: a timeless unit matches in every period, and the next file replaces it.
+ * Finds the time of variables that have no time coordinate, from attributes such as {@code time_coverage_start}. Variables
+ * without a time are refused until they are declared timeless: a timeless unit matches in every period, and the next
+ * file replaces it.
  *
  * @param groups the attributes of each group
  */
-record FileDate(String fileName, ArrayDirectory directory, Map<String, ArrayAttributes> groups, ChunkCache cache) {
+record FileDate(ArrayDirectory directory, Map<String, ArrayAttributes> groups, ChunkCache cache) {
     static final String REMEDY = "Set the global attributes time_coverage_start and time_coverage_end to times like"
             + " 2020-01-31T00:00:00Z (`ncatted` can), or give --timeless if it holds at every time";
 
     private static final String HDF_EOS_ATTRIBUTES = "/HDFEOS/ADDITIONAL/FILE_ATTRIBUTES/";
 
     /**
-     * Empty if the variables are timeless. Throws {@link UnreadableFile} if they have a time that is not understood.
+     * Empty if the variables have a time coordinate, or are timeless.
+     *
+     * @param dataset one from before readings may be timeless without its reading saying so
      */
-    Optional<TimeCoverage> coverageOf(VariableSelection selection) throws IOException {
-        List<FileArray> timeLike = directory.all().stream()
-                .filter(array -> looksLikeTime(array) && !isGriddedValue(array, selection.frame()))
-                .toList();
-        selection.variables().forEach(variable -> timeLike.forEach(time -> checkUnrelated(variable, time)));
-        Optional<TimeCoverage> coverage = stated(selection);
-        if (coverage.isEmpty() && !timeLike.isEmpty()) {
-            throw notUnderstood(timeLike.getFirst().path());
+    Optional<TimeCoverage> coverageOf(VariableSelection selection, CoordinateHints hints, Optional<Schema> dataset)
+            throws IOException {
+        if (selection.frame().time().isPresent() || hints.timeless()) {
+            return Optional.empty();
         }
+        if (!hints.datedByAttributes()) {
+            directory.all().stream()
+                    .filter(array -> looksLikeTime(array) && !isGriddedValue(array, selection.frame()))
+                    .forEach(time -> selection.variables().forEach(variable -> checkUnrelated(variable, time)));
+        }
+        Optional<TimeCoverage> coverage = stated(selection);
+        if (coverage.isEmpty() && dataset.filter(Schema::isTimeless).isEmpty()) {
+            throw new UnreadableFile(
+                    "no variable or attribute that Trixel knows gives its time. If a variable does, name it with --time. %s",
+                    REMEDY);
+        }
+        if (coverage.isPresent() && !hints.datedByAttributes()) {
+            checkNoOtherTime(selection);
+            checkUncontested(coverage.get(), selection);
+        }
+        return coverage;
+    }
+
+    private void checkNoOtherTime(VariableSelection selection) throws IOException {
         var signs = new DateSigns(directory, selection.frame(), cache);
         for (FileArray array : directory.all()) {
-            boolean counts =
-                    coverage.isEmpty() || selection.variables().stream().anyMatch(own -> isOf(own, array));
-            if ((counts && signs.mayBeTime(array)) || (coverage.isEmpty() && signs.isMapOfDates(array))) {
+            if (selection.variables().stream().anyMatch(own -> isOf(own, array)) && signs.mayBeTime(array)) {
                 throw notUnderstood(array.path());
             }
         }
@@ -55,13 +71,6 @@ record FileDate(String fileName, ArrayDirectory directory, Map<String, ArrayAttr
                 }
             }
         }
-        coverage.ifPresentOrElse(period -> checkUncontested(period, selection), () -> checkTimeless(selection));
-        return coverage;
-    }
-
-    /** For when the user has said that the attributes give the time, whatever else the file holds. */
-    TimeCoverage statedCoverageOf(VariableSelection selection) {
-        return stated(selection).orElseThrow(() -> new UnreadableFile("no attribute gives its time. %s", REMEDY));
     }
 
     private Optional<TimeCoverage> stated(VariableSelection selection) {
@@ -83,30 +92,6 @@ record FileDate(String fileName, ArrayDirectory directory, Map<String, ArrayAttr
         return isBeside
                 || directory.lists(variable, array)
                 || (!array.isSameAs(variable) && !Collections.disjoint(variable.dimensions(), array.dimensions()));
-    }
-
-    private void checkTimeless(VariableSelection selection) {
-        groups.values().forEach(FileDate::checkUndated);
-        for (FileArray array : directory.all()) {
-            // Another variable's date is not these variables', but a scalar may be there only to hold attributes.
-            if (array.dimensions().isEmpty() || selection.variables().stream().anyMatch(array::isSameAs)) {
-                checkUndated(array.attributes());
-            } else if (array.isAxis() || selection.frame().isPosition(array)) {
-                DateSigns.firstNamedDateIn(array.attributes()).ifPresent(name -> refuse(name, array.attributes()));
-            }
-        }
-        for (FileArray variable : selection.variables()) {
-            if (DateShapes.areIn(variable.path())) {
-                throw new UnreadableFile("the name %s may say when it was observed. %s", variable.path(), REMEDY);
-            }
-            if (!Collections.disjoint(variable.dimensions(), selection.frame().ignoredDimensions())) {
-                throw new UnreadableFile(
-                        "%s has a time dimension, but nothing gives its time. %s", variable.path(), REMEDY);
-            }
-        }
-        if (DateShapes.areInFileName(fileName)) {
-            throw new UnreadableFile("it has no time variable, but its name may say when it was observed. %s", REMEDY);
-        }
     }
 
     /** A period may be left over from the file that this one was made from, or be that of a whole collection. */
@@ -159,22 +144,8 @@ record FileDate(String fileName, ArrayDirectory directory, Map<String, ArrayAttr
         }
     }
 
-    private static void checkUndated(ArrayAttributes attributes) {
-        DateSigns.firstDateIn(attributes).ifPresent(name -> refuse(name, attributes));
-    }
-
-    private static void refuse(String name, ArrayAttributes attributes) {
-        throw new UnreadableFile(
-                "it has no time variable, but its attribute %s, '%.60s', may say when it was observed. %s",
-                name, attributes.text(name), REMEDY);
-    }
-
-    /** HDF-EOS5 keeps its dates in a variable of text, which is not read. */
     private static boolean looksLikeTime(FileArray array) {
-        return CoordinateRole.isMeantAsTime(array)
-                || CoordinateRole.TIME.fits(array)
-                || TimeWords.areIn(array.name())
-                || TimeWords.joined(array.name()).startsWith("coremetadata");
+        return CoordinateRole.isMeantAsTime(array) || CoordinateRole.TIME.fits(array) || TimeWords.areIn(array.name());
     }
 
     /** Such as a map of travel times, or of the year in which forest was lost. */

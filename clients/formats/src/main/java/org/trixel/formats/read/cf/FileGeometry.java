@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ChunkCache;
@@ -21,26 +20,37 @@ import org.trixel.model.dataset.GridAxes;
  * A file's geometry (a rectilinear grid, a curvilinear grid or a swath), worked out from its coordinates, and the
  * layout in rows and columns in which an ingest reads its cells.
  */
-record FileGeometry(Geometry geometry, ArrayPlane plane) {
+record FileGeometry(Optional<Geometry> swathOrAxes, ArrayPlane plane) {
     /** A row, and an axis, must fit in memory many times over. */
     private static final int MAX_ROW = 1 << 22;
 
     static FileGeometry of(CoordinateFrame frame, FileIngestUnits fileUnits, ChunkCache cache) throws IOException {
         ArrayPlane plane = inFileOrder(frame.cellDimensions());
         if (fileUnits.isGranule()) {
-            return new FileGeometry(new Geometry.Swath(), plane);
+            return new FileGeometry(Optional.of(new Geometry.Swath()), plane);
         }
         Optional<GridAxes> axes = frame.hasAxes() ? axesOf(frame, cache) : Optional.empty();
         if (axes.isPresent()) {
             List<ArrayDimension> dimensions = frame.cellDimensions();
             return new FileGeometry(
-                    axes.get().grid(), ArrayPlane.reordered(dimensions.get(0), dimensions.get(1), axes.get()));
+                    Optional.of(axes.get().grid()),
+                    ArrayPlane.reordered(dimensions.get(0), dimensions.get(1), axes.get()));
         }
-        String digest = digest(new PositionReader(frame, OptionalLong.empty(), plane, cache));
-        return new FileGeometry(new Geometry.CurvilinearGrid(plane.rows(), plane.columns(), digest), plane);
+        return new FileGeometry(Optional.empty(), plane);
     }
 
-    private static ArrayPlane inFileOrder(List<ArrayDimension> dimensions) {
+    boolean isCurvilinear() {
+        return swathOrAxes.isEmpty();
+    }
+
+    /** A curvilinear grid is known by the digest of its positions. */
+    Geometry geometry(PositionReader positions) throws IOException {
+        return swathOrAxes.isPresent()
+                ? swathOrAxes.get()
+                : new Geometry.CurvilinearGrid(plane.rows(), plane.columns(), digest(positions));
+    }
+
+    static ArrayPlane inFileOrder(List<ArrayDimension> dimensions) {
         ArrayPlane plane = dimensions.size() < 2
                 ? ArrayPlane.oneColumn(dimensions)
                 : ArrayPlane.inFileOrder(dimensions.subList(0, dimensions.size() - 1), dimensions.getLast());

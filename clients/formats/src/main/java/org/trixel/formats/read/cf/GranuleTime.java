@@ -23,28 +23,23 @@ final class GranuleTime {
         }
         boolean isTimed = fileUnits.timing() != Schema.Timing.TIMELESS;
         if (hints.swath()) {
-            checkPossible(frame, fileUnits, isTimed);
+            checkPossible(frame, fileUnits);
         } else if (!isTimed || frame.time().isPresent() || frame.hasAxes() || !isDeclaredSwath(frame, global)) {
             return OptionalLong.empty();
         }
         return OptionalLong.of(((IngestUnit.Step) fileUnits.units().getFirst()).time());
     }
 
-    private static boolean isDeclaredSwath(CoordinateFrame frame, ArrayAttributes global) {
+    static boolean isDeclaredSwath(CoordinateFrame frame, ArrayAttributes global) {
         return frame.latitude().group().startsWith(HDF_EOS_SWATHS)
                 || Stream.of("cdm_data_type", "featureType")
                         .anyMatch(name -> global.text(name).matches("(?i)swath|trajectory(profile)?"));
     }
 
-    private static void checkPossible(CoordinateFrame frame, FileIngestUnits fileUnits, boolean isTimed) {
+    private static void checkPossible(CoordinateFrame frame, FileIngestUnits fileUnits) {
         if (frame.hasAxes() || fileUnits.units().size() > 1) {
             throw new UnreadableFile(
                     "it is a grid, since it has axes of latitude and longitude or several time steps. Leave out --swath");
-        }
-        if (!isTimed) {
-            throw new UnreadableFile(
-                    "it gives no time, which a swath needs. Set the global attribute time_coverage_start to a time like"
-                            + " 2020-01-31T00:00:00Z (`ncatted` can)");
         }
     }
 }

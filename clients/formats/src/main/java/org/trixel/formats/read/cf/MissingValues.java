@@ -33,7 +33,9 @@ sealed interface MissingValues {
                     max.map(bound -> cast(type, bound)).filter(Double::isFinite).orElse(Double.MAX_VALUE));
         }
 
-        void blank(float[] values) {
+        /** Returns how many finite numbers, other than the marks, lay outside the range. */
+        int blank(float[] values) {
+            int outside = 0;
             int[] bits = new int[Math.min(RUN, values.length)];
             MemorySegment bitsAsMemory = MemorySegment.ofArray(bits);
             for (int from = 0; from < values.length; ) {
@@ -41,10 +43,11 @@ sealed interface MissingValues {
                 // A loop over floatToRawIntBits would not become vector code.
                 MemorySegment.copy(values, from, bitsAsMemory, ValueLayout.JAVA_FLOAT, 0, count);
                 if (!admitsUpTo(largestMagnitude(bits, count))) {
-                    blank(values, from, from + count);
+                    outside += blank(values, from, from + count);
                 }
                 from += count;
             }
+            return outside;
         }
 
         boolean admitsUpTo(float magnitude) {
@@ -65,7 +68,8 @@ sealed interface MissingValues {
             return Float.intBitsToFloat(largest - NAN_OVERFLOWS);
         }
 
-        private void blank(float[] values, int from, int to) {
+        private int blank(float[] values, int from, int to) {
+            int outside = 0;
             float low = (float) Math.max(min, -Float.MAX_VALUE);
             float high = (float) Math.min(max, Float.MAX_VALUE);
             // One pass serves the usual case of one mark.
@@ -74,25 +78,39 @@ sealed interface MissingValues {
                 for (int i = from; i < to; i++) {
                     float value = values[i];
                     if (!(value >= low && value <= high) || value == mark) {
+                        outside += value != mark && isNoMark(value) ? 1 : 0;
                         values[i] = Float.NaN;
                     }
                 }
             }
+            return outside;
         }
 
-        void blank(double[] values) {
+        int blank(double[] values) {
+            int outside = 0;
             for (int pass = 0; pass < Math.max(1, marks.length); pass++) {
                 double mark = marks.length == 0 ? Double.NaN : marks[pass];
                 for (int i = 0; i < values.length; i++) {
                     double value = values[i];
                     if (!(value >= min && value <= max) || value == mark) {
+                        outside += value != mark && isNoMark(value) ? 1 : 0;
                         values[i] = Double.NaN;
                     }
                 }
             }
+            return outside;
         }
 
-        private static double cast(NumberType type, Number number) {
+        private boolean isNoMark(double value) {
+            for (double mark : marks) {
+                if (value == mark) {
+                    return false;
+                }
+            }
+            return Double.isFinite(value);
+        }
+
+        static double cast(NumberType type, Number number) {
             return switch (type) {
                 case FLOAT16 -> Float.float16ToFloat(Float.floatToFloat16(number.floatValue()));
                 case FLOAT32 -> number.floatValue();
@@ -126,12 +144,16 @@ sealed interface MissingValues {
         }
 
         boolean includes(long number) {
+            return isMark(number) || (number ^ flip) < min || (number ^ flip) > max;
+        }
+
+        boolean isMark(long number) {
             for (long mark : marks) {
                 if (number == mark) {
                     return true;
                 }
             }
-            return (number ^ flip) < min || (number ^ flip) > max;
+            return false;
         }
 
         /** The same rule, for integers small enough to be floats exactly. */

@@ -31,7 +31,7 @@ record OtherLevels(
     private static final Pattern LEVEL = TimeWords.anyOf(
             "[pmz]?lev(el)?s?|lvl|z|layers?|heights?|altitudes?|depths?"
                     + "|pres(sure)?s?|isobaric|isentrop[a-z]*|sigma|hybrid|theta|vertical|bands?|channels?|wavelengths?|members?");
-    static final Pattern NO_LEVEL = TimeWords.anyOf(
+    private static final Pattern NO_LEVEL = TimeWords.anyOf(
             "processing|product|data|quality|confidence|compression|deflate|min|max|minimum|maximum|mean|range|bits?"
                     + "|average|std|deviation|total|distance|radius|sun|solar|satellite|spacecraft|platform");
     private static final Pattern LEVEL_UNITS = Pattern.compile(

@@ -3,6 +3,8 @@ package org.trixel.formats.read.cf;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -15,6 +17,10 @@ import org.trixel.model.error.TrixelException;
  */
 public record PackingChoice(boolean isUsual, Optional<String> scale, Optional<String> offset) {
     public static final PackingChoice NONE = new PackingChoice(false, Optional.empty(), Optional.empty());
+
+    static PackingChoice of(Reading reading) {
+        return reading.get(ReadingKey.PACKING).map(PackingChoice::parse).orElse(NONE);
+    }
 
     public static PackingChoice parse(String option) {
         if (option.equals("usual")) {

@@ -51,6 +51,10 @@ final class PlaneReader {
         }
     }
 
+    long outOfRange() {
+        return decoder.outOfRange();
+    }
+
     int chunkRows() {
         return rowAxis < 0 || plane.rowDimensions().size() > 1 ? plane.rows() : reader.chunkLength(rowAxis);
     }

@@ -16,10 +16,10 @@ import org.trixel.model.error.TrixelException;
 
 /**
  * Reads each cell's position in a curvilinear grid or a swath, in microdegrees, and each cell's time in a swath. A cell
- * without a valid position or time is marked as dropped.
+ * without a valid position or time is marked as dropped, and so is one of the {@link RepeatedEdges}.
  */
 final class PositionReader {
-    private static final int BAND_CELLS = 1 << 19;
+    static final int BAND_CELLS = 1 << 19;
 
     private final ArrayPlane plane;
     private final PlaneReader latitudes;
@@ -27,9 +27,16 @@ final class PositionReader {
     private final Optional<TimeCoordinates> timeCoordinates;
     private final List<PlaneReader> timeReaders;
     private final OptionalLong granuleTime;
+    private final RepeatedEdges repeated;
 
     /** @param granuleTime that of every cell, if this is a swath whose frame has no times for them */
-    PositionReader(CoordinateFrame frame, OptionalLong granuleTime, ArrayPlane plane, ChunkCache cache) {
+    PositionReader(
+            CoordinateFrame frame,
+            OptionalLong granuleTime,
+            ArrayPlane plane,
+            RepeatedEdges repeated,
+            ChunkCache cache) {
+        this.repeated = repeated;
         this.granuleTime = granuleTime;
         this.plane = plane;
         latitudes = new PlaneReader(frame.latitude(), plane, cache);
@@ -45,11 +52,15 @@ final class PositionReader {
         LayerValues north = latitudes.read(Map.of(), firstRow, rowCount);
         LayerValues east = longitudes.read(Map.of(), firstRow, rowCount);
         var positions = new CellPositions(new int[north.length()], new int[north.length()], times(firstRow, rowCount));
+        boolean hasRepeats = !repeated.lines().isEmpty();
         boolean isTimed = timeCoordinates.isPresent() || granuleTime.isPresent();
         for (int cell = 0; cell < north.length(); cell++) {
             double latitude = north.value(cell);
             double longitude = east.value(cell);
-            if (isPosition(latitude, longitude) && !(isTimed && positions.times()[cell] == TimeUnits.NONE)) {
+            boolean isRepeat = hasRepeats && repeated.hold((long) firstRow * plane.columns() + cell, plane.columns());
+            if (isPosition(latitude, longitude)
+                    && !isRepeat
+                    && !(isTimed && positions.times()[cell] == TimeUnits.NONE)) {
                 positions.latitudes()[cell] = Microdegrees.round(latitude);
                 positions.longitudes()[cell] = Microdegrees.longitude(longitude);
             } else {

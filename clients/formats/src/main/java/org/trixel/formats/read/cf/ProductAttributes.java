@@ -202,6 +202,9 @@ final class ProductAttributes {
                 && GPM_CLASSIFICATION.matcher(array.path()).find()) {
             marks.add(GPM_NO_RAIN);
         }
+        if (file.format().startsWith("NetCDF")) {
+            DefaultFills.of(packing, array.numbers().type()).ifPresent(marks::add);
+        }
         restated.put("missing_value", marks);
     }
 

@@ -8,15 +8,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.UnreadableFile;
 
 /**
- * Looks for anything that may be a packing of an array, other than the one that is used. No list of names could be
- * whole, so beside integers a number is suspect unless its name shows it to be something else.
+ * Looks for anything that calls itself a packing of an array, other than the one that is used. Numbers of other names are
+ * {@link Leftovers}.
  *
  * <p>Names are matched as their words in lower case, with a space between them.
  */
@@ -36,12 +35,6 @@ final class RivalPackings {
     private static final Pattern OTHER_SUBJECT = Pattern.compile("^(grib|orig )|missing|fill|nodata|undetect"
             + "|^node offset$|downscal|\\b(valid|actual) (range|min|max)"
             + "|\\b(bad|err|error|uncertainty|nt|time|utc|display|plot|colou?r|colorbar|map|projection)\\b");
-
-    private static final Pattern HARMLESS_NAME = Pattern.compile("valid|range|dimension|chunk|version|flag|level|height"
-            + "|depth|altitude|elevation|pressure|wave|freq|spatial|sampling|digit|threshold|accuracy|percent|angle|radius"
-            + "|\\b([av]?(min|max)(imum)?|mean|average|median|std|stddev|deviation|count|number|num|id|code|table|index"
-            + "|size|length|lat|latitude|lon|longitude|lev|grid|band|channel|member|date|year|month|day|hours?|period"
-            + "|interval|units?|name|title|comment|description|no data|res|transform|cutoff|tolerance)\\b");
 
     /** Beside counts these are suspect whatever their type, and whatever else the name says. */
     private static final Pattern STEP_NAME = Pattern.compile(
@@ -95,11 +88,8 @@ final class RivalPackings {
         isField = !array.isAxis() && !array.dimensions().isEmpty();
     }
 
-    /** Whether the name says that a number is a packing, or what else it is. */
-    static boolean knows(String name) {
-        String words = String.join(" ", wordsOf(name));
-        return Stream.of(PACKING_NAME, OTHER_SUBJECT, HARMLESS_NAME)
-                .anyMatch(known -> known.matcher(words).find());
+    static boolean isNamedAsPacking(String name) {
+        return TimeWords.say(name, PACKING_NAME);
     }
 
     boolean isFieldOfCounts() {
@@ -195,12 +185,8 @@ final class RivalPackings {
         if (!mayBeCounts || !isField || isWhole || name.startsWith("_")) {
             return false;
         }
-        if (STEP_NAME.matcher(words).find()) {
-            return numbers.stream().anyMatch(number -> !changesNothing(words, number, used));
-        }
-        return !(used.has("scale_factor") && words.matches(".*(resolution|precision).*"))
-                && !HARMLESS_NAME.matcher(words).find()
-                && numbers.stream().anyMatch(number -> looksLikePacking(number, used));
+        return STEP_NAME.matcher(words).find()
+                && numbers.stream().anyMatch(number -> !changesNothing(words, number, used));
     }
 
     /** It is neutral, or says again what is used. */
@@ -211,18 +197,6 @@ final class RivalPackings {
         return ADDEND_NAME.matcher(words).find()
                 ? number.doubleValue() == 0 || repeats(number, used, "add_offset")
                 : number.doubleValue() == 1 || repeats(number, used, "scale_factor");
-    }
-
-    /** Integers mostly count or name things, but a power of ten may divide. */
-    private static boolean looksLikePacking(Number number, ArrayAttributes used) {
-        double value = number.doubleValue();
-        boolean isFloat = number instanceof Float || number instanceof Double;
-        return Double.isFinite(value)
-                && value != 0
-                && value != 1
-                && (isFloat || number.toString().matches("10+"))
-                && !repeats(number, used, "scale_factor")
-                && !repeats(number, used, "add_offset");
     }
 
     private static boolean repeats(Number number, ArrayAttributes used, String name) {

@@ -54,9 +54,9 @@ final class ScalarCoordinates {
         candidates = directory.all().stream().filter(this::isSingleValue).toList();
     }
 
-    List<ScalarCoordinate> of(FileArray variable) throws IOException {
+    List<ScalarCoordinate> of(FileArray variable, boolean isRunningTotal) throws IOException {
         // Without bounds, a sum's forecast period or its stated interval is all that tells its length.
-        boolean isUnboundedSum = !hasBounds && Accumulations.isSum(variable, frame);
+        boolean isUnboundedSum = !hasBounds && !isRunningTotal && Accumulations.isSum(variable, frame);
         List<FileArray> listed = directory.listedBy(variable).toList();
         List<FileArray> axes = directory.axesOf(variable).toList();
         var scalars = new ArrayList<ScalarCoordinate>();
@@ -122,10 +122,6 @@ final class ScalarCoordinates {
                         || CoordinateRole.LATITUDE.fits(scalar)
                         || CoordinateRole.LONGITUDE.fits(scalar)
                         || scalar.attributes().has("grid_mapping_name"));
-    }
-
-    static boolean speaksOfOneFile(String name) {
-        return OF_ONE_FILE.matcher(name).find();
     }
 
     private static boolean isMember(FileArray scalar) {

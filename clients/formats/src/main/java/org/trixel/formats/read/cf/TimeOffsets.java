@@ -197,11 +197,11 @@ final class TimeOffsets {
                         .isPresent();
     }
 
-    private static boolean hasKnownName(FileArray array) {
+    static boolean hasKnownName(FileArray array) {
         return NAMES.contains(TimeWords.joined(array.name()));
     }
 
-    private static boolean hasTimeUnits(FileArray array) {
+    static boolean hasTimeUnits(FileArray array) {
         String units = array.attributes().text("units");
         return TimeUnits.resembles(units) || TimeUnits.isDuration(units);
     }

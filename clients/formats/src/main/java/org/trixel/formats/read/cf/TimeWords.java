@@ -22,8 +22,6 @@ final class TimeWords {
                     + "|\\w*(yymm|yyddd|ymd)\\w*|yyyy|utc|m?jd");
     private static final Pattern OF_THE_CALENDAR =
             anyOf("(year|yr|month|week|day|hour)s?|doy|jday|julian|dayofyear|season|pentad|dekad|epoch");
-    private static final Pattern OF_A_PERIOD =
-            Pattern.compile("start|begin|stop|period|temporal|day|month|acquisition|sensing");
     private static final Pattern OF_OBSERVING =
             anyOf("obs|obs(erv|date|time)\\w*|valid(ity|date|time)?|verif\\w*|acq\\w*|sensing|measure\\w*|coverage");
     private static final Pattern OF_MAKING = Pattern.compile("creat|modif|process|produc(ed|tion)|generat|issued"
@@ -60,10 +58,6 @@ final class TimeWords {
     /** The loosest test, which also takes in the parts of a date. */
     static boolean mayBeIn(String name) {
         return areWithin(name) || say(name, OF_THE_CALENDAR);
-    }
-
-    static boolean areOfAPeriod(String name) {
-        return OF_A_PERIOD.matcher(joined(name)).find();
     }
 
     static boolean areOfObserving(String name) {

@@ -19,8 +19,21 @@ record ValidRange(Optional<Number> min, Optional<Number> max) {
         return type.isUnsigned() ? IntegerBounds.ofUnsigned(range, type) : range;
     }
 
+    /** With a hundredth of the scale to spare, since 250 times a float32 0.1 is a little over 25. */
     static ValidRange ofUnpacked(ArrayAttributes attributes, NumberType type) {
-        return of(attributes, type, true);
+        ValidRange range = of(attributes, type, true);
+        double spare = Math.abs(attributes.number("scale_factor", 0).orElse(1).doubleValue()) / 100;
+        return new ValidRange(
+                range.min.map(min -> min.doubleValue() - spare), range.max.map(max -> max.doubleValue() + spare));
+    }
+
+    boolean isUnbounded() {
+        return min.isEmpty() && max.isEmpty();
+    }
+
+    boolean includes(double number) {
+        return min.stream().allMatch(end -> end.doubleValue() <= number)
+                && max.stream().allMatch(end -> number <= end.doubleValue());
     }
 
     /** No producer means that, but some write the ends in the wrong order or with the wrong sign. */
@@ -30,22 +43,25 @@ record ValidRange(Optional<Number> min, Optional<Number> max) {
                 && min.get().doubleValue() > max.get().doubleValue();
     }
 
-    /** Makes the values that lie outside missing. */
-    void blank(LayerValues values) {
-        if (min.isEmpty() && max.isEmpty()) {
-            return;
+    /** Makes the values that lie outside missing, and counts them. */
+    int blank(LayerValues values) {
+        if (isUnbounded()) {
+            return 0;
         }
+        int outside = 0;
         double low = min.map(Number::doubleValue).orElse(Double.NEGATIVE_INFINITY);
         double high = max.map(Number::doubleValue).orElse(Double.POSITIVE_INFINITY);
         for (int i = 0; i < values.length(); i++) {
             double value = values.value(i);
             if (value < low || value > high) {
+                outside++;
                 switch (values) {
                     case LayerValues.Floats floats -> floats.stored()[i] = Float.NaN;
                     case LayerValues.Doubles doubles -> doubles.stored()[i] = Double.NaN;
                 }
             }
         }
+        return outside;
     }
 
     private static ValidRange of(ArrayAttributes attributes, NumberType type, boolean unpacked) {

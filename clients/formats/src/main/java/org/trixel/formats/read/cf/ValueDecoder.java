@@ -32,6 +32,7 @@ final class ValueDecoder {
     private final MissingValues missing;
     private final double storedOffset;
     private final ValidRange unpackedRange;
+    private long outOfRange;
 
     ValueDecoder(FileArray array) {
         ArrayAttributes attributes = array.attributes();
@@ -64,6 +65,11 @@ final class ValueDecoder {
         return type;
     }
 
+    /** How many of the numbers that it has decoded lay outside the valid range, fills aside. */
+    long outOfRange() {
+        return outOfRange;
+    }
+
     boolean isPacked() {
         return packing.scale() != 1 || packing.offset() != 0 || storedOffset != 0;
     }
@@ -73,7 +79,7 @@ final class ValueDecoder {
         if (storedOffset != 0) {
             values = lessOffset(values);
         }
-        unpackedRange.blank(values);
+        outOfRange += unpackedRange.blank(values);
         return values;
     }
 
@@ -104,14 +110,14 @@ final class ValueDecoder {
                 values[i] = Float.float16ToFloat(numbers.getShort(2 * i));
             }
         }
-        rule.blank(values);
+        outOfRange += rule.blank(values);
         return new LayerValues.Floats(values, packing);
     }
 
     private LayerValues doubles(ByteBuffer numbers, int count, MissingValues.Floats rule) {
         double[] values = new double[count];
         numbers.asDoubleBuffer().get(values);
-        rule.blank(values);
+        outOfRange += rule.blank(values);
         return new LayerValues.Doubles(values, packing);
     }
 
@@ -132,7 +138,7 @@ final class ValueDecoder {
         }
         MissingValues.Floats floatRule = rule.asFloats();
         if (!floatRule.admitsUpTo(1 << Byte.SIZE * type.bytes())) {
-            floatRule.blank(values);
+            outOfRange += floatRule.blank(values);
         }
         return new LayerValues.Floats(values, packing);
     }
@@ -143,6 +149,7 @@ final class ValueDecoder {
         for (int i = 0; i < count; i++) {
             long number = type.bytes() == 4 ? numbers.getInt(4 * i) & mask : numbers.getLong(8 * i);
             if (rule.includes(number)) {
+                outOfRange += rule.isMark(number) ? 0 : 1;
                 values[i] = Double.NaN;
             } else if (type == NumberType.UINT64) {
                 values[i] = UnsignedLong.fromLongBits(number).doubleValue();

@@ -33,7 +33,7 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
         for (FileArray array : directory.all()) {
             try {
                 if (!finder.isCoordinate(array)) {
-                    CoordinateFrame frame = usableFrame(array, directory, finder);
+                    CoordinateFrame frame = usableFrame(array, finder);
                     byFrame.computeIfAbsent(
                                     frame.describe(), _ -> new VariableSelection(frame, new ArrayList<>(), leftOut))
                             .variables
@@ -87,7 +87,7 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
         var reasons = new TreeMap<String, String>();
         for (FileArray array : directory.named(name)) {
             try {
-                usableFrame(array, directory, finder);
+                usableFrame(array, finder);
                 usable.add(array);
             } catch (UnreadableFile e) {
                 reasons.put(array.path(), e.getMessage());
@@ -123,7 +123,7 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
         }
     }
 
-    private static CoordinateFrame usableFrame(FileArray array, ArrayDirectory directory, CoordinateFinder finder) {
+    private static CoordinateFrame usableFrame(FileArray array, CoordinateFinder finder) {
         if (!array.holdsNumbers()) {
             throw new UnreadableFile("%s", FileArray.Opaque.NOT_NUMBERS.reason());
         }
@@ -143,7 +143,7 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
         if (layers < 1 || layers > MAX_LAYERS) {
             throw new UnreadableFile("it has %.0f values for each cell, and may have 1 to %d", layers, MAX_LAYERS);
         }
-        Accumulations.checkNotRunningTotals(array, frame, directory);
+
         var _ = new ValueDecoder(array);
         return frame;
     }

@@ -19,6 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ArrayFile;
@@ -34,6 +36,10 @@ public final class Hdf5File {
     private static final byte[] SIGNATURE = {(byte) 0x89, 'H', 'D', 'F', '\r', '\n', 0x1a, '\n'};
     private static final String BARE_DIMENSION = "This is a netCDF dimension but not a netCDF variable";
     private static final String RENAMED = "_nc4_non_coord_";
+
+    /** Old versions of NetCDF's library wrote none of these. */
+    private static final List<String> NETCDF_MARKS =
+            List.of("_NCProperties", "_Netcdf4Dimid", "_Netcdf4Coordinates", "_nc3_strict");
 
     private Hdf5File() {}
 
@@ -82,12 +88,12 @@ public final class Hdf5File {
                         new FileArray(group, name, own, attributes, storage.contentOf(dataset, attributes, lengths)));
             }
         });
-        boolean isNetcdf = datasets.values().stream().anyMatch(attributes -> attributes.has("_Netcdf4Dimid"));
-        return new ArrayFile(
-                isNetcdf ? "NetCDF-4" : "HDF5",
-                arrays,
-                Suppliers.memoize(() -> attributesOf(groups.values(), reader)),
-                bytes);
+        Supplier<Map<String, ArrayAttributes>> ofGroups =
+                Suppliers.memoize(() -> attributesOf(groups.values(), reader));
+        boolean isNetcdf = Stream.concat(datasets.values().stream(), ofGroups.get().values().stream())
+                        .anyMatch(attributes -> NETCDF_MARKS.stream().anyMatch(attributes::has))
+                || found.stream().anyMatch(dataset -> Hdf5Fill.isNetcdfDefault((DatasetBase) dataset));
+        return new ArrayFile(isNetcdf ? "NetCDF-4" : "HDF5", arrays, ofGroups, bytes);
     }
 
     /** A group that several paths lead to is listed once. */

@@ -2,9 +2,11 @@ package org.trixel.formats.read.hdf5;
 
 import io.jhdf.ObjectHeader;
 import io.jhdf.dataset.DatasetBase;
+import io.jhdf.object.datatype.FixedPoint;
 import io.jhdf.object.message.FillValueMessage;
 import io.jhdf.object.message.FillValueOldMessage;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
@@ -42,6 +44,17 @@ record Hdf5Fill(DatasetBase dataset, ArrayAttributes attributes, NumberType type
                         "part of %s was never written, and it has no number that means missing. Give it a"
                                 + " missing_value, or leave it out with --variables",
                         dataset.getPath()));
+    }
+
+    /** Whether it holds signed integers with the fill that NetCDF's library gives them, which nobody else would choose. */
+    static boolean isNetcdfDefault(DatasetBase dataset) {
+        return dataset.getDataType() instanceof FixedPoint integers
+                && integers.isSigned()
+                && NumberType.named("int" + Byte.SIZE * integers.getSize())
+                        .flatMap(type -> declared(dataset, type.bytes())
+                                .filter(fill -> Arrays.equals(
+                                        fill, type.encode(type.netcdfIntegerFill(), integers.getByteOrder()))))
+                        .isPresent();
     }
 
     private static boolean isFilled(DatasetBase dataset) {

@@ -24,7 +24,7 @@ sealed interface ZarrArray permits ZarrV2Array, ZarrV3Array {
 
     Optional<NumberType> type();
 
-    ArrayAttributes attributes(boolean isAxis);
+    ArrayAttributes attributesWithFill();
 
     /** Throws {@link UnreadableFile} if the array needs a codec that is not here. */
     FileArray.Numbers numbers(NumberType type, int rank);
@@ -52,8 +52,7 @@ sealed interface ZarrArray permits ZarrV2Array, ZarrV3Array {
         } catch (UnreadableFile e) {
             content = new FileArray.Opaque(e.getMessage());
         }
-        boolean isAxis = shape.length == 1 && dimensions.getFirst().name().equals(name);
-        return new FileArray(group, name, dimensions, attributes(isAxis), content);
+        return new FileArray(group, name, dimensions, attributesWithFill(), content);
     }
 
     static int[] integers(JsonNode list) {

@@ -45,6 +45,7 @@ public final class ZarrStore {
         }
         store.addGroup(root, "/", 0);
         store.checkComplete();
+        store.settleDefaultFills();
         return new ArrayFile(store.isVersion3 ? "Zarr v3" : "Zarr v2", store.arrays, () -> store.groups, () -> {});
     }
 
@@ -69,6 +70,19 @@ public final class ZarrStore {
                         : new ZarrV2Array(child, json(child, ".zarray"), json(child, ".zattrs"));
                 arrays.add(array.describe(group, child.getFileName().toString()));
             }
+        }
+    }
+
+    /** A writer of version 3 that marks missing cells by an attribute, as xarray does, means nothing by a fill of 0. */
+    private void settleDefaultFills() {
+        if (isVersion3 && arrays.stream().anyMatch(array -> array.attributes().has("_FillValue"))) {
+            arrays.replaceAll(array -> array.attributes()
+                                    .number(ArrayAttributes.ZARR_FILL, 0)
+                                    .orElse(1)
+                                    .doubleValue()
+                            == 0
+                    ? array.with(array.attributes().without(ArrayAttributes.ZARR_FILL))
+                    : array);
         }
     }
 

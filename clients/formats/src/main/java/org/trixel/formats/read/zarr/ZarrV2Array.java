@@ -29,15 +29,19 @@ record ZarrV2Array(Path folder, JsonNode metadata, JsonNode attributes) implemen
         return NumberType.named(kind + 8 * (dtype.charAt(2) - '0'));
     }
 
-    /** xarray keeps {@code _FillValue} as the array's fill value. Zarr's own default of 0 must not spoil an axis. */
+    /** xarray and GDAL keep {@code _FillValue} as the fill value. But 0 is Zarr's own default, and 1 that of "ones". */
     @Override
-    public ArrayAttributes attributes(boolean isAxis) {
+    public ArrayAttributes attributesWithFill() {
         ArrayAttributes given = ZarrArray.attributesOf(attributes);
         JsonNode fill = metadata.path("fill_value");
-        if (given.has("_FillValue") || !(fill.isNumber() || fill.isTextual()) || (isAxis && fill.asDouble() == 0)) {
+        if (given.has("_FillValue") || !(fill.isNumber() || fill.isTextual())) {
             return given;
         }
-        return given.with("_FillValue", fill.isNumber() ? fill.numberValue() : fill.asText());
+        if (fill.isTextual()) {
+            return given.with("_FillValue", fill.asText());
+        }
+        ArrayAttributes marked = given.with(ArrayAttributes.ZARR_FILL, fill.numberValue());
+        return fill.asDouble() == 0 || fill.asDouble() == 1 ? marked : marked.with("_FillValue", fill.numberValue());
     }
 
     @Override

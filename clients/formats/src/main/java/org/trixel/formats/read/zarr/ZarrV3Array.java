@@ -27,10 +27,14 @@ record ZarrV3Array(Path folder, JsonNode metadata) implements ZarrArray {
         return NumberType.named(name.equals("bool") ? "uint8" : name);
     }
 
-    /** The fill value only fills. xarray writes {@code _FillValue} apart, and a float's as eight bytes in base 64. */
+    /** xarray writes {@code _FillValue} apart from the fill value, and a float's as eight bytes in base 64. */
     @Override
-    public ArrayAttributes attributes(boolean isAxis) {
+    public ArrayAttributes attributesWithFill() {
         ArrayAttributes given = ZarrArray.attributesOf(metadata.path("attributes"));
+        if (!given.has("_FillValue") && metadata.path("fill_value").isNumber()) {
+            return given.with(
+                    ArrayAttributes.ZARR_FILL, metadata.path("fill_value").numberValue());
+        }
         String fill = given.text("_FillValue");
         if (!fill.matches("[A-Za-z0-9+/]{11}=")) {
             return given;

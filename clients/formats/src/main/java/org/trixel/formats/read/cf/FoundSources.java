@@ -1,0 +1,79 @@
+package org.trixel.formats.read.cf;
+
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.trixel.formats.read.array.ArrayDimension;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingDraft;
+import org.trixel.formats.read.reading.ReadingKey;
+import org.trixel.formats.read.reading.ShippedReading;
+
+/**
+ * The arrays that a file's own conventions name as its positions, times and levels. The reading keeps those of the
+ * sample file, so that a later file cannot put others in their place unnoticed.
+ */
+record FoundSources(ArrayDirectory directory, VariableSelection selection) {
+    private static final String ATTRIBUTES = "attributes";
+    private static final String AND = " + ";
+
+    void settle(ShippedReading shipped, ReadingDraft draft) {
+        var found = new LinkedHashMap<String, String>();
+        found.put("product", String.join(" and ", shipped.names()));
+        coordinates(draft.settled()).forEach((key, source) -> found.put(key.toString(), source));
+        found.put(
+                "levels",
+                selection.variables().stream()
+                        .flatMap(variable -> selection.frame().furtherDimensionsOf(variable).stream())
+                        .map(ArrayDimension::name)
+                        .distinct()
+                        .collect(Collectors.joining(" and ")));
+        boolean isPacked = selection.variables().stream().anyMatch(each -> new ValueDecoder(each).isPacked());
+        found.put("values", isPacked ? "unpacked by each file's scale and offset" : "as stored");
+        found.put("missing", "by each file's fill values and valid range");
+        found.values().removeIf(String::isEmpty);
+        draft.settle(ReadingKey.FOUND, found);
+    }
+
+    /** A series outlives the renaming of an array, as of ERA5's {@code time} to {@code valid_time}. */
+    void check(ReadingDraft draft) {
+        Map<String, String> stored = draft.settled().pairs(ReadingKey.FOUND);
+        coordinates(draft.settled()).forEach((key, source) -> {
+            String wanted = stored.getOrDefault(key.toString(), source);
+            boolean isRenamed = isOneArray(wanted)
+                    && isOneArray(source)
+                    && directory.named(wanted).isEmpty();
+            if (!wanted.equals(source) && !isRenamed) {
+                draft.ask(
+                        ("the dataset's reading takes the %1$s from %2$s, but this file gives it in %3$s. If that means the"
+                                        + " same, give `--%1$s %4$s`; if not, create a dataset for it")
+                                .formatted(key, wanted, source, source.replace(AND, ",")));
+            }
+        });
+    }
+
+    /** Without those that the user has named. */
+    private Map<ReadingKey, String> coordinates(Reading reading) {
+        CoordinateFrame frame = selection.frame();
+        var sources = new EnumMap<ReadingKey, String>(ReadingKey.class);
+        sources.put(ReadingKey.LATITUDE, frame.latitude().name());
+        sources.put(ReadingKey.LONGITUDE, frame.longitude().name());
+        if (!reading.says(ReadingKey.TIMELESS, "true")) {
+            sources.put(
+                    ReadingKey.TIME,
+                    frame.time()
+                            .map(time ->
+                                    time.arrays().stream().map(FileArray::name).collect(Collectors.joining(AND)))
+                            .orElse(ATTRIBUTES));
+        }
+        sources.keySet().removeIf(reading::has);
+        sources.replaceAll((_, source) -> Reading.asItem(source));
+        return sources;
+    }
+
+    private static boolean isOneArray(String source) {
+        return !source.equals(ATTRIBUTES) && !source.contains(AND);
+    }
+}

@@ -1,0 +1,140 @@
+package org.trixel.formats.read.cf;
+
+import java.io.IOException;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.trixel.formats.read.array.ChunkCache;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingDraft;
+import org.trixel.formats.read.reading.ReadingKey;
+import org.trixel.formats.read.reading.ShippedReading;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
+
+/**
+ * Asks whether an accumulation holds running totals, where no bounds say what each step covers. ERA5's rain and
+ * ERA5-Land's have the same attributes, and only the user knows which is which.
+ */
+record RunningTotalsCheck(
+        ArrayDirectory directory,
+        CoordinateFrame frame,
+        FileIngestUnits fileUnits,
+        ShippedReading shipped,
+        ChunkCache cache) {
+    private static final Pattern ACCUMULATED = TimeWords.anyOf("(ac)?cumul[a-z]*(?! mode)|accum|running (total|sum)");
+    private static final Pattern AMOUNT =
+            TimeWords.anyOf("precip[a-z]*|rain[a-z]*|a?pr?cp|tp|snowfall|runoff|evapo[a-z]*|radiation");
+    private static final Pattern PER_AREA = Pattern.compile("mm|cm|in(ch(es)?)?|(kg|[kM]?J|W[sh])(m-2|/m2)");
+    private static final int MAX_STEPS_READ = 64;
+
+    /** @param values of a sample file, which are looked at too; a later file is judged by what it says */
+    void settle(List<FileArray> variables, Optional<LayerReaders> values, ReadingDraft draft) throws IOException {
+        var doubts = new HashMap<String, String>();
+        for (FileArray variable : variables) {
+            boolean isChosen = draft.settled()
+                    .choiceFor(ReadingKey.TOTALS, variable.name())
+                    .isPresent();
+            if (isAccumulation(variable) && (isChosen || lacksBounds(variable))) {
+                doubts.put(variable.name(), doubt(variable, "is an accumulation without time bounds"));
+            } else if (values.isPresent()
+                    && growsLikeATotal(variable, values.get())
+                    && (isChosen || lacksBounds(variable))) {
+                doubts.put(variable.name(), doubt(variable, "is an amount that grows from step to step in every cell"));
+            }
+        }
+        draft.settleEach(
+                ReadingKey.TOTALS, variables.stream().map(FileArray::name).toList(), doubts);
+    }
+
+    private static String doubt(FileArray variable, String cause) {
+        return ("%1$s %2$s, so it may hold running totals. If each step includes earlier ones, as in ERA5-Land and most"
+                        + " forecasts, give `--totals %1$s=running`; if each has only its own amount, as in ERA5,"
+                        + " `--totals %1$s=per-step`")
+                .formatted(Reading.asItem(variable.name()), cause);
+    }
+
+    private boolean lacksBounds(FileArray variable) throws IOException {
+        return fileUnits.areTimeSteps()
+                && fileUnits.units().stream()
+                        .allMatch(unit -> ((IngestUnit.Step) unit).bounds().length() == 0)
+                && Accumulations.lengthByLeadTimes(variable, frame, fileUnits, directory, cache)
+                        .isEmpty();
+    }
+
+    private boolean isAccumulation(FileArray variable) {
+        String names = namesOf(variable);
+        boolean isOtherStatistic = CellMethods.lastInTime(variable, frame)
+                .filter(method -> !method.equals("point"))
+                .isPresent();
+        return (Accumulations.isSum(variable, frame) && !TimeWords.joined(names).contains("accumulationmode"))
+                || shipped.list("accumulations").contains(variable.name())
+                || (!isOtherStatistic && TimeWords.say(names, ACCUMULATED));
+    }
+
+    /**
+     * Whether no cell falls, except at single steps where the totals may begin again. Much else rises steadily, so a
+     * variable that is not named as an amount must do so for longer, and unevenly.
+     */
+    private boolean growsLikeATotal(FileArray variable, LayerReaders values) throws IOException {
+        String units = variable.attributes().text("units").replaceAll("[\\s*^.]", "");
+        boolean isNamed = TimeWords.say(namesOf(variable), AMOUNT);
+        if (!(PER_AREA.matcher(units).matches() || (isNamed && units.matches("m(ofwater.*)?"))) || values.units() < 3) {
+            return false;
+        }
+        int layer = values.firstLayerOf(variable);
+        int rows = values.bandRows();
+        int firstRow = (values.plane().rows() - rows) / 2;
+        int rises = 0;
+        int restarts = 0;
+        boolean hasJustRestarted = false;
+        var growth = new DoubleSummaryStatistics();
+        LayerValues before = values.read(0, layer, firstRow, rows);
+        for (int step = 1; step < Math.min(values.units(), MAX_STEPS_READ); step++) {
+            LayerValues after = values.read(step, layer, firstRow, rows);
+            DoubleSummaryStatistics changes = changesBetween(before, after);
+            boolean falls = changes.getMin() < -noiseOf(after, variable);
+            if (falls && hasJustRestarted) {
+                return false;
+            }
+            hasJustRestarted = falls;
+            if (falls) {
+                restarts++;
+            } else {
+                rises += changes.getMax() > 0 ? 1 : 0;
+                growth.combine(changes);
+            }
+            before = after;
+        }
+        return rises >= restarts && (isNamed ? rises >= 2 : rises >= 3 && growth.getMin() < growth.getMax() / 4);
+    }
+
+    private static DoubleSummaryStatistics changesBetween(LayerValues before, LayerValues after) {
+        return IntStream.range(0, after.length())
+                .mapToDouble(cell -> after.value(cell) - before.value(cell))
+                .filter(Double::isFinite)
+                .summaryStatistics();
+    }
+
+    /** Totals that were packed step by step, as in GRIB, fall a little where nothing was added. */
+    private static double noiseOf(LayerValues values, FileArray variable) {
+        double largest = IntStream.range(0, values.length())
+                .mapToDouble(values::value)
+                .filter(Double::isFinite)
+                .max()
+                .orElse(0);
+        boolean isCounts =
+                !variable.numbers().type().isFloat() && values.packing().scale() != 1;
+        return Math.max(
+                1e-4 * Math.abs(largest),
+                isCounts ? 1.5 * Math.abs(values.packing().scale()) : 0);
+    }
+
+    private static String namesOf(FileArray variable) {
+        return TimeWords.namesOf(variable) + " " + variable.attributes().text("description");
+    }
+}

@@ -1,0 +1,167 @@
+package org.trixel.formats.read.cf;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ChunkCache;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingDraft;
+import org.trixel.formats.read.reading.ReadingKey;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+
+/**
+ * The single numbers that every file of a dataset must repeat. One file cannot show whether a global {@code niveau = 850}
+ * is a level, so the reading keeps it, and a later file with another value in the same place is refused.
+ *
+ * <p>A <i>place</i> is an array's name, {@code variable:attribute}, or {@code :attribute} for a global one.
+ */
+final class SeriesConstants {
+    /** Bounds the size of the reading. */
+    private static final int MAX_KEPT_UNASKED = 64;
+
+    /** Levels and lead times are chosen, and so are round. What was measured seldom is. */
+    private static final int MAX_DIGITS = 4;
+
+    private final HarmlessNames harmless;
+    private final Map<String, String> numbers = new TreeMap<>();
+    private final Set<String> worthKeeping = new TreeSet<>();
+
+    SeriesConstants(
+            ArrayDirectory directory,
+            ArrayAttributes global,
+            VariableSelection selection,
+            HarmlessNames harmless,
+            ChunkCache cache)
+            throws IOException {
+        this.harmless = harmless;
+        addAttributes("", global);
+        global.readableNames().forEach(name -> consider(":" + name, name));
+        selection.variables().forEach(variable -> addAttributes(variable.name(), variable.attributes()));
+        for (FileArray array : directory.all()) {
+            if (array.hasOneElement()
+                    && Collections.disjoint(
+                            array.dimensions(), selection.frame().timeDimensions())
+                    && Leftovers.isUnlinked(array, selection.variables(), directory, selection.frame())) {
+                addScalar(array, cache);
+            }
+        }
+    }
+
+    /**
+     * For a sample file. Returns the places that are held.
+     *
+     * @param isGrid a granule says all manner of things about itself, so only what the user names is kept of it
+     */
+    Set<String> settle(List<Variable> described, boolean isGrid, ReadingDraft draft) {
+        Reading reading = draft.settled();
+        Map<String, String> held = new TreeMap<>(reading.pairs(ReadingKey.CONSTANT));
+        compareWith(held, draft);
+        if (isGrid && !reading.says(ReadingKey.IGNORE_LEVELS, "true")) {
+            // The schema holds these already.
+            described.stream()
+                    .flatMap(variable -> variable.scalars().stream())
+                    .forEach(scalar -> worthKeeping.removeAll(Set.of(scalar.name(), ":" + scalar.name())));
+            worthKeeping.stream().limit(MAX_KEPT_UNASKED).forEach(place -> held.put(place, numbers.get(place)));
+        }
+        namedBy(reading).forEach(place -> held.put(place, numbers.get(place)));
+        held.keySet().removeIf(harmless::areIgnored);
+        draft.settle(ReadingKey.CONSTANT, held);
+        return held.keySet();
+    }
+
+    /** For a later file. A dataset from before readings keeps its constants in its schema. */
+    Set<String> check(Schema schema, ReadingDraft draft) {
+        Map<String, String> held = draft.settled().pairs(ReadingKey.CONSTANT);
+        for (Variable variable : schema.variables()) {
+            for (Variable.ScalarCoordinate scalar : variable.scalars()) {
+                Variable.ScalarCoordinate.Doubt.NUMBER.placeOf(scalar).ifPresent(place -> {
+                    held.put(place, scalar.value());
+                    held.put(variable.name() + ":" + place, scalar.value());
+                });
+            }
+        }
+        if (!draft.settled().says(ReadingKey.IGNORE_LEVELS, "true")) {
+            compareWith(held, draft);
+        }
+        return Stream.concat(held.keySet().stream(), namedBy(draft.settled())).collect(Collectors.toSet());
+    }
+
+    private Stream<String> namedBy(Reading reading) {
+        List<String> names = reading.items(ReadingKey.CONSTANT);
+        return numbers.keySet().stream().filter(place -> names.contains(place) || names.contains(nameIn(place)));
+    }
+
+    private void compareWith(Map<String, String> held, ReadingDraft draft) {
+        held.forEach((place, wanted) -> {
+            String found = numbers.getOrDefault(place, wanted);
+            if (!found.equals(wanted) && !harmless.areIgnored(place)) {
+                draft.ask(
+                        ("its %1$s is %2$s, but the dataset's reading has %3$s. If that is a level or a member, create a"
+                                        + " dataset for each; if it is a lead time or a packing, state it as CF does; if it changes"
+                                        + " nothing, give `--ignore %1$s`")
+                                .formatted(nameIn(place), found, wanted));
+            }
+        });
+    }
+
+    private void addAttributes(String owner, ArrayAttributes attributes) {
+        for (String name : attributes.readableNames()) {
+            List<Number> given = attributes.numbers(name);
+            if (given.size() == 1 && !name.startsWith("_")) {
+                add(owner + ":" + name, given.getFirst().doubleValue());
+            }
+        }
+    }
+
+    private void addScalar(FileArray scalar, ChunkCache cache) throws IOException {
+        try {
+            add(
+                    scalar.name(),
+                    PlaneReader.readAll(scalar, ArrayPlane.oneColumn(scalar.dimensions()), cache)
+                            .value(0));
+        } catch (UnreadableFile _) {
+            // Nothing says that the cells depend on it.
+            return;
+        }
+        if (!Leftovers.hasUnits(scalar)
+                && Stream.of("cell_methods", "standard_name", "grid_mapping_name", "flag_meanings")
+                        .noneMatch(scalar.attributes()::has)) {
+            consider(scalar.name(), scalar.name());
+        }
+    }
+
+    /** As float32, since one file may keep it so and the next as float64. */
+    private void add(String place, double value) {
+        if (Float.isFinite((float) value)) {
+            numbers.put(
+                    Reading.asItem(place),
+                    new BigDecimal(Float.toString((float) value))
+                            .stripTrailingZeros()
+                            .toPlainString());
+        }
+    }
+
+    private void consider(String place, String name) {
+        String digits = numbers.get(Reading.asItem(place));
+        if (digits != null
+                && new BigDecimal(digits).stripTrailingZeros().precision() <= MAX_DIGITS
+                && Stream.of("attributes", "arrays", "varying").noneMatch(list -> harmless.areListed(list, name))) {
+            worthKeeping.add(Reading.asItem(place));
+        }
+    }
+
+    private static String nameIn(String place) {
+        return place.substring(place.indexOf(':') + 1);
+    }
+}

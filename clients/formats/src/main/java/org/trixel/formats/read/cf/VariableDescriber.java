@@ -1,0 +1,115 @@
+package org.trixel.formats.read.cf;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayDimension;
+import org.trixel.formats.read.array.ChunkCache;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingKey;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.TimeSampling;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.dataset.Variable.ScalarCoordinate;
+
+/**
+ * Describes a file's variable for the schema: its units, levels, scalar coordinates and sampling in time. A node refuses
+ * a file whose description differs from the dataset's.
+ *
+ * @param dataset empty for a sample file
+ */
+record VariableDescriber(
+        ArrayDirectory directory,
+        ArrayAttributes global,
+        CoordinateFrame frame,
+        FileIngestUnits fileUnits,
+        Reading reading,
+        Optional<Schema> dataset,
+        ChunkCache cache) {
+
+    List<Variable> describe(List<FileArray> variables) throws IOException {
+        var scalars = new ScalarCoordinates(global, directory, frame, fileUnits, cache);
+        var otherLevels = new OtherLevels(directory, global, frame, fileUnits.isGranule(), cache);
+        Function<FileArray, TimeSampling> samplingOf = fileUnits.areTimeSteps()
+                ? new SamplingFinder(global, frame, fileUnits, frame.calendar())::of
+                : _ -> TimeSampling.UNKNOWN;
+        var described = new ArrayList<Variable>();
+        for (FileArray variable : variables) {
+            boolean isRunning = isRunningTotal(variable);
+            var identifying = new ArrayList<>(scalars.of(variable, isRunning));
+            if (!reading.says(ReadingKey.IGNORE_LEVELS, "true")) {
+                identifying.addAll(otherLevels.of(variable, identifying));
+                // A namesake in another group may be a first guess, or of another band.
+                identifying.add(ScalarCoordinate.groupOf(
+                        variable.name(), LongText.abbreviated(variable.group().replaceAll("^/|/$", ""))));
+            }
+            identifying.removeIf(scalar -> saysNothing(scalar, variable) && !wasStoredBeforeReadings(scalar, variable));
+            described.add(new Variable(
+                    variable.name(),
+                    variable.attributes().text("units"),
+                    dimensionsOf(variable),
+                    identifying,
+                    isRunning ? TimeSampling.RUNNING_TOTAL : samplingOf.apply(variable)));
+        }
+        return List.copyOf(described);
+    }
+
+    boolean isRunningTotal(FileArray variable) {
+        boolean isRunning =
+                reading.choiceFor(ReadingKey.TOTALS, variable.name()).equals(Optional.of("running"));
+        if (isRunning
+                && inDataset(variable).filter(own -> !own.holdsRunningTotals()).isPresent()) {
+            throw new UnreadableFile(
+                    "%s holds running totals, but the dataset does not. Create one for it, with that --totals",
+                    variable.path());
+        }
+        return isRunning;
+    }
+
+    /** cfgrib writes these for a single run at the ground, where ECMWF's older converter wrote nothing. */
+    private static boolean saysNothing(ScalarCoordinate scalar, FileArray variable) {
+        ArrayAttributes attributes = variable.attributes();
+        boolean isSingleRun = attributes
+                .number("GRIB_totalNumber", 0)
+                .map(members -> members.intValue() == 0)
+                .orElseGet(() -> attributes.text("GRIB_dataType").matches("an|fc"));
+        return scalar.equals(new ScalarCoordinate("GRIB_typeOfLevel", "surface"))
+                || (isSingleRun && scalar.equals(new ScalarCoordinate("realization", "0")));
+    }
+
+    private boolean wasStoredBeforeReadings(ScalarCoordinate scalar, FileArray variable) {
+        return !reading.has(ReadingKey.READING)
+                && inDataset(variable)
+                        .filter(own -> own.scalars().contains(scalar))
+                        .isPresent();
+    }
+
+    private Optional<Variable> inDataset(FileArray variable) {
+        return dataset.flatMap(schema -> schema.variable(variable.name()));
+    }
+
+    private List<Variable.Dimension> dimensionsOf(FileArray variable) throws IOException {
+        var dimensions = new ArrayList<Variable.Dimension>();
+        for (ArrayDimension further : frame.furtherDimensionsOf(variable)) {
+            Optional<FileArray> axis = directory.axisOf(variable, further).filter(FileArray::holdsNumbers);
+            IntToDoubleFunction valueAt = axis.isPresent()
+                    ? PlaneReader.readAll(axis.get(), ArrayPlane.oneColumn(List.of(further)), cache)::value
+                    : index -> index;
+            dimensions.add(new Variable.Dimension(
+                    further.name(),
+                    IntStream.range(0, further.length())
+                            .mapToDouble(valueAt)
+                            .boxed()
+                            .toList(),
+                    DimensionMeanings.of(variable, further, directory)));
+        }
+        return List.copyOf(dimensions);
+    }
+}

@@ -1,0 +1,117 @@
+package org.trixel.formats.read.cf;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.ArrayFile;
+import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingDraft;
+import org.trixel.formats.read.reading.ReadingKey;
+import org.trixel.model.cells.LayerValues;
+
+/**
+ * Settles what a Zarr array's fill value means. By Zarr's specification it is only what an unwritten chunk holds, and
+ * is 0 unless the writer chose another. But GDAL, and xarray in version 2, keep their mark for missing cells there.
+ */
+final class ZarrFills {
+    private ZarrFills() {}
+
+    static void settle(List<FileArray> variables, LayerReaders values, ReadingDraft draft) throws IOException {
+        var doubts = new HashMap<String, String>();
+        List<FileArray> filled =
+                variables.stream().filter(each -> !Double.isNaN(fillOf(each))).toList();
+        for (FileArray variable : filled) {
+            if (isInDoubt(variable, values)) {
+                doubts.put(variable.name(), doubtAbout(variable));
+            }
+        }
+        draft.settleEach(
+                ReadingKey.ZARR_FILL, filled.stream().map(FileArray::name).toList(), doubts);
+    }
+
+    /** Such a dataset has stored the zeros of Zarr 3 as data, and goes on so. Its other fills may have been misread. */
+    static void settleAsBeforeReadings(List<FileArray> variables, ArrayFile file, ReadingDraft draft) {
+        if (file.format().equals("Zarr v3") && !draft.settled().has(ReadingKey.ZARR_FILL)) {
+            List<FileArray> ofZeros =
+                    variables.stream().filter(each -> fillOf(each) == 0).toList();
+            draft.settle(ReadingKey.ZARR_FILL, allAsData(ofZeros).pairs(ReadingKey.ZARR_FILL));
+        }
+    }
+
+    /** A choice that names no variable leaves alone a fill that is taken as a mark already. */
+    static FileArray asChosen(FileArray variable, Reading reading) {
+        ArrayAttributes attributes = variable.attributes();
+        Optional<Number> fill = attributes.number(ArrayAttributes.ZARR_FILL, 0);
+        Optional<String> choice = reading.choiceFor(ReadingKey.ZARR_FILL, variable.name());
+        boolean isNamed = reading.pairs(ReadingKey.ZARR_FILL).containsKey(Reading.asItem(variable.name()));
+        if (fill.isEmpty() || choice.isEmpty() || (isTakenAsMark(variable) && !isNamed)) {
+            return variable;
+        }
+        return variable.with(
+                choice.get().equals("data")
+                        ? attributes.without("_FillValue")
+                        : attributes.with("_FillValue", fill.get()));
+    }
+
+    /** The reading under which {@link #settle} must see the values. */
+    static Reading allAsData(List<FileArray> variables) {
+        return Reading.EMPTY.with(
+                ReadingKey.ZARR_FILL, variables.stream().collect(Collectors.toMap(FileArray::name, _ -> "data")));
+    }
+
+    /** NaN unless the variable has a fill value that nothing gives a meaning. */
+    static double unsettledOf(FileArray variable, Reading reading) {
+        return isTakenAsMark(variable)
+                        || reading.choiceFor(ReadingKey.ZARR_FILL, variable.name())
+                                .isPresent()
+                ? Double.NaN
+                : fillOf(variable);
+    }
+
+    static boolean occursIn(LayerValues values, double fill) {
+        for (int cell = 0; cell < values.length(); cell++) {
+            if (values.stored(cell) == fill) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    static String doubtAbout(FileArray variable) {
+        return ("some cells of %1$s hold its Zarr fill value, %2$s, which may be data or may mean missing. Give"
+                        + " `--zarr-fill %1$s=data` or `--zarr-fill %1$s=missing`")
+                .formatted(
+                        Reading.asItem(variable.name()), variable.attributes().text(ArrayAttributes.ZARR_FILL));
+    }
+
+    /** No producer marks missing cells with a number that lies among the others. */
+    private static boolean isInDoubt(FileArray variable, LayerReaders values) throws IOException {
+        double fill = fillOf(variable);
+        // Below, at and above the fill.
+        var seen = new boolean[3];
+        values.sample(variable, band -> {
+            for (int cell = 0; cell < band.length(); cell++) {
+                double stored = band.stored(cell);
+                seen[0] |= stored < fill;
+                seen[1] |= stored == fill;
+                seen[2] |= stored > fill;
+            }
+        });
+        return seen[1] && (!isTakenAsMark(variable) || (seen[0] && seen[2]));
+    }
+
+    private static boolean isTakenAsMark(FileArray variable) {
+        return variable.attributes().has("_FillValue");
+    }
+
+    private static double fillOf(FileArray variable) {
+        return variable.attributes()
+                .number(ArrayAttributes.ZARR_FILL, 0)
+                .map(fill -> MissingValues.Floats.cast(variable.numbers().type(), fill))
+                .orElse(Double.NaN);
+    }
+}

@@ -1,0 +1,95 @@
+# The shipped readings. A file gets every entry whose marks it has.
+#
+#   when           global attributes, each with a text that it must contain. Without any, the entry is for all files.
+#   reading        entries of the dataset's reading, as in a file for --reading
+#   grid           positions that run along time are a grid's, even in a file of one step
+#   accumulations  variables that are sums over time, though nothing in the file says so
+#
+# The other lists are of names that raise no doubt. A name that is on no list is asked about, so a gap here costs a
+# question, never a wrong answer. An item matches whole words of a name, in any case and without digits, and * stands
+# for any letters.
+#
+#   attributes     numbers on a variable that change no cell
+#   arrays         scalars, and arrays along time, that change no cell
+#   absent         coordinates that a variable may list though the file lacks them; here an item must match the whole name
+#   angles         arrays in degrees that are no positions
+#   varying        global numbers and described scalars that may differ within a series, as `attributes` and `arrays` may
+
+- product: any
+  attributes: [
+    # Other spellings of CF's, which are read as those.
+    "*fill*", "*missing*", nodata*, no data, bad value, undetect, valid*, unsigned, flag*,
+    # Statistics of the values, and how to show them.
+    range, min, max, vmin, vmax, amin, amax, minimum, maximum, mean, average, median, std, stddev, stdev, deviation,
+    statistics, percent*, number of, num, nobs, display, plot, color*, colour*, palette, accuracy, uncertainty, error, err,
+    threshold, cutoff, tolerance, quality, qc,
+    # Storage.
+    chunk*, digit, digits, precision, quantiz*, deflate, shuffle, compression, dimension*, dims, size, lines, cols, rows, columns,
+    netcdf, hdf, orig*, calibrated nt, sampling,
+    # Catalogues of parameters.
+    grib*, code, table, param*, id, version, edition, stash*, cdi, truncation, index, wmo, product, field type,
+    # The grid, which the positions give.
+    grid, spatial, res, transform, geotransform, epsg, crs, geospatial, lat, latitude, lon, longitude, radius, angle,
+    # Levels, bands and members, which every file of a dataset must share.
+    level*, lev, layer*, height, depth, altitude, pressure, band*, channel*, wave*, freq*, member, realization,
+    # Times, which are compared with the time coordinate.
+    time, date, year, month, day, interval, utc,
+    # Text that happens to be a number.
+    name, title, description, note*, unit]
+  arrays: [crs, spatial ref, projection, proj, orbit*, rev, granule, scan, file, version, edition, expver, id, idx, index,
+    year, month, day, date, datesec, doy, dayofyear, week, season, nobs, n, num, number of, count, qc, quality, status, flag*]
+  absent: ["*time*", "* time", "* * time", "time *", height above ground, mean sea, t, date, step, lat, latitude, lon, longitude, x, "y", height*, surface, number, expver, crs, spatial ref,
+    forecast period, platform, month, year, day, dayofyear, season]
+  angles: ["*zenith*", "*azimuth*", "*angle*", "*dir", direction, elevation, incidence, heading, slope, aspect, glint, phase,
+    sza, vza, saa, vaa, raa, sol*, sen*, sat*, pitch, roll, yaw, "*temp*", sst]
+  varying: ["*time*", "*date*", "*day*", "*year*", "*hour*", "*minute*", "*second*", yr, jd, mjd, jul*, gmt, epoch, duration, period,
+    start*, end*, stop, first, last, "*most", north*, south*, east*, west*, "*lat", "*lon", cycle, pass, path, row, track, frame, segment,
+    part, step, istep, "*count*", cnt, n*obs, nb, "no", "*number*", "*num", total, sum, avg, rms, rmse, sd, variance, bias, peak, score,
+    weight*, fraction, frac, pct, coverage, cover, cloud*, obs*, sample*, station*, gauge*, pixel*, point*, cell*, bins, record*, files, input*,
+    "*iter*", seq*, serial, batch, job, pid, seed, checksum, crc, hash, qa, good, complete*, resolution, revision, release, "*process*",
+    creat*, history, build, software, nco, cdo, thread*, sun, solar, satellite*, spacecraft, platform, sensor*, instrument*, distance,
+    scal*, offset, slope, intercept, gain, domain, comment, conventions]
+
+- product: WRF
+  when: {TITLE: OUTPUT FROM WRF}
+  grid: true
+  varying: ["*"]
+  reading:
+    totals: {RAINC: running, RAINNC: running, RAINSH: running, SNOWNC: running, GRAUPELNC: running, HAILNC: running,
+      I_RAINC: running, I_RAINNC: running, SFROFF: running, UDROFF: running, SFCEVP: running, POTEVP: running,
+      ACSNOW: running, ACSNOM: running, ACRUNOFF: running, ACGRDFLX: running, ACHFX: running, ACLHF: running,
+      ACSWUPT: running, ACSWUPTC: running, ACSWDNT: running, ACSWDNTC: running,
+      ACSWUPB: running, ACSWUPBC: running, ACSWDNB: running, ACSWDNBC: running,
+      ACLWUPT: running, ACLWUPTC: running, ACLWDNT: running, ACLWDNTC: running,
+      ACLWUPB: running, ACLWUPBC: running, ACLWDNB: running, ACLWDNBC: running,
+      PREC_ACC_C: per-step, PREC_ACC_NC: per-step, SNOW_ACC_NC: per-step}
+
+- product: NCEP Stage IV
+  when: {title: Stage IV Quantitative Precipitation}
+  reading:
+    totals: {Total_precipitation_surface_1_Hour_Accumulation: per-step}
+
+# ERA5's are sums over each hour, and ERA5-Land's and the forecasts' are running totals. Their files look alike.
+- product: ECMWF's grib_to_netcdf
+  when: {history: grib_to_netcdf}
+  accumulations: [tp, cp, lsp, sf, csf, lsf, smlt, e, es, pev, ro, sro, ssro, evabs, evaow, evatc, evavt,
+    ssr, ssrc, ssrd, ssrdc, str, strc, strd, strdc, tsr, tsrc, ttr, ttrc, tisr, fdir, cdir, uvb, slhf, sshf, ewss, nsss]
+
+- product: CESM's atmosphere
+  when: {source: CAM}
+  attributes: [mdims]
+  varying: [ndbase, nsbase, nbsec, mdt]
+
+- product: E3SM's atmosphere
+  when: {source: E3SM}
+  attributes: [mdims]
+  varying: [ndbase, nsbase, nbsec, mdt]
+
+- product: GOES-R
+  when: {project: GOES}
+  varying: ["*"]
+
+# A gridded file is a composite for its period, and keeps each cell's own time as a variable.
+- product: GHRSST
+  when: {gds_version_id: ""}
+  arrays: [sst dtime]
