@@ -13,7 +13,8 @@ from trixel_reference import Archive, Refused, compare
 from .cluster import concurrently
 
 # The reference has no tiles, so no halo costs it anything, and it has no use for `force`.
-_CLIENT_OPTIONS = ("site", "node", "env", "timeout", "force")
+# It has no doubts about a file either, so it needs no `ignore` or `constant`.
+_CLIENT_OPTIONS = ("ignore", "constant", "site", "node", "env", "timeout", "force")
 
 
 class Mirror:

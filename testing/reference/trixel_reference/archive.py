@@ -51,6 +51,7 @@ class Archive:
         hints = Hints(**hints)
         contents = read_contents(Path(like), hints)
         hints.variables = hints.variables or list(contents.schema.variables)
+        hints.positions = "moving" if contents.schema.geometry == "swath" else "fixed"
         has_bounds = any(unit.bounds for unit in contents.units)
         halo = millimetres(halo_km), parse_duration(halo_time)
         self.datasets[name] = Dataset(contents.schema, hints, has_bounds, contents.accumulation, *halo)

@@ -39,15 +39,14 @@ class Description:
     scalars: frozenset = frozenset()  # the names and values of its scalar coordinates
     meanings: dict = field(default_factory=dict, compare=False)  # further dimensions' units or labels, where given
     sampling: dict = field(default_factory=dict, compare=False)  # the method and period of its steps, where given
-    unexplained: dict = field(default_factory=dict, compare=False)  # bare numbers and possible dates, by their places
+    group: str | None = field(default=None, compare=False)  # None if it is not compared
+    is_running_total: bool = False
 
     def contradicts(self, other):
         """What only one of the two states contradicts nothing."""
-        pairs = [
-            (self.meanings, other.meanings),
-            (self.sampling, other.sampling),
-            (self.unexplained, other.unexplained),
-        ]
+        pairs = [(self.meanings, other.meanings), (self.sampling, other.sampling)]
+        if None not in (self.group, other.group) and self.group != other.group:
+            return True
         return any(own[key] != others[key] for own, others in pairs for key in own.keys() & others.keys())
 
 

@@ -7,9 +7,8 @@ import h5py
 import netCDF4
 import zarr
 
-from ..calendars import DAY
 from ..errors import Refused, require
-from .signs import OBSERVING, WITHIN, attribute_may_be_date, is_of_making, plain, says
+from .signs import plain
 
 TIME_WORDS = set("time times dtime date dates datetime timestamp year doy utc jd mjd".split())
 # Each start with its ends. A start may stand alone if it has None among them.
@@ -48,31 +47,6 @@ def find_period(groups, variable):
         if period := _period(groups.get(place, {}), _CONVENTIONS | nominal):
             return period
     return _period(variable.attributes, _CONVENTIONS)
-
-
-def require_undated(attributes):
-    for name, value in attributes.items():
-        require(not attribute_may_be_date(name, value), f"{name} may be its date")
-
-
-def require_within(attributes, start, end):
-    """A date of observation outside the period puts the period in doubt."""
-    for name, value in attributes.items():
-        is_date = says(name, OBSERVING) or (says(name, WITHIN) and not is_of_making(name))
-        try:
-            moment = _moment({plain(name): _text(value)}, name)[0].timestamp() * 1000 if is_date else start
-        except Refused:
-            continue
-        require(start - DAY < moment < end + DAY, f"{name} is outside the period")
-
-
-def is_outside(text, start, end):
-    """Whether it is a date a day or more outside the period."""
-    try:
-        moment = _moment({"given": text}, "given")[0].timestamp() * 1000
-    except Refused:
-        return False
-    return moment <= start - DAY or moment >= end + DAY
 
 
 def _period(attributes, conventions):

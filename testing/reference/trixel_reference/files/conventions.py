@@ -8,7 +8,6 @@ import numpy as np
 from ..errors import Refused, require
 from . import packings
 from .packings import numbers
-from .values import decode
 
 _MISSING = ("fillvalue", "missingvalue", "codemissingvalue", "nodata", "nodatavalue", "badvalue", "badvaluescaled")
 _SPELLINGS = {"units": "units", "unit": "units", "validrange": "valid_range"}
@@ -19,13 +18,10 @@ _GPM_NO_RAIN = -1111.1
 _HDF4 = {"calibratednt", "scalefactorerr", "hdfeosversion"}
 
 
-def in_cf_terms(variable, groups, others, packing=None):
-    """A variable whose attributes are ambiguous comes back with a `refusal`."""
+def in_cf_terms(variable, groups, packing=None):
+    """A variable whose attributes cannot be followed comes back with a `refusal`."""
     try:
-        restated = _restated(variable, groups, others, packing)
-        if packing != "usual":
-            packings.require_stated_extremes(restated, lambda: decode(restated))
-        return _with_calendar(restated, groups[""])
+        return _with_calendar(_restated(variable, groups, packing), groups[""])
     except Refused as refusal:
         return replace(variable, refusal=str(refusal))
 
@@ -53,20 +49,19 @@ def _with_calendar(variable, global_attributes):
     return variable if is_default else replace(variable, attributes=variable.attributes | {"calendar": name})
 
 
-def _restated(variable, groups, others, packing):
+def _restated(variable, groups, packing):
     foreign = {_letters(name): value for name, value in variable.attributes.items()}
     attributes = {name: foreign[spelling] for spelling, name in _SPELLINGS.items() if spelling in foreign}
     attributes |= variable.attributes
     attributes |= {name: _bound(name, attributes[name]) for name in _BOUNDS if name in attributes}
-    visible = packings.visible_attributes(variable, groups)
+    inherits = variable.dtype.kind != "f" and len(variable.dimensions) > 1 and "scale_factor" not in attributes
+    visible = (groups[""] if inherits else {}) | variable.attributes
     names = [] if packing in (None, "usual") else packing.split(",")
     chosen = {own: name for own, name in zip(("scale_factor", "add_offset"), names, strict=False) if name}
     chosen = chosen if set(chosen.values()) <= set(visible) else {}
     usual, subtracted = ({}, 0.0) if len(chosen) == 2 else _usual_packing(variable, foreign, groups)
     attributes |= usual | {own: numbers(visible[name]) for own, name in chosen.items()}
-    if packing != "usual" and len(chosen) < 2:
-        packings.require_no_rival(variable, visible, attributes, chosen.values(), others)
-    _settle_range(variable, attributes, packing)
+    _settle_range(variable, attributes)
 
     missing = [numbers(_listed(value)) for name, value in variable.attributes.items() if _letters(name) in _MISSING]
     no_echo = _number(foreign, "undetect", None)
@@ -97,13 +92,11 @@ def _listed(value):
     return np.array(words)
 
 
-def _settle_range(variable, attributes, packing):
+def _settle_range(variable, attributes):
     dtype = variable.dtype
     if dtype.kind != "f":
         if variable.text("signedness").lower() == "unsigned" or packings.shows_unsigned_bytes(attributes, dtype):
             attributes.setdefault("_Unsigned", "true")
-        if packing != "usual":
-            packings.require_clear_range(attributes, dtype)
         dtype = packings.integer_type(attributes, dtype)
     for low, high in packings.valid_ends(attributes, dtype):
         require(low is None or high is None or not low > high, "no value is valid")

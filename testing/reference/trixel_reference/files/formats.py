@@ -35,7 +35,7 @@ def open_file(path, accumulation=None, packing=None):
         with LIBRARY_LOCK, _open(path, accumulation) as variables:
             groups = {"": {}} if is_grib(path) else group_attributes(path)
             numeric = [variable for variable in variables if variable.dtype.kind in "iuf"]
-            numeric = [in_cf_terms(variable, groups, numeric, packing) for variable in numeric]
+            numeric = [in_cf_terms(variable, groups, packing) for variable in numeric]
             yield numeric, [variable for variable in variables if variable.dtype.kind not in "iuf"], groups[""]
     except (OSError, RuntimeError) as error:
         raise Refused(f"{path} is unreadable: {error}") from error
@@ -69,7 +69,12 @@ def _netcdf(path):
             variable.set_auto_maskandscale(False)
             name = f"{group.path}/{variable.name}".lstrip("/")
             yield Stored(
-                name, variable.dimensions, variable.__dict__, np.dtype(variable.dtype), _netcdf_loader(path, variable)
+                name,
+                variable.dimensions,
+                variable.__dict__,
+                np.dtype(variable.dtype),
+                _netcdf_loader(path, variable),
+                is_netcdf=True,
             )
         for child in group.groups.values():
             yield from walk(child)
@@ -107,10 +112,12 @@ def _zarr(path):
         if array.metadata.zarr_format == 3:
             if isinstance(attributes.get("_FillValue"), str):  # how xarray writes a float
                 attributes["_FillValue"] = np.frombuffer(base64.b64decode(attributes["_FillValue"]), "<f8")
-            return Stored(name, tuple(array.metadata.dimension_names or ()), attributes, array.dtype, _loader(array))
-        if array.metadata.fill_value is not None:
-            attributes.setdefault("_FillValue", array.metadata.fill_value)
-        return Stored(name, tuple(attributes["_ARRAY_DIMENSIONS"]), attributes, array.dtype, _loader(array))
+            dimensions = tuple(array.metadata.dimension_names or ())
+        else:
+            dimensions = tuple(attributes["_ARRAY_DIMENSIONS"])
+            if array.metadata.fill_value not in (None, 0, 1):
+                attributes.setdefault("_FillValue", array.metadata.fill_value)
+        return Stored(name, dimensions, attributes, array.dtype, _loader(array), zarr_fill=array.metadata.fill_value)
 
     yield [stored(name, array) for name, array in zarr.open_group(path, mode="r").arrays()]
 

@@ -1,6 +1,6 @@
 """Recognises a file's geometry and cuts it into units."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -9,24 +9,22 @@ from ..cells import Contents, Description, Schema, Unit
 from ..errors import require
 from ..geometry.grid import Grid
 from ..geometry.sphere import Positions, microdegrees, wrap
-from .attribute_dates import group_attributes
-from .coordinates import find_position, named, require_plain_degrees, without_bounds
+from .coordinates import find_position, named, without_bounds
 from .formats import open_file
 from .grid_mappings import projected_positions, require_cell_positions, require_true_positions
+from .repeats import at_first_step, without_repeats
 from .sampling import time_sampling
 from .series import (
     dimension_meanings,
     experiment_of,
     is_sum,
     joined_text,
-    may_be_running_totals,
     other_levels,
     scalar_coordinates,
     usual_length,
 )
-from .signs import is_named_date
+from .stored import Stored
 from .times import TimeFinder
-from .unexplained import unexplained_dates, unexplained_group, unexplained_numbers
 from .values import decode
 
 
@@ -44,6 +42,12 @@ class Hints:
     leap_seconds: str | None = None
     packing: str | None = None
     ignore_levels: bool = False
+    totals: str = ""  # this and the next two are a choice, or a list of `variable=choice`
+    valid_range: str = ""
+    zarr_fill: str = ""
+    round_times: str = "none"
+    positions: str | None = None  # the sample file settles this and the next, if the user does not
+    repeated: list[tuple[int, int]] | str | None = None
 
     @property
     def dated_by_attributes(self):
@@ -65,19 +69,24 @@ class _Layout:
             find_position(variables, hints.latitude, "latitude", "north", hints.variables),
             find_position(variables, hints.longitude, "longitude", "east", hints.variables),
         )
-        require_plain_degrees(self.latitude, "north", hints.packing)
-        require_plain_degrees(self.longitude, "east", hints.packing)
         finder = TimeFinder(variables, texts, hints, self.latitude, self.longitude)
         self.times = finder.from_variables()
         for source in self.times.sources if self.times else ():
             require(not source.refusal, f"{source.name}: {source.refusal}")
         self.named_times = [named(variables, name) for name in hints.time or () if not hints.dated_by_attributes]
-        self.ignores_levels = hints.ignore_levels
+        self.hints = hints
         self.sizes = {}
         for position in (self.latitude, self.longitude):
             self.sizes.update(zip(position.dimensions, position.load().shape, strict=True))
         time_dimensions = self.times.dimensions if self.times else finder.single_steps()
         require_cell_positions(variables, self.latitude, self.longitude, time_dimensions, were_named=hints.latitude)
+        steps = [name for name in time_dimensions if name in self.sizes]
+        fixed = [at_first_step(position, steps) for position in (self.latitude, self.longitude)]
+        looks_fixed = len(self.sizes) - len(steps) == 2 and any(self.sizes[name] > 1 for name in steps)
+        if all(fixed) and not hints.swath and (hints.positions == "fixed" or (looks_fixed and not hints.positions)):
+            self.variables = [v for v in variables if v not in (self.latitude, self.longitude)] + fixed
+            self.latitude, self.longitude = fixed
+            self.sizes = {name: size for name, size in self.sizes.items() if name not in steps}
         self.is_swath = any(name in self.sizes for name in time_dimensions)
         self.step_dimensions = [name for name in time_dimensions if name not in self.sizes]
         self.required_dimensions = {*self.sizes, *(self.step_dimensions if self.times else ())}
@@ -87,12 +96,9 @@ class _Layout:
             require(not variable.refusal, f"{variable.name}: {variable.refusal}")
             require(self._spans_cells(variable), f"{variable.name} is not given for every cell")
             require_true_positions(variable, variables + texts, self.latitude, were_named=hints.latitude)
-        if self.times:
-            finder.require_no_rival(self.times, self.data, global_attributes)
-        else:
+        if not self.times:
             finder.require_single_step(self.data)
             self.times = None if hints.timeless else finder.from_attributes(path, self.data)
-        self.dates = {} if self.times or hints.timeless else self._dates(path)
         self.cell_dimensions = [name for name in self.data[0].dimensions if name in self.sizes]
         can_be_granule = self.times and self.times.milliseconds.size == 1 and not finder.has_axes
         require(not hints.swath or self.is_swath or can_be_granule, "it is a grid, or has no time")
@@ -113,10 +119,16 @@ class _Layout:
         grid = self._grid()
         latitude, longitude = self._positions(_decode_axis if grid else decode)
         placed = np.isfinite(latitude) & np.isfinite(longitude)
+        values = self._values()
+        if not grid and len(self.cell_dimensions) == 2 and self.hints.repeated != "none":
+            shape = [self.sizes[name] for name in self.cell_dimensions]
+            layers = [np.moveaxis(each, 1, 0).reshape(len(placed), -1) for each in values.values()]
+            self.hints.repeated, placed = without_repeats(
+                np.column_stack([latitude, longitude, *layers]), placed.reshape(shape), self.hints.repeated
+            )
         # A rectilinear grid's cells are put in its own order, whatever the file's.
         cells = np.argsort(grid.locate(Positions(latitude, longitude))) if grid else np.flatnonzero(placed)
         positions = Positions(latitude[cells], longitude[cells])
-        values = self._values()
         experiment = experiment_of(self.global_attributes) if self.times else None
         units = []
         for step, (time, bounds) in enumerate(self._step_times()):
@@ -125,9 +137,8 @@ class _Layout:
             units.append(Unit(time, positions, times, bounds, of_step, experiment))
         calendar = self.times.calendar if self.times else None
         schema = Schema("rectilinear" if grid else "curvilinear", calendar, self._descriptions(), grid, positions)
-        for variable in () if units[0].bounds else self.data:
-            require(not may_be_running_totals(variable, self.variables), f"{variable.name} has no known length")
-        length = usual_length(units, calendar) if units[0].bounds and any(map(is_sum, self.data)) else None
+        sums = [v for v in self.data if is_sum(v) and not schema.variables[v.name].is_running_total]
+        length = usual_length(units, calendar) if units[0].bounds and sums else None
         return Contents(schema, units, int((~placed).sum()) * len(units), length)
 
     def _says_it_is_a_swath(self):
@@ -139,6 +150,12 @@ class _Layout:
             return [(None, None)]
         times, bounds = self.times.milliseconds.ravel(), self.times.bounds
         require(np.isfinite(times).all(), "a step has no time")
+        if self.hints.round_times != "none":
+            step = parse_duration(self.hints.round_times)
+            times, bounds = (
+                np.rint(times / step) * step,
+                None if bounds is None else np.rint(bounds * 2 / step) * step / 2,
+            )
         return [(int(t), None if bounds is None else tuple(sorted(map(int, bounds[i])))) for i, t in enumerate(times)]
 
     def _grid(self):
@@ -156,7 +173,22 @@ class _Layout:
         return microdegrees(np.where(np.abs(latitude) <= 90, latitude, np.nan)), wrap(microdegrees(longitude))
 
     def _values(self):
-        return {variable.name: self._arrange(decode(variable), variable.dimensions) for variable in self.data}
+        return {v.name: self._arrange(decode(self._as_chosen(v)), v.dimensions) for v in self.data}
+
+    def _as_chosen(self, variable: Stored) -> Stored:
+        if self._choice(self.hints.valid_range, variable) == "ignored":
+            rest = {name: value for name, value in variable.attributes.items() if not name.startswith("valid_")}
+            variable = replace(variable, attributes=rest)
+        if fill := variable.zarr_fill is not None and self._choice(self.hints.zarr_fill, variable):
+            others = [marks[marks != variable.zarr_fill] for marks in variable.missing]
+            own = [np.array([variable.zarr_fill])] if fill == "missing" else []
+            variable = replace(variable, missing=(*others, *own))
+        return variable
+
+    @staticmethod
+    def _choice(option: str, variable: Stored) -> str | None:
+        choices = dict(item.rpartition("=")[::2] for item in option.split(","))
+        return choices.get(variable.name, choices.get(""))
 
     def _arrange(self, array, dimensions):
         further = self._further(dimensions)
@@ -186,23 +218,11 @@ class _Layout:
                 self._scalars(v),
                 dimension_meanings(v, self._further(v.dimensions), self.variables, self.texts),
                 time_sampling(v, self.times, self.global_attributes) if self.times and not self.is_swath else {},
-                self._unexplained(v),
+                None if self.hints.ignore_levels else v.path.rpartition("/")[0],
+                self._choice(self.hints.totals, v) == "running",
             )
             for v in self.data
         }
-
-    def _unexplained(self, variable):
-        numbers = {} if self.is_swath or self.ignores_levels else unexplained_numbers(variable, self.variables)
-        return self.dates | numbers | ({} if self.ignores_levels else unexplained_group(variable))
-
-    def _dates(self, path):
-        """Of a file that has passed as timeless."""
-        owners = {("group", name): attributes for name, attributes in group_attributes(path).items()}
-        for v in self.variables + self.texts:
-            if v in (*self.data, self.latitude, self.longitude) or v.dimensions in ((), (v.name,)):
-                require(not any(is_named_date(*each) for each in v.attributes.items()), f"{v.name} has a date")
-                owners["array", v.path] = v.attributes
-        return unexplained_dates(path.name, owners)
 
     def _scalars(self, variable):
         others = [v for v in self.variables + self.texts if self._further(v.dimensions) == list(v.dimensions)]
@@ -214,9 +234,9 @@ class _Layout:
             self.global_attributes,
             self.named_times,
             is_swath=self.is_swath,
-            has_bounds=has_bounds,
+            has_bounds=has_bounds or self._choice(self.hints.totals, variable) == "running",
         )
-        if self.ignores_levels:
+        if self.hints.ignore_levels:
             return scalars
         others = [v for v in self.variables + self.texts if not set(v.dimensions) & set(self.sizes)]
         others = [v for v in others if v not in (variable, self.latitude, self.longitude)]

@@ -173,10 +173,6 @@ def _words(variable):
     return set(f"{variable.name}_{variable.text('standard_name')}".lower().split("_"))
 
 
-def speaks_of_one_file(name):
-    return name == "spatial_ref" or set(name.lower().split("_")) & _OF_ONE_FILE
-
-
 def _is_of_one_file(variable):
     is_mapping = "grid_mapping_name" in variable.attributes or variable.name == "spatial_ref"
     return not _words(variable) & _MEMBER and (
@@ -195,12 +191,6 @@ def is_sum(variable):
         return methods[-1] == "sum" or methods[-1].startswith("acc")
     names = f"{variable.name} {variable.text('standard_name')} {variable.text('long_name')}".lower()
     return bool(re.search("(precipitation|rainfall|snowfall)_amount|_wrt_time|accumulat", names))
-
-
-def may_be_running_totals(variable, variables):
-    """For a variable without time bounds."""
-    steps = [v for v in variables if v.name in variable.dimensions and v.text("standard_name") == "forecast_period"]
-    return variable.text("GRIB_stepType") == "accum" and any(step.load().size > 1 for step in steps)
 
 
 def usual_length(units, calendar):

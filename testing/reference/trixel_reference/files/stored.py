@@ -16,6 +16,8 @@ class Stored:
     missing: tuple = ()  # arrays of the stored numbers that mean no value
     subtracted: float = 0.0  # from the stored number, before it is scaled
     refusal: str | None = None  # why its values cannot be used
+    is_netcdf: bool = False
+    zarr_fill: float | None = None
 
     @classmethod
     def in_memory(cls, name, dimensions, values, **attributes):

@@ -1,22 +1,17 @@
-"""Finds when a file's cells were observed, by the section "Time" of docs/datasets.md."""
+"""Finds when a file's cells were observed, by the section "Time" of docs/files.md."""
 
-import re
 from dataclasses import dataclass
 
 import numpy as np
 
 from ..calendars import DAY, HOUR, MINUTE, NOLEAP, SECOND, STANDARD, decode_times, unit_milliseconds
-from ..errors import Refused, require
+from ..errors import require
 from . import attribute_dates, leap_seconds
-from .attribute_dates import TIME_WORDS
 from .coordinates import named, without_bounds
-from .leap_seconds import words
-from .rivals import Rivals
-from .signs import OBSERVING, WITHIN, file_name_has_date, has_date, is_map_of_dates, plain, says, variable_may_be_time
+from .signs import plain
 from .values import decode
 
 _OFFSET_NAMES = {"sstdtime", "dtime", "deltatime", "timeoffset"}
-_LEAD_TIMES = {"step", "lead", "leadtime", "forecastperiod", "forecasthour", "forecasttime", "predictiontimedelta"}
 
 
 @dataclass
@@ -54,74 +49,14 @@ class TimeFinder:
         return self._refined(self._elapsed(found[0])) if found else self._date_fields()
 
     def from_attributes(self, path, data):
-        """For data without a time variable. None if nothing in the file gives a time."""
+        """For data without a time variable."""
         groups = attribute_dates.group_attributes(path)
         periods = {attribute_dates.find_period(groups, variable) for variable in data}
         require(len(periods) == 1, "the variables have different dates")
-        if self.hints.dated_by_attributes:
-            require(periods != {None}, "no attribute gives the time")
-        else:
-            self._require_no_other_time(groups, data, *periods)
-            require(periods != {None} or not file_name_has_date(path.name), "the file's name has a date")
-        if periods == {None}:
-            return None
+        require(periods != {None}, "nothing gives the time")
         start, end = periods.pop()
         bounds = np.array([[start, end]]) if start < end else None
         return Times((), np.array(float((start + end) // 2)), STANDARD, [], bounds)
-
-    def _require_no_other_time(self, groups, data, period):
-        dimensions = {name for variable in data for name in variable.dimensions}
-        listed = {name for variable in data for name in variable.text("coordinates").split()}
-        suspects = [v for v in self.variables if _is_named_time(v) or _has_epoch(v) or _is_marked(v)]
-        for suspect in suspects:
-            if not (self.has_axes and self.cell_dimensions <= set(suspect.dimensions)):
-                is_related = dimensions & set(suspect.dimensions) or _is_marked(suspect)
-                require(period and not is_related, f"{suspect.name} is not understood as a time")
-        for other in self.others():
-            is_beside = _group(other) == _group(data[0]) and (_has_epoch(other) or says(other, OBSERVING))
-            if (
-                not period
-                or is_beside
-                or other.name in listed
-                or (dimensions & set(other.dimensions) and [other] != data)
-            ):
-                is_time = variable_may_be_time(other, self.cell_dimensions, self.has_axes)
-                require(not is_time, f"{other.name} may give the file's time")
-        further = dimensions - self.cell_dimensions - set(self.single_steps() if period else ())
-        require(not any(says(name, WITHIN) for name in further), "nothing gives the steps' times")
-        if period:
-            for attributes in [groups[""], *(variable.attributes for variable in data)]:
-                attribute_dates.require_within(attributes, *period)
-        else:
-            require(not any(is_map_of_dates(v, self.cell_dimensions) for v in self.others()), "the cells have dates")
-            require(not any(has_date(variable.path) for variable in data), "a variable's name has a date")
-            scalars = [v for v in self.variables + self.texts if not v.dimensions]
-            for attributes in [*groups.values(), *(variable.attributes for variable in data + scalars)]:
-                attribute_dates.require_undated(attributes)
-
-    def require_no_rival(self, times, data, global_attributes):
-        if not self.hints.time:
-            Rivals(self, times, data).require_none(global_attributes)
-
-    def others(self):
-        """All that is neither a position nor bounds."""
-        return [v for v in without_bounds(self.variables) + self.texts if v not in (self.latitude, self.longitude)]
-
-    def differs(self, times, other, only_if_later=False):
-        """Whether a time, or a length of time added to `times`, gives other times. Rounding does not count."""
-        if not _has_epoch(other):
-            return (np.abs(decode(other) * unit_milliseconds(other.text("units"))) >= SECOND).any()
-        calendar = other.text("calendar", times.sources[0].text("calendar", "standard"))
-        values = decode(other)
-        try:
-            own = np.where(
-                np.isnan(values), np.nan, decode_times(np.nan_to_num(values), other.text("units"), calendar)[0]
-            )
-        except Refused:
-            return True
-        dimensions = tuple(dict.fromkeys(times.dimensions + other.dimensions))
-        apart = _spread(own, other.dimensions, dimensions) - _spread(times.milliseconds, times.dimensions, dimensions)
-        return ((apart if only_if_later else np.abs(apart)) >= SECOND).any()
 
     def single_steps(self):
         """The time dimensions of length 1, which are set aside where no variable gives the time."""
@@ -184,7 +119,6 @@ class TimeFinder:
         periods = [v for v in self.variables if v.text("standard_name") == "forecast_period"]
         if periods and not self.hints.time and reference.sources[0].text("standard_name") == "forecast_reference_time":
             return _plus(reference, periods[0])
-        require(self.hints.time or not self._may_start_forecast(reference.sources[0]), "is the lead time to be added?")
         if self.has_axes:
             return reference
         unresolved = self.cell_dimensions - set(reference.dimensions)
@@ -193,36 +127,8 @@ class TimeFinder:
         is_single = reference.milliseconds.size == 1
         if is_single and len(known) == 1:
             return self._elapsed(known[0]) if _has_epoch(known[0]) else _plus(reference, known[0])
-        if self.hints.time:
-            return reference
-        if not is_single:
-            require(not known or unresolved == self.cell_dimensions, "offsets may belong to the times")
-            return reference
-        if (fields := self._date_fields()) and fields.sources[0] in finer:
-            return fields
-        for variable in filter(_is_named_time, finer):
-            has_time_units = _has_epoch(variable) or unit_milliseconds(variable.text("units"))
-            is_per_cell = self.cell_dimensions <= set(variable.dimensions)
-            require(is_per_cell and not has_time_units, f"{variable.name} may hold the cells' own times")
-        is_bare = "reference" in words(reference.sources[0].text("long_name")) and unresolved != self.cell_dimensions
-        require(not is_bare, "the offsets from the reference time are absent")
-        return reference
-
-    def _may_start_forecast(self, time):
-        listed = {name for v in self.variables for name in v.text("coordinates").split()}
-        has_lead = any(
-            unit_milliseconds(v.text("units"))
-            and (plain(v.name) in _LEAD_TIMES or v.text("standard_name") == "forecast_period")
-            for v in self.variables
-            if v.name in listed and set(v.dimensions) <= set(time.dimensions)
-        )
-        others = " ".join(
-            f"{v.name} {v.text('standard_name')}" for v in self.variables if v is not time and _has_epoch(v)
-        )
-        is_valid = time.text("standard_name") == "time" or re.search(
-            "(?i)valid|verif", time.name + time.text("long_name")
-        )
-        return has_lead and not is_valid and not re.search("(?i)ref|init", others)
+        fields = self._date_fields() if is_single and not self.hints.time else None
+        return fields if fields and fields.sources[0] in finer else reference
 
     def _date_fields(self):
         """Of several swaths' fields, those in the group nearest to the latitudes."""
@@ -250,10 +156,6 @@ def _has_epoch(variable):
 
 def _is_marked(variable):
     return variable.text("standard_name") == "time" or variable.text("axis") == "T" or variable.name.lower() == "time"
-
-
-def _is_named_time(variable):
-    return bool(words(variable.name) & TIME_WORDS)
 
 
 def _spread(values, own, dimensions):

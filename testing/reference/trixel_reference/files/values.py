@@ -1,8 +1,10 @@
 """From stored numbers to float64 values, with NaN for missing."""
 
+import netCDF4
 import numpy as np
 
-from .packings import integer_type, valid_ends
+from .packings import integer_type, numbers, valid_ends
+from .stored import Stored
 
 DEFAULT_FLOAT_FILL = 9.9692099683868690e36
 
@@ -30,15 +32,29 @@ def _marked_missing(stored, variable):
         missing |= np.isin(stored, fitting.astype(stored.dtype))
     if stored.dtype.kind == "f" and "_FillValue" not in variable.attributes:
         missing |= stored == stored.dtype.type(DEFAULT_FLOAT_FILL)
+    elif variable.is_netcdf and stored.itemsize > 1 and "_FillValue" not in variable.attributes:
+        missing |= np.isin(stored, _default_fill(variable, stored.dtype))
     return missing
+
+
+def _default_fill(variable: Stored, dtype: np.dtype) -> np.ndarray:
+    """Of integers. It is empty if the flags include it, or a valid range that ends on its side."""
+    attributes, code = variable.attributes, variable.dtype.str[1:]
+    fill = np.array([netCDF4.default_fillvals[code]], code).view(dtype)
+    flags, masks = (numbers(attributes.get(name, [])).astype(dtype) for name in ("flag_values", "flag_masks"))
+    value = fill * _number(attributes.get("scale_factor", 1)) + _number(attributes.get("add_offset", 0))
+    is_bounded = any(ends[int(fill[0] > 0)] is not None for ends in valid_ends(attributes, dtype))
+    is_valid = is_bounded and not _out_of_range(fill, value, attributes)[0]
+    return fill[:0] if is_valid or fill[0] in flags or not fill[0] & ~np.bitwise_or.reduce(masks) else fill
 
 
 def _out_of_range(stored, values, attributes):
     of_stored, of_values = valid_ends(attributes, stored.dtype)
+    spare = abs(_number(attributes.get("scale_factor", 1))) / 100
     outside = np.zeros(stored.shape, bool)
     for end, unpacked_end, beyond in zip(of_stored, of_values, (np.less, np.greater), strict=True):
         if unpacked_end is not None:
-            outside |= beyond(values, np.float64(unpacked_end))
+            outside |= beyond(values, np.float64(unpacked_end) + (spare if beyond is np.greater else -spare))
         elif end is not None and stored.dtype.kind == "f":
             outside |= beyond(stored, end.astype(stored.dtype))
         elif end is not None and np.iinfo(stored.dtype).min <= end <= np.iinfo(stored.dtype).max:
