@@ -23,7 +23,7 @@ DATASETS = {
     "a": Dataset("grid", 24, 6, 0, []),
     "b": Dataset("grid", 24, 9, 6 * HOUR, ["--halo-km", "1000", "--halo-time", "12h"]),
     "s": Dataset("swath", 8, None, None, ["--halo-km", "800", "--halo-time", "12h"]),
-    "m": Dataset("timeless", 1, 10, 0, []),
+    "m": Dataset("timeless", 1, 10, 0, ["--timeless"]),
     "p": Dataset("grid", 24, 10, 0, []),  # only scenarios write to it
 }
 

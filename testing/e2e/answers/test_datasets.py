@@ -33,7 +33,7 @@ def test_a_model_calendar_is_kept_and_joins_only_its_like(mirror, tmp_path, rand
     mirror.load("model", steps(tmp_path / "a.nc", random, hours, calendar="360_day"))
     mirror.load("twin", steps(tmp_path / "b.nc", random, hours + 0.5, calendar="360_day"))
     mirror.load("real", steps(tmp_path / "c.nc", random, hours))
-    mirror.load("ground", write_grid(tmp_path / "d.nc", LAT, LON, None, {"x": random.random((3, 4))}))
+    mirror.load("ground", write_grid(tmp_path / "d.nc", LAT, LON, None, {"x": random.random((3, 4))}), timeless=True)
     joins = {"twin": {"match": "cell", "within": "1h"}, "ground": {"match": "cell"}}
     job = total("model", join=joins, compute={"x": "sum(model.x * twin.x * ground.x)"}, group={"time": "hour"})
     job["time"] = ["2016-02-30", "2016-03-02"]

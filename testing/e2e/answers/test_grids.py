@@ -49,7 +49,7 @@ def test_every_function_on_extreme_numbers(mirror, tmp_path, random):
     wild = random.normal(size=42) * 10.0 ** random.integers(-4, 12, 42)
     x, y = np.meshgrid([*edges, *wild], [*edges, *random.normal(0, 5, 42)])
     file = write_grid(tmp_path / "f.nc", np.arange(60) - 30, np.arange(60) * 6, None, {"x": x, "y": y})
-    mirror.load("f", file)
+    mirror.load("f", file, timeless=True)
     forms = [f"f.x {operator} f.y" for operator in "+ - * / == != < <= > >= and or".split()]
     forms += [f"{name}(f.x)" for name in "abs sqrt floor missing radians exp log sin cos - not".split()]
     forms += [f"{name}(f.x, f.y)" for name in ("least", "greatest", "pow")]
@@ -103,11 +103,13 @@ def test_extents_end_at_the_right_microdegree(mirror, tmp_path, name):
 
     lat, lon = EXTENTS[name]
     numbers = np.arange(len(lat) * len(lon), dtype=float).reshape(len(lat), -1)
-    mirror.load(name, write_grid(tmp_path / "grid.nc", lat, lon, None, {"number": numbers}))
+    mirror.load(name, write_grid(tmp_path / "grid.nc", lat, lon, None, {"number": numbers}), timeless=True)
     rows = np.unique(round_edges(lat, -90, 90).clip(-90e6, 90e6)) / 1e6
     columns = np.unique(round_edges(lon, 180, -45, 170, -170, 25, 5) % 360e6) / 1e6
     weights = np.random.default_rng(0).random((len(rows), len(columns)))
-    mirror.load(f"{name}_probe", write_grid(tmp_path / "probe.nc", rows, columns, None, {"weight": weights}))
+    mirror.load(
+        f"{name}_probe", write_grid(tmp_path / "probe.nc", rows, columns, None, {"weight": weights}), timeless=True
+    )
     compute = {"x": f"sum({name}.number * {name}_probe.weight)", "n": f"count({name}.number)"}
     job = {"from": f"{name}_probe", "join": {name: {"match": "cell"}}, "group": {"degrees": 5}, "compute": compute}
     mirror.check(job)

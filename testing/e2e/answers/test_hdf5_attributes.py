@@ -40,17 +40,17 @@ def test_an_attribute_that_cannot_be_read_is_refused_only_if_it_is_needed(tmp_pa
     path, record = grid(tmp_path), np.array((2, 3), "f4, f4")
     with h5py.File(path, "a") as file:
         file["x"].attrs.update({f"note_{index}": "n" for index in range(others)} | {"calibration": record})
-    trixel("inspect", path).succeeded()
+    trixel("inspect", path, timeless=True).succeeded()
     with h5py.File(path, "a") as file:
         file["x"].attrs["scale_factor"] = record
-    assert "'scale_factor' cannot be read" in trixel("inspect", path).failed()
+    assert "'scale_factor' cannot be read" in trixel("inspect", path, timeless=True).failed()
 
 
 def test_a_changed_byte_among_the_attributes_is_noticed(tmp_path):
     with netCDF4.Dataset(path := grid(tmp_path), "a") as file:
         file["x"].setncatts({f"note_{index}": "n" for index in range(9)} | {"scale_factor": 1.23})
     path.write_bytes(path.read_bytes().replace(np.float64(1.23).tobytes(), np.float64(1.24).tobytes()))
-    assert "fails its checksum" in trixel("inspect", path).failed()
+    assert "fails its checksum" in trixel("inspect", path, timeless=True).failed()
 
 
 @pytest.mark.parametrize("version", ["earliest", "v110"])
@@ -68,7 +68,7 @@ def test_variables_and_attributes_of_named_types_are_read(mirror, tmp_path, vers
             file.create_dataset(name, data=along, dtype=file.get(kind, kind)).attrs["units"] = units
             file[name].attrs["DimensionNames"] = np.bytes_(name)
         file["plain"].attrs["DimensionNames"] = file["named"].attrs["DimensionNames"] = np.bytes_("k,lat,lon")
-    mirror.load(version, path)
+    mirror.load(version, path, timeless=True)
     for variable, total in {"plain": 15, "named": 7.5}.items():
         job = {"from": version, "select": {version: {"k": 1}}, "compute": {"x": f"sum({version}.{variable})"}}
         assert mirror.check(job)["expected"].values["x"] == total
@@ -108,11 +108,11 @@ def test_text_that_was_never_written_is_its_fill_value(tmp_path, kind, chunks):
         file["lat"], file["lon"], file["x"] = [1.0, 2], [3.0, 4, 5], np.ones((2, 3))
         file["lat"].attrs["units"], file["lon"].attrs["units"] = "degrees_north", "degrees_east"
         file["x"].attrs["coordinates"] = "lat lon member"
-    assert trixel("inspect", path, json=True).json()["variables"][0]["scalars"] == ["member = r2"]
+    assert trixel("inspect", path, timeless=True, json=True).json()["variables"][0]["scalars"] == ["member = r2"]
 
 
 def test_unwritten_netcdf_text_without_a_fill_value_of_its_own_is_read(tmp_path):
     with netCDF4.Dataset(path := grid(tmp_path), "a") as file:
         file.createVariable("member", str, ())
         file["x"].coordinates = "member"
-    trixel("inspect", path).succeeded()
+    trixel("inspect", path, timeless=True).succeeded()

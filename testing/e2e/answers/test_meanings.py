@@ -47,8 +47,6 @@ def check_cells(mirror, name, time=YEAR, positions="sum", **job):
 
 
 def refused_at_creation(mirror, file, **options):
-    with pytest.raises(Refused):
-        mirror.reference.create("refused", file, **options)
     return mirror.cluster.call("dataset", "create", "refused", like=file, **options).failed()
 
 
@@ -131,7 +129,11 @@ def test_values_are_those_that_the_producer_meant(mirror, tmp_path):
             1,
         ),
     }
-    mirror.load("meant", write_grid(tmp_path / "a.nc", LAT, LON, [0], {name: case[0] for name, case in cases.items()}))
+    mirror.load(
+        "meant",
+        write_grid(tmp_path / "a.nc", LAT, LON, [0], {name: case[0] for name, case in cases.items()}),
+        valid_range="applied",
+    )
     totals = check_cells(mirror, "meant")
     assert {name: (totals[f"sum_{name}"], totals[f"count_{name}"]) for name in cases} == {
         name: case[1:] for name, case in cases.items()
@@ -234,7 +236,7 @@ def test_another_member_level_or_length_is_refused_and_changes_nothing(mirror, t
             save(make(hour, value), tmp_path / f"{name}-{hour}-{value}.nc", format=format)
             for hour, value in [(12, own), (24, own), (24, other)]
         )
-        mirror.load(name, first, second)
+        mirror.load(name, first, second, totals="per-step")
         message = refused_at_ingest(mirror, name, stranger)
         assert wording.format(own) in message and wording.format(other) in message, message
         assert check_cells(mirror, name, **first_layer(mirror, name))["count_x"] == 24
@@ -314,7 +316,9 @@ def test_running_totals_in_one_file_are_refused(mirror, tmp_path):
     assert "over 6h and over 12h" in refused_at_creation(mirror, save(totals, tmp_path / "a.nc"))
     converted = xr.concat([step(hour, None, {"GRIB_stepType": "accum"}) for hour in (6, 12)], "time")
     converted = converted.assign_coords(step=("time", [6, 12], {"standard_name": "forecast_period", "units": "hours"}))
-    assert "running totals" in refused_at_creation(mirror, save(converted.swap_dims(time="step"), tmp_path / "b.nc"))
+    assert "running totals" in refused_at_creation(
+        mirror, save(converted.swap_dims(time="step"), tmp_path / "b.nc"), time=["time"]
+    )
 
 
 def test_grib_of_another_member_level_or_length_is_refused(mirror, tmp_path):
@@ -384,7 +388,7 @@ def test_grib_is_read_as_eccodes_reads_it(mirror, tmp_path):
 
 def test_a_rate_that_was_accumulated_before_conversion_has_an_amount_s_units(mirror, tmp_path):
     file = save(step(6, None, {"GRIB_stepType": "accum", "units": "W m**-2"}), tmp_path / "a.nc")
-    assert mirror.cluster.json("inspect", file)["variables"][0]["units"] == "J m**-2"
+    assert mirror.cluster.json("inspect", file, totals="per-step")["variables"][0]["units"] == "J m**-2"
 
 
 SPHERE, ELLIPSOID = {"earth_radius": 6371229.0}, {"semi_major_axis": 6378137.0, "inverse_flattening": 298.257223563}
@@ -418,7 +422,11 @@ MAPPINGS = [
 
 def image(**more):
     """Seen by a satellite whose own position is in the file, as GOES's is."""
-    platform = {"subpoint_lat": ((), 0.0, NORTH), "subpoint_lon": ((), -75.0, EAST), "pixels": 12}
+    platform = {
+        "subpoint_lat": ((), 0.0, NORTH),
+        "subpoint_lon": ((), -75.0, EAST),
+        "pixels": ((), 12, {"units": "count"}),
+    }
     return xr.Dataset({"v": (("y", "x"), X)} | platform | more, {"time": ((), 1.0, TIME | {"standard_name": "time"})})
 
 

@@ -17,7 +17,7 @@ AXES = {"lat": ("lat", [49.0, 50], NORTH), "lon": ("lon", [1.0, 2, 3], EAST)}
 
 def write(path, variables):
     with LIBRARY_LOCK:
-        xr.Dataset(variables).to_netcdf(path)
+        xr.Dataset(variables, attrs={"time_coverage_start": "2020-01-01"}).to_netcdf(path)
     return path
 
 
@@ -25,8 +25,8 @@ def inspect(path, **options):
     return trixel("inspect", path, json=True, **options)
 
 
-def why_b_is_left_out(path):
-    return "".join(left["reason"] for left in inspect(path).json()["left_out"] if left["name"].endswith("b"))
+def why_b_is_left_out(path, **options):
+    return "".join(left["reason"] for left in inspect(path, **options).json()["left_out"] if left["name"].endswith("b"))
 
 
 def test_a_lead_time_is_the_one_that_the_variable_lists(tmp_path):
@@ -58,8 +58,8 @@ def test_another_group_s_positions_do_not_win_by_their_units(tmp_path):
         for group, name, north, east in [("S1", "a", NORTH, EAST), ("S2", "b", DEGREES, DEGREES)]:
             for array, attributes in {"Latitude": north, "Longitude": east, name: {}}.items():
                 file.create_dataset(f"{group}/{array}", data=ONES).attrs.update(attributes)
-    assert "option 'latitude'" in why_b_is_left_out(path)
-    inspect(path, latitude="S2/Latitude", longitude="S2/Longitude").succeeded()
+    assert "option 'latitude'" in why_b_is_left_out(path, timeless=True)
+    inspect(path, timeless=True, latitude="S2/Latitude", longitude="S2/Longitude").succeeded()
 
 
 @pytest.mark.parametrize("along", [("y",), ("y", "x")])

@@ -51,7 +51,12 @@ class Landscape:
         loads = [
             (name, self._grid_files(name, grid[2], 3 if name == "fine" else 1)) for name, grid in self.grids.items()
         ]
-        concurrently(lambda load: self.mirror.load(self.prefix + load[0], *load[1], halo_time="3h"), loads)
+        concurrently(
+            lambda load: self.mirror.load(
+                self.prefix + load[0], *load[1], halo_time="3h", timeless=load[0] == "land" or None
+            ),
+            loads,
+        )
         return self
 
     def with_swaths(self, scans):

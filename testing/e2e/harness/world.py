@@ -110,7 +110,7 @@ class World:
             times, ends = (None if each is None else each[steps] for each in (hours, bounds))
             path = self.folder / f"{name}-{number}.nc"
             files.append(write_grid(path, lat, lon, times, fields, bounds=ends, **layout))
-        self._add(name, files, halo_km=halo_km, halo_time=halo_time)
+        self._add(name, files, halo_km=halo_km, halo_time=halo_time, timeless=hours is None or None)
 
     def _swath(self, name, shape, place, **halo):
         """Granules overlap in time and place, and are not ingested in order of name."""

@@ -93,7 +93,7 @@ def test_a_small_job_on_a_very_fine_timeless_grid_is_computed(mirror, assert_hea
     lat, lon = 10 + 2e-6 * np.arange(40), 10 + 2e-6 * np.arange(1_296_000)
     values = np.broadcast_to((np.arange(len(lon)) // 7 % 2).astype(np.int8), (len(lat), len(lon)))
     path = write_grid(mirror.folder / "fine.nc", lat, lon, None, {"v": Stored(values)})
-    mirror.cluster.call("dataset", "create", "fine", like=path).succeeded()
+    mirror.cluster.call("dataset", "create", "fine", like=path, timeless=True).succeeded()
     mirror.cluster.call("ingest", "fine", path).succeeded()
 
     region = {"south": 10, "north": 10.00005, "west": 11, "east": 11.0002}

@@ -39,7 +39,7 @@ class Client:
 
     def create(self, dataset, **details):
         (like,) = self._files(dataset, [0])
-        options = ["--like", like, "--halo-km", dataset.halo_km, "--force"]
+        options = ["--like", like, "--halo-km", dataset.halo_km, "--force", *["--timeless"] * dataset.timeless]
         return self.call("dataset create", dataset.name, *options, dataset=dataset.name, like=like, **details)
 
     def alter(self):

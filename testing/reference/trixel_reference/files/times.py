@@ -49,11 +49,13 @@ class TimeFinder:
         return self._refined(self._elapsed(found[0])) if found else self._date_fields()
 
     def from_attributes(self, path, data):
-        """For data without a time variable."""
+        """For data without a time variable. None if nothing in the file gives a time."""
         groups = attribute_dates.group_attributes(path)
         periods = {attribute_dates.find_period(groups, variable) for variable in data}
         require(len(periods) == 1, "the variables have different dates")
-        require(periods != {None}, "nothing gives the time")
+        if periods == {None}:
+            require(not self.hints.dated_by_attributes, "no attribute gives the time")
+            return None
         start, end = periods.pop()
         bounds = np.array([[start, end]]) if start < end else None
         return Times((), np.array(float((start + end) // 2)), STANDARD, [], bounds)

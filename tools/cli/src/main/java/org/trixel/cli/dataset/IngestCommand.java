@@ -1,6 +1,5 @@
 package org.trixel.cli.dataset;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -49,8 +48,8 @@ public final class IngestCommand extends NamedDatasetCommand {
     /** By file, since an ingest that starts again reads them again. */
     private final Map<Path, Long> outOfRange = new ConcurrentHashMap<>();
 
-    /** @param outOfRange how many values were made missing for lying outside their valid range */
-    record IngestAnswer(@JsonUnwrapped IngestReport report, long outOfRange) {}
+    /** The {@link IngestReport}, and how many values were made missing for lying outside their valid range. */
+    record IngestAnswer(long version, long cells, long dropped, long replaced, long outOfRange) {}
 
     @Override
     public void run() {
@@ -67,7 +66,11 @@ public final class IngestCommand extends NamedDatasetCommand {
                 (client, progress) ->
                         client.ingest(name, sources, replace ? Namesakes.REPLACE : Namesakes.REFUSE, progress));
         long outside = outOfRange.values().stream().mapToLong(Long::longValue).sum();
-        terminal().answer(new IngestAnswer(report, outside), () -> describe(report, outside));
+        terminal()
+                .answer(
+                        new IngestAnswer(
+                                report.version(), report.cells(), report.dropped(), report.replaced(), outside),
+                        () -> describe(report, outside));
     }
 
     private String describe(IngestReport report, long outside) {

@@ -130,7 +130,7 @@ public final class CfFile {
 
         var harmless = new HarmlessNames(shipped, draft.settled());
         var constants = new SeriesConstants(directory, global, selection, harmless, cache);
-        var sources = new FoundSources(directory, selection);
+        var sources = new FoundSources(directory, selection, fileDate);
         Set<String> held;
         if (isSample) {
             sources.settle(shipped, draft);

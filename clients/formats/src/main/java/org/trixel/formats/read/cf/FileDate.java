@@ -57,6 +57,20 @@ record FileDate(ArrayDirectory directory, Map<String, ArrayAttributes> groups, C
         return coverage;
     }
 
+    /** For variables that are declared timeless: whether the file gives them a time all the same. */
+    boolean isDated(VariableSelection selection) {
+        boolean hasCoordinate = selection.variables().stream()
+                .anyMatch(variable -> !Collections.disjoint(
+                                variable.dimensions(), selection.frame().ignoredDimensions())
+                        || directory.listedBy(variable).anyMatch(CoordinateRole.TIME::fits));
+        try {
+            return hasCoordinate || stated(selection).isPresent();
+        } catch (UnreadableFile _) {
+            // A period that is not understood is a date too.
+            return true;
+        }
+    }
+
     private void checkNoOtherTime(VariableSelection selection) throws IOException {
         var signs = new DateSigns(directory, selection.frame(), cache);
         for (FileArray array : directory.all()) {

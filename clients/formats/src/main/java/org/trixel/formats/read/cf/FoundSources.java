@@ -15,7 +15,8 @@ import org.trixel.formats.read.reading.ShippedReading;
  * The arrays that a file's own conventions name as its positions, times and levels. The reading keeps those of the
  * sample file, so that a later file cannot put others in their place unnoticed.
  */
-record FoundSources(ArrayDirectory directory, VariableSelection selection) {
+record FoundSources(ArrayDirectory directory, VariableSelection selection, FileDate fileDate) {
+    private static final String UNDATED = "none";
     private static final String ATTRIBUTES = "attributes";
     private static final String AND = " + ";
 
@@ -23,6 +24,9 @@ record FoundSources(ArrayDirectory directory, VariableSelection selection) {
         var found = new LinkedHashMap<String, String>();
         found.put("product", String.join(" and ", shipped.names()));
         coordinates(draft.settled()).forEach((key, source) -> found.put(key.toString(), source));
+        if (draft.settled().says(ReadingKey.TIMELESS, "true") && !fileDate.isDated(selection)) {
+            found.put(ReadingKey.TIME.toString(), UNDATED);
+        }
         found.put(
                 "levels",
                 selection.variables().stream()
@@ -40,6 +44,10 @@ record FoundSources(ArrayDirectory directory, VariableSelection selection) {
     /** A series outlives the renaming of an array, as of ERA5's {@code time} to {@code valid_time}. */
     void check(ReadingDraft draft) {
         Map<String, String> stored = draft.settled().pairs(ReadingKey.FOUND);
+        if (UNDATED.equals(stored.get(ReadingKey.TIME.toString())) && fileDate.isDated(selection)) {
+            draft.ask(
+                    "it has a time, but the dataset is timeless, and was created from a file without one. Create a dataset for it; or if it holds at every time, give --timeless");
+        }
         coordinates(draft.settled()).forEach((key, source) -> {
             String wanted = stored.getOrDefault(key.toString(), source);
             boolean isRenamed = isOneArray(wanted)

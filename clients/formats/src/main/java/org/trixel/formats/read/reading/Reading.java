@@ -107,7 +107,7 @@ public record Reading(Map<ReadingKey, String> entries) {
     /** These entries, and those of another reading that they do not contradict. */
     public Reading over(Reading base) {
         boolean givesTime = has(ReadingKey.TIME) || says(ReadingKey.TIMELESS, "true");
-        Reading merged = givesTime ? base.with(ReadingKey.TIME, "").with(ReadingKey.TIMELESS, "") : base;
+        Reading merged = givesTime ? base.withoutTime() : base;
         for (var entry : entries.entrySet()) {
             ReadingKey key = entry.getKey();
             merged = switch (key.kind()) {
@@ -121,6 +121,12 @@ public record Reading(Map<ReadingKey, String> entries) {
             };
         }
         return merged;
+    }
+
+    private Reading withoutTime() {
+        Map<String, String> found = pairs(ReadingKey.FOUND);
+        found.remove(ReadingKey.TIME.toString());
+        return with(ReadingKey.TIME, "").with(ReadingKey.TIMELESS, "").with(ReadingKey.FOUND, found);
     }
 
     /** A choice for a mistyped name would otherwise be passed over in silence. */
