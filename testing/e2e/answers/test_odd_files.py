@@ -202,7 +202,7 @@ def test_odd_times_and_positions_are_refused(tmp_path):
     }
 
     def check(name):
-        assert cases[name][1] in trixel("inspect", file := grid(tmp_path / f"{name}.nc", **cases[name][0])).failed()
+        assert cases[name][1] in trixel("inspect", grid(tmp_path / f"{name}.nc", **cases[name][0])).failed()
 
     each_of(cases, check)
     sound = {"lon": {"units": "degrees", "long_name": "Longitude (degrees west are negative)"}}

@@ -1,4 +1,4 @@
-"""A dataset has one stored reading. Each doubt is refused with its remedy, and the remedy gives the value worked by hand."""
+"""A dataset has one stored reading. Each doubt is refused with a remedy, which gives the value worked by hand."""
 
 import re
 
