@@ -20,7 +20,7 @@ def rain(path, hours, *, name="rate", units="mm/h", lat=LAT, **layout):
 @pytest.fixture(scope="module", autouse=True)
 def datasets(mirror):
     mirror.load("rain", rain(mirror.folder / "rain.nc", [0, 1]))
-    mirror.load("land", rain(mirror.folder / "land.nc", None))
+    mirror.load("land", rain(mirror.folder / "land.nc", None), timeless=True)
     ship = {"rate": Stored(np.ones(2), {"units": "mm/h"})}
     mirror.load("ship", write_swath(mirror.folder / "ship.nc", [0, 1], [0, 1], [0, 1], ship), halo_km=10)
 

@@ -15,8 +15,8 @@ NORTH, EAST, TIME = {"units": "degrees_north"}, {"units": "degrees_east"}, {"uni
 X = np.arange(24).reshape(2, 3, 4) * 1.1
 
 
-def check_each_cell(mirror, name, file):
-    mirror.load(name, file)
+def check_each_cell(mirror, name, file, **options):
+    mirror.load(name, file, **options)
     variables = mirror.reference.dataset(name).schema.variables
     compute = {f"{each}_{v}": f"{each}({name}.{v})" for v in variables for each in ("sum", "count")}
     compute |= {"south": "min(lat)", "west": "min(lon)"}
@@ -44,7 +44,7 @@ def test_every_stored_type_and_mark_of_missing(mirror, tmp_path):
         "only_offset": stored("i2", [1, 2], add_offset=np.float32(0.1)),
         "packed_float": stored("f4", [0.1, 3e38], scale_factor=-1e300, add_offset=1e299),
     }
-    check_each_cell(mirror, "types", write_grid(tmp_path / "a.nc", LAT, LON, [0, 1], variables))
+    check_each_cell(mirror, "types", write_grid(tmp_path / "a.nc", LAT, LON, [0, 1], variables), valid_range="applied")
 
 
 def test_unwritten_values_are_missing(mirror, tmp_path):

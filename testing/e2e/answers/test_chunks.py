@@ -54,7 +54,7 @@ def cluster_options():
 
 def check(mirror, name, path, written):
     """`written` has the values of each variable, with NaN for missing."""
-    mirror.cluster.call("dataset", "create", name, like=path, variables=",".join(written)).succeeded()
+    mirror.cluster.call("dataset", "create", name, like=path, variables=",".join(written), zarr_fill="data").succeeded()
     mirror.cluster.call("ingest", name, path).succeeded()
     steps, rows, columns = next(iter(written.values())).shape
     job = {

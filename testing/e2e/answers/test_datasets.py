@@ -8,6 +8,8 @@ import pytest
 from harness.files import Stored, write_grid, write_swath
 from harness.mirror import each_of
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 LAT, LON = [-50.5, 10.5, 60.5], [10.5, 100.5, 200.5, 300.5]
 YEARS = ["2015-01-01", "2018-01-01"]
 

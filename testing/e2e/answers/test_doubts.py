@@ -12,6 +12,8 @@ from harness.mirror import each_of
 from trixel_reference import Archive, Refused
 from trixel_reference.files.formats import LIBRARY_LOCK
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 HOURS = "hours since 2020-01-01"
 PLANE = ("lat", "lon")
 AXES = {

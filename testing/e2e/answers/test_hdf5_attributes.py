@@ -8,6 +8,8 @@ import pytest
 from harness.cluster import trixel
 from harness.files import write_grid
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 # An object with over eight attributes keeps them in a heap, whose shape depends on their lengths and their order.
 LENGTHS = {
     "unallocated_blocks": [10] * 9 + [3000],

@@ -17,6 +17,8 @@ from harness.mirror import each_of
 from trixel_reference import Refused
 from trixel_reference.files.formats import LIBRARY_LOCK
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 LAT, LON = [10.5, 30.5, 50.5], [10.5, 30.5, 50.5, 70.5]
 NORTH, EAST, TIME = {"units": "degrees_north"}, {"units": "degrees_east"}, {"units": HOURS}
 X = np.arange(12).reshape(3, 4) * 1.5
@@ -294,7 +296,9 @@ def test_what_differs_within_one_series_is_accepted(mirror, tmp_path):
         "dekads": days(0, 10, 20, 31, 41, 51, 60),
         "means": [step(hour, [0, hour], {"cell_methods": "time: mean"}) for hour in (6, 12)],
         "forecasts": [forecast(12), forecast(24)],
-        "orbits": [step(hour, orbit_number=hour).assign(sun_distance=hour / 10) for hour in (1, 2)],
+        "orbits": [
+            step(hour, orbit_number=hour).assign(sun_distance=((), hour / 10, {"units": "au"})) for hour in (1, 2)
+        ],
         "widths": [step(1, sigma=np.float32(0.995)), step(2, sigma=0.995)],
         "spellings": [levels(1, "f4", units="millibars"), levels(2, units="hPa"), levels(3)],
         "anomalies": [step(24 * day, dayofyear=day + 1) for day in (0, 1)],

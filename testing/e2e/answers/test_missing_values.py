@@ -11,6 +11,8 @@ from harness.mirror import each_of
 from harness.samples import CUBE, ask, grid, load, save
 from trixel_reference.files.formats import LIBRARY_LOCK
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 
 @pytest.fixture(scope="module")
 def cluster_options():

@@ -13,6 +13,8 @@ from trixel_reference import Refused
 from trixel_reference.files.formats import LIBRARY_LOCK
 from trixel_reference.files.grib import grib_variables
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 
 @pytest.fixture(scope="module")
 def cluster_options():

@@ -8,6 +8,8 @@ import xarray as xr
 from harness.cluster import trixel
 from trixel_reference.files.formats import LIBRARY_LOCK
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 ONES, HOURS = np.ones((2, 3)), {"units": "hours since 2020-01-01"}
 NORTH, EAST, DEGREES = ({"units": units} for units in ("degrees_north", "degrees_east", "degrees"))
 START = HOURS | {"standard_name": "forecast_reference_time"}

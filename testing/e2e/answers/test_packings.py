@@ -8,6 +8,8 @@ import xarray as xr
 from harness.cluster import trixel
 from harness.files import Stored, write_grid
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 YEAR = ["2016-01-01", "2017-01-01"]
 CF = {"scale_factor": 0.5, "add_offset": 10.0}
 

@@ -10,6 +10,8 @@ from harness.cluster import trixel
 from harness.mirror import each_of
 from harness.samples import CUBE, ask, grid, load, save
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 ONES = np.ones((1, 2, 2))
 
 

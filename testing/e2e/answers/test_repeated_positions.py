@@ -7,6 +7,8 @@ import xarray as xr
 from harness.cluster import trixel
 from harness.samples import ask, load, save
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 NORTH, EAST = {"units": "degrees_north"}, {"units": "degrees_east"}
 HOURS = {"units": "hours since 2020-01-01"}
 

@@ -14,6 +14,8 @@ from harness.files import Stored, write_grid, write_swath
 from harness.mirror import each_of
 from trixel_reference.files.formats import LIBRARY_LOCK
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 LAT, LON = [10.5, 20.5], [30.5, 40.5, 50.5]
 SWATH_LON, SWATH_LAT = np.meshgrid(LON, LAT)
 X = np.arange(6.0).reshape(2, 3)

@@ -47,7 +47,7 @@ class FileReadersTest {
     void aFileThatIsWrittenAgainWhileItIsReadIsRefused(String name, @TempDir Path folder) throws IOException {
         Path file = Files.copy(Fixtures.FILES.resolve(name), folder.resolve(name));
         Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH));
-        try (CellSource source = FileReaders.open(file, Map.of(), List.of())) {
+        try (CellSource source = FileReaders.open(file, Fixtures.OPTIONS, List.of())) {
             source.read(0, 0, 0, 1);
             Files.write(file, Files.readAllBytes(file));
             assertThatThrownBy(() -> source.read(0, 0, 0, 1)).hasMessageContaining("changed while it was read");
@@ -57,7 +57,7 @@ class FileReadersTest {
     @Test
     void aFileThatIsReplacedByARenameIsReadAsItWas(@TempDir Path folder) throws IOException {
         Path file = Files.copy(Fixtures.FILES.resolve("missing.nc"), folder.resolve("latest.nc"));
-        try (CellSource source = FileReaders.open(file, Map.of(), List.of())) {
+        try (CellSource source = FileReaders.open(file, Fixtures.OPTIONS, List.of())) {
             Files.move(Files.writeString(folder.resolve("next.nc"), "other"), file, StandardCopyOption.ATOMIC_MOVE);
             assertThat(source.read(0, 0, 0, 1).length()).isEqualTo(source.columns());
         }
@@ -119,7 +119,7 @@ class FileReadersTest {
 
     @Test
     void inspectionSaysWhyVariablesAreLeftOut() {
-        assertThat(FileReaders.inspect(Fixtures.FILES.resolve("missing.nc"), Map.of())
+        assertThat(FileReaders.inspect(Fixtures.FILES.resolve("missing.nc"), Fixtures.OPTIONS)
                         .leftOut())
                 .containsExactly(new Inspection.LeftOut(
                         "land", "it lies along lat, lon and no time; it can be a dataset of its own"));

@@ -22,6 +22,9 @@ final class Fixtures {
     static final Path FILES = Path.of("src/test/fixtures/files");
     static final Path REAL = Path.of("../../../shared/data/real");
 
+    /** Much of {@code missing.nc} is outside its valid range on purpose. */
+    static final Map<String, String> OPTIONS = Map.of("valid-range", "applied");
+
     /** @param named whether the variables are to be asked for; if not, they are all that can be used */
     record Case(String file, Map<String, String> options, String geometry, boolean named, Map<String, String> digests) {
         List<String> variables() {
@@ -45,7 +48,7 @@ final class Fixtures {
     }
 
     static CellSource open(String file, String... variables) {
-        return FileReaders.open(FILES.resolve(file), Map.of(), List.of(variables));
+        return FileReaders.open(FILES.resolve(file), OPTIONS, List.of(variables));
     }
 
     /** Reads everything, in bands of so many rows, and gives each variable's digest as {@code oracle.py} defines it. */

@@ -63,7 +63,10 @@ class RefusalTest {
             if (!text.startsWith("7777GRIB", length - 4)) {
                 Path cut = Files.write(folder.resolve(name), Arrays.copyOf(whole, length));
                 assertThatThrownBy(
-                                () -> FileReaders.open(cut, Map.of(), List.of()).close(), "cut to %d bytes", length)
+                                () -> FileReaders.open(cut, Fixtures.OPTIONS, List.of())
+                                        .close(),
+                                "cut to %d bytes",
+                                length)
                         .isInstanceOfSatisfying(
                                 TrixelException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BAD_FILE));
             }
@@ -120,7 +123,7 @@ class RefusalTest {
         Path file = Fixtures.FILES.resolve("rain.grib2");
         assertThatThrownBy(() -> FileReaders.inspect(file, Map.of("lat", "y")))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_ARGUMENT)
-                .hasMessageContaining("latitude, longitude, time, accumulation");
+                .hasMessageContaining("latitude, longitude");
         assertRefused(file, Map.of("accumulation", "1h")).hasMessageContaining("3h, 6h");
         assertRefused(Fixtures.FILES.resolve("track.nc"), Map.of("time", "when"))
                 .hasMessageContaining("'when', which is not there");

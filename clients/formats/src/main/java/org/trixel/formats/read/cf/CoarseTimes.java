@@ -111,8 +111,9 @@ final class CoarseTimes {
         return decimals >= 3 && explains ? half : 0;
     }
 
-    /** An error of under a second matters only where it may cross into another hour. */
+    /** Any error matters where it may cross into another hour. Elsewhere, a second does, if all the steps are round. */
     private Optional<String> doubt(String source, Calendar calendar) {
+        boolean areAllRound = likelyStep().isPresent();
         for (int index = 0; index < times.length; index++) {
             int step = index;
             long meant = LongStream.of(ROUND_STEPS)
@@ -121,7 +122,8 @@ final class CoarseTimes {
                     .findFirst()
                     .orElse(times[step]);
             boolean isRound = times[step] % HALF_HOUR == 0 && slack[step] < HALF_HOUR;
-            if (!isRound && Math.abs(meant - times[step]) >= (meant % Calendar.HOUR_MILLIS == 0 ? 1 : SECOND)) {
+            long error = Math.abs(meant - times[step]);
+            if (!isRound && (meant % Calendar.HOUR_MILLIS == 0 ? error > 0 : error >= SECOND && areAllRound)) {
                 return Optional.of(
                         ("its times, %s, are too coarse for their step: with the precision that they are stored"
                                         + " in, %s may mean %s. %s, or `--round-times none` to take them as they are")

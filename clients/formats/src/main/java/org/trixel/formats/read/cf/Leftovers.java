@@ -104,6 +104,7 @@ record Leftovers(
             // A zero scales nothing and shifts nothing, and a later file that has another number is asked about.
             if (numbers.stream().anyMatch(number -> Math.abs(number.doubleValue()) > 0)
                     && !isExplainedAttribute(name)
+                    && !(reading.has(ReadingKey.TIME) && TimeWords.mayBeIn(name))
                     && !reading.items(ReadingKey.PACKING).contains(name)
                     && isOpen.test(name)) {
                 askAboutNumber(
@@ -212,6 +213,8 @@ record Leftovers(
         List<FileArray> others = directory.all().stream()
                 .filter(array -> array.content() instanceof FileArray.Numbers && !frame.isPosition(array))
                 .filter(array -> array.dimensions().equals(frame.latitude().dimensions()))
+                .filter(array -> ArrayDirectory.sharedDepth(array, variables.getFirst())
+                        >= ArrayDirectory.sharedDepth(frame.latitude(), variables.getFirst()))
                 .filter(array ->
                         PLAIN_DEGREES.matcher(array.attributes().text("units")).matches())
                 .filter(array -> Stream.of("standard_name", "coordinates").noneMatch(array.attributes()::has))
@@ -229,7 +232,7 @@ record Leftovers(
     }
 
     /** With any word on what it is, it is a variable in its own right. */
-    private static boolean isBare(FileArray array) {
+    static boolean isBare(FileArray array) {
         return array.attributes().values().keySet().stream()
                         .filter(array.attributes()::has)
                         .allMatch(name -> name.matches("[_/].*|units|missing_value|coordinates|DIMENSION_LIST"))

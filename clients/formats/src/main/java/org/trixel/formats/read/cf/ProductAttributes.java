@@ -191,7 +191,9 @@ final class ProductAttributes {
 
     private void restateMissingMarks() {
         var marks = new ArrayList<Object>();
+        // The reading may yet say that a Zarr fill value is data.
         namesAmong(MISSING_MARKS)
+                .filter(name -> !(name.equals("_FillValue") && given.has(ArrayAttributes.ZARR_FILL)))
                 .forEach(name -> marks.addAll(given.withListSplit(name).numbers(name)));
         // ODIM's mark for "no echo" is a flag and no measurement, except that no rain is 0.
         var packing = new ArrayAttributes(restated);

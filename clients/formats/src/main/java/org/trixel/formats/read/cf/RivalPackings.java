@@ -185,7 +185,11 @@ final class RivalPackings {
         if (!mayBeCounts || !isField || isWhole || name.startsWith("_")) {
             return false;
         }
-        return STEP_NAME.matcher(words).find()
+        // Whole numbers cannot resolve a fraction.
+        boolean isFineStep = !used.has("scale_factor")
+                && words.matches("resolution|precision")
+                && numbers.getFirst().doubleValue() % 1 != 0;
+        return (isFineStep || STEP_NAME.matcher(words).find())
                 && numbers.stream().anyMatch(number -> !changesNothing(words, number, used));
     }
 

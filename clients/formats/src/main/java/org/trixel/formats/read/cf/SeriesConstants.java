@@ -135,6 +135,7 @@ final class SeriesConstants {
             return;
         }
         if (!Leftovers.hasUnits(scalar)
+                && !Leftovers.isBare(scalar)
                 && Stream.of("cell_methods", "standard_name", "grid_mapping_name", "flag_meanings")
                         .noneMatch(scalar.attributes()::has)) {
             consider(scalar.name(), scalar.name());

@@ -24,7 +24,7 @@
     statistics, percent*, number of, num, nobs, display, plot, color*, colour*, palette, accuracy, uncertainty, error, err,
     threshold, cutoff, tolerance, quality, qc,
     # Storage.
-    chunk*, digit, digits, precision, quantiz*, deflate, shuffle, compression, dimension*, dims, size, lines, cols, rows, columns,
+    chunk*, digit, digits, precision, resolution, quantiz*, deflate, shuffle, compression, dimension*, dims, size, lines, cols, rows, columns,
     netcdf, hdf, orig*, calibrated nt, sampling,
     # Catalogues of parameters.
     grib*, code, table, param*, id, version, edition, stash*, cdi, truncation, index, wmo, product, field type,
@@ -46,7 +46,7 @@
     start*, end*, stop, first, last, "*most", north*, south*, east*, west*, "*lat", "*lon", cycle, pass, path, row, track, frame, segment,
     part, step, istep, "*count*", cnt, n*obs, nb, "no", "*number*", "*num", total, sum, avg, rms, rmse, sd, variance, bias, peak, score,
     weight*, fraction, frac, pct, coverage, cover, cloud*, obs*, sample*, station*, gauge*, pixel*, point*, cell*, bins, record*, files, input*,
-    "*iter*", seq*, serial, batch, job, pid, seed, checksum, crc, hash, qa, good, complete*, resolution, revision, release, "*process*",
+    "*iter*", seq*, serial, batch, job, pid, seed, checksum, crc, hash, qa, good, complete*, revision, release, "*process*",
     creat*, history, build, software, nco, cdo, thread*, sun, solar, satellite*, spacecraft, platform, sensor*, instrument*, distance,
     scal*, offset, slope, intercept, gain, domain, comment, conventions]
 
