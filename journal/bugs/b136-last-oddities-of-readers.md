@@ -20,5 +20,5 @@
 that has a fill value, may have to be created again. None of our real files is affected.
 
 **What is left.** Positions that are unlisted or absent under a name such as `phi` are not noticed. No rule can help: in a sound file, `phi` in `degrees` is a viewing angle, and an absent name was a level.
-Its expected failure is in `known/test_unmarked_packings.py`. A grid's own axes also still serve a variable that lists absent positions, unless they are titled nominal: the variable names them by its dimensions,
+A stored reading closed it later. A grid's own axes also still serve a variable that lists absent positions, unless they are titled nominal: the variable names them by its dimensions,
 and every subset of a sound grid that dropped its redundant arrays of positions looks the same.

@@ -11,4 +11,4 @@ cfgrib's files are refused so, since their mark shows that the intervals were dr
 **What is promised.** A file with another length of accumulation than the dataset's is refused; these files state none. Each cell is stored as the file gives it.
 [The guide](../../docs/datasets.md) said without condition that running totals are refused, and now gives the condition.
 
-**Test.** `test_running_totals_without_any_bounds_are_refused`, in `known/test_unmarked_packings.py`, is expected to fail.
+A stored reading closed it later.

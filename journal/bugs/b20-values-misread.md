@@ -31,4 +31,4 @@ The cases are `spanned`, `beyond_its_type` and `lost_its_scale` in `test_packing
 
 **What is left cannot be fixed by a reader.** Floats with `pas = 0.5`, a scale, equal sound floats with `sensitivity = 0.5` in every byte but the name. So do integers with `pas = 4` and `bits = 4`.
 Counts of 0 to 255 that span a stated 0.0 to 1000.0 in int16 equal a sound cut-out of a field with that range. A rule that refuses the first of a pair refuses the second, and more names only move the example.
-To refuse both would take an option for most files that have any numeric attribute of their own. The expected failure is in `known/test_unmarked_packings.py`.
+To refuse both would take an option for most files that have any numeric attribute of their own. A stored reading closed it later.

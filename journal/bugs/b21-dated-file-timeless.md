@@ -27,4 +27,4 @@ The stamps of a history are passed over, so a mask that is made again still repl
 
 **What is left cannot be fixed by a reader.** A lone file with the comment "The 2019 harvest" equals a true mask with "The 2019 coastline" but for a noun. One made from `rain_20200115.nc` equals one made from
 `topo_20200115.nc`, and `Stichtag = 200115` equals `Auftrag = 200115`. Only the producer knows which holds at every time. To refuse both is to ask `--timeless` of nearly every mask that names its source,
-and an option that is always given protects nobody. The expected failure is in `known/test_unmarked_packings.py`.
+and an option that is always given protects nobody. A stored reading closed it later.

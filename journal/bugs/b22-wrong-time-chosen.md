@@ -22,4 +22,4 @@ A second attempt found that sound files were refused for a `zone` that is a UTM 
 the 72-hour forecast no longer replaces the 48-hour one of the same start, and is refused.
 
 **What is left cannot be fixed by a reader.** Files that all have `echeance = 48`, a lead, beside a time that does not say what it is, equal sound files that all have `stations = 48`, in every byte but the name.
-A rule that refuses the first refuses every file with a bare whole number. The expected failure is in `known/test_unmarked_packings.py`.
+A rule that refuses the first refuses every file with a bare whole number. A stored reading closed it later.

@@ -29,4 +29,4 @@ Of 188 real and test files, 71 were read without options before, and the same 71
 
 **What is left cannot be fixed by a reader.** Files with the global `niveau` = 1000 and 100 equal a sound series with `lauf` = 1000 and 100, a run's number. Likewise `niveau(time)` equals any index in time, and a scalar
 described as "niveau de pression" equals one described as "nombre de stations". Comparing those too would refuse the ordinary series whose bookkeeping changes from file to file. Nor is there anything to compare with if the
-sample lacks the number. The expected failure is in `known/test_unmarked_packings.py`.
+sample lacks the number. A stored reading closed it later.
