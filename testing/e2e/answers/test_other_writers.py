@@ -58,8 +58,9 @@ def test_utm_gives_the_positions_that_proj_does(mirror, tmp_path):
 def test_the_zarr_stores_of_netcdf_c_are_read(mirror, tmp_path):
     kinds = {
         "f4": ("nczarr", {"zlib": True}),
-        "f8": ("zarr", {"zlib": True, "fletcher32": True, "fill_value": -1}),
+        "f8": ("zarr", {"zlib": True, "fletcher32": True}),
         "i2": ("nczarr", {"zlib": True, "fill_value": -1}),
+        "i4": ("nczarr", {}),
     }
     for kind, (mode, storage) in kinds.items():
         with netCDF4.Dataset(f"file://{tmp_path}/{kind}.zarr#mode={mode},file", "w") as file:
@@ -70,5 +71,5 @@ def test_the_zarr_stores_of_netcdf_c_are_read(mirror, tmp_path):
             values = np.ma.masked_equal([[[1, 2, 3], [0, 0, 0]]], 0)
             put(file, "v", kind, "time lat lon", values, {"coordinates": "height"}, **storage)
     outputs = each_of(kinds, lambda kind: answer(mirror, tmp_path / f"{kind}.zarr", {"x": "mean(@.v)"}))
-    assert [xr.load_dataset(output).x.item() for output in outputs] == [2, 2, 2]
+    assert [xr.load_dataset(output).x.item() for output in outputs] == [2] * len(kinds)
     assert "height = 2 m" in mirror.cluster.call("inspect", tmp_path / "f4.zarr").stdout

@@ -13,6 +13,7 @@ import org.trixel.formats.read.array.NumberType;
 
 /** The metadata of an array of Zarr version 2, from its files {@code .zarray} and {@code .zattrs}. */
 record ZarrV2Array(Path folder, JsonNode metadata, JsonNode attributes) implements ZarrArray {
+    private static final float NETCDF_DEFAULT_FILL = 9.96921e36f;
 
     @Override
     public JsonNode dimensionNames() {
@@ -39,6 +40,10 @@ record ZarrV2Array(Path folder, JsonNode metadata, JsonNode attributes) implemen
         }
         if (fill.isTextual()) {
             return given.with("_FillValue", fill.asText());
+        }
+        // netCDF-C writes only six digits of its default fill, which is missing in any array without a fill of its own.
+        if (fill.floatValue() == NETCDF_DEFAULT_FILL) {
+            return given;
         }
         ArrayAttributes marked = given.with(ArrayAttributes.ZARR_FILL, fill.numberValue());
         return fill.asDouble() == 0 || fill.asDouble() == 1 ? marked : marked.with("_FillValue", fill.numberValue());
