@@ -1,99 +1,54 @@
 package org.trixel.client;
 
-import io.grpc.MethodDescriptor;
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import org.trixel.model.error.ErrorCode;
-import org.trixel.model.error.TrixelException;
-import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
-import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.TaskGroup;
-import org.trixel.protocol.v1.Progress;
 
 /**
- * Ends a call whose coordinator waits for other nodes because it is cut off, so that the client fails over. A confirmed
- * job, a split or a widening goes on without the catalog, so such a node would wait for the whole timeout, or blame the
- * others. It asks in the background, for one call and one thread.
+ * Notices that a call waits because its node is cut off from the others. Such a node would wait for the whole timeout,
+ * or blame those others. While the call waits, this class pings in the background, to learn who is in contact with the
+ * catalog. For one call and one thread.
  */
 final class CutOffWatch implements AutoCloseable {
-    /** The node may be cut off later, or no other may have had the catalog either. */
-    private static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(3);
+    /** Longer than the time between two signs of progress. */
+    private static final Duration QUIET = Duration.ofSeconds(2);
 
-    private static final Duration POLL = Duration.ofMillis(20);
-
-    private final Stopwatch quiet = new Stopwatch();
     private final TaskGroup background = new TaskGroup(1);
-    private final FailoverNodes nodes;
-    private final NodeConnection node;
-    private final IdleTimeout idleTimeout;
-    private @Nullable Future<Boolean> isCutOff;
+    private final Stopwatch sinceContact = new Stopwatch();
+    private final NodePool pool;
+    private final NodePool.Choice node;
+    private @Nullable Future<NodePool.Contact> asked;
+    private NodePool.Contact known = NodePool.Contact.IN_CONTACT;
 
-    CutOffWatch(FailoverNodes nodes, NodeConnection node, IdleTimeout idleTimeout) {
-        this.nodes = nodes;
+    CutOffWatch(NodePool pool, NodePool.Choice node) {
+        this.pool = pool;
         this.node = node;
-        this.idleTimeout = idleTimeout;
     }
 
-    /** Makes a call that reports its progress, and watches it from its start. */
-    <Q> void follow(MethodDescriptor<Q, Progress> method, Q request, FurthestProgress progress) {
-        suspect();
-        try {
-            node.stream(
-                    method,
-                    request,
-                    reply -> {
-                        heard();
-                        progress.reached(reply.getFraction());
-                    },
-                    this::check);
-        } catch (TrixelException e) {
-            if (e.code() == ErrorCode.DATA_UNAVAILABLE) {
-                awaitAnswer();
+    /** Returns the latest that is known, and never waits. To be called now and then, with how long the call has waited. */
+    NodePool.Contact look(Duration idle) {
+        if (asked != null && asked.isDone()) {
+            known = InterruptibleWaits.join(asked);
+            asked = null;
+            if (known == NodePool.Contact.IN_CONTACT) {
+                sinceContact.restart();
             }
-            throw e;
+        } else if (asked == null && idle.compareTo(QUIET) >= 0) {
+            asked = background.compute(() -> pool.contactOf(node));
         }
+        if (idle.compareTo(QUIET) < 0) {
+            known = NodePool.Contact.IN_CONTACT;
+        }
+        return known;
     }
 
-    /** For each reply of the node. */
-    void heard() {
-        quiet.restart();
-    }
-
-    /** Asks now, and from now on whenever the node has been quiet for a while. */
-    void suspect() {
-        if (isCutOff == null || hasAnswer(false)) {
-            quiet.restart();
-            isCutOff = background.compute(() -> nodes.isCutOff(node));
-        }
-    }
-
-    /** Throws if the node was found to be cut off. */
-    void check() {
-        if (hasAnswer(true)) {
-            // The wait so far was this node's fault, and another is known to do better.
-            idleTimeout.progressed();
-            throw new TrixelException(
-                    ErrorCode.CATALOG_UNAVAILABLE,
-                    "The node that took the request is cut off from the other nodes. Try again.");
-        }
-        if (hasAnswer(false) && quiet.elapsed().compareTo(ASK_AGAIN_AFTER) > 0) {
-            suspect();
-        }
-    }
-
-    private void awaitAnswer() {
-        suspect();
-        while (!hasAnswer(true) && !hasAnswer(false) && !idleTimeout.isOver()) {
-            InterruptibleWaits.sleep(POLL);
-        }
-        check();
-    }
-
-    private boolean hasAnswer(boolean answer) {
-        return isCutOff != null && isCutOff.isDone() && InterruptibleWaits.join(isCutOff) == answer;
+    /** For how much of the call's wait the node has been out of contact. */
+    Duration outOfContactFor(Duration idle) {
+        return Comparators.min(idle, sinceContact.elapsed());
     }
 
     @Override

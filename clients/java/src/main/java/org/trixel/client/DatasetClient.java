@@ -15,7 +15,6 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.CreateRequest;
@@ -62,17 +61,15 @@ final class DatasetClient {
         request.getSeenBuilder()
                 .setIngestHalo(ModelWire.encode(seen.ingestHalo()))
                 .setCancelledWidenings(seen.cancelledWidenings());
-        IdleTimeout idleTimeout = new IdleTimeout(timeout);
-        FurthestProgress furthest = new FurthestProgress(idleTimeout, progress);
+        ProgressDeadline deadline = nodes.deadline(timeout, progress);
         AtomicReference<@Nullable TrixelException> lackOfRoom = new AtomicReference<>();
         try {
-            nodes.withFailover(idleTimeout, node -> {
-                try (CutOffWatch cutOff = new CutOffWatch(nodes, node, idleTimeout)) {
-                    cutOff.follow(
+            nodes.withFailover(deadline, node -> {
+                try {
+                    node.callSilent(
                             ClientsGrpc.getAlterDatasetMethod(),
-                            request.setTimeoutMillis(nodes.millisForTry(idleTimeout))
-                                    .build(),
-                            furthest);
+                            request.setTimeoutMillis(node.waitMillis()).build(),
+                            reply -> deadline.reached(reply.getFraction()));
                 } catch (TrixelException e) {
                     if (e.code() == ErrorCode.DISK_FULL) {
                         lackOfRoom.set(e);

@@ -53,7 +53,7 @@ final class FederationClient {
                 .setRestored(restored)
                 .setTimeoutMillis(timeout.toMillis())
                 .build();
-        return nodes.call(ClientsGrpc.getRecoverMethod(), _ -> request, timeout);
+        return nodes.callUntimed(ClientsGrpc.getRecoverMethod(), request, timeout);
     }
 
     CompactionState compaction(CompactionSettings change) {

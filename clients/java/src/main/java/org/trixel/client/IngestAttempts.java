@@ -42,7 +42,7 @@ record IngestAttempts(Describer describer, Attempt attempt) {
                 Dataset guessed = datasetOf(guess);
                 return attempt.run(guess, () -> checkGuess(guessed, current));
             } catch (TrixelException e) {
-                if (e.code() != ErrorCode.STALE_INGEST && !e.code().isRefusal()) {
+                if (Remedy.of(e.code()) != Remedy.SEND_AGAIN && !e.code().isRefusal()) {
                     throw e;
                 }
                 target = InterruptibleWaits.join(current).id();
@@ -77,7 +77,7 @@ record IngestAttempts(Describer describer, Attempt attempt) {
             try {
                 return attempt.run(description, () -> {});
             } catch (TrixelException e) {
-                if (e.code() != ErrorCode.STALE_INGEST || attempts == MAX_ATTEMPTS) {
+                if (Remedy.of(e.code()) != Remedy.SEND_AGAIN || attempts == MAX_ATTEMPTS) {
                     throw e;
                 }
             }

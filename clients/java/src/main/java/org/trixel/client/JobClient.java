@@ -2,6 +2,7 @@ package org.trixel.client;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Collection;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.result.SnapshotName;
@@ -55,6 +56,12 @@ final class JobClient {
     }
 
     JobReport run(JobText job, Optional<SnapshotName> snapshot, ResultSink sink, ProgressListener progress) {
+    ChunksReport chunks(JobId job, Collection<Integer> chunks, ResultSink sink) {
+        ResultDownload download = new ResultDownload(job, sink, ProgressListener.NONE, timeout).only(chunks);
+        JobReport report = download.from(nodes);
+        return new ChunksReport(download.chunkCount(), report);
+    }
+
         SubmitRequest submission = submission(job, snapshot).build();
         return new ResultDownload(new JobId(submission.getId()), sink, progress, timeout)
                 .submitting(submission)

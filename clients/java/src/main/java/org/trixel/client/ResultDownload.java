@@ -1,6 +1,7 @@
 package org.trixel.client;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,10 +14,9 @@ import org.trixel.model.result.ResultSink;
 import org.trixel.protocol.ChunkCounts;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.UsageCounters;
-import org.trixel.protocol.rpc.IdleTimeout;
-import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ChunkDone;
+import org.trixel.protocol.v1.ChunkSet;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.LayoutProto;
@@ -35,10 +35,6 @@ final class ResultDownload {
     private final ResultSink sink;
     private final ProgressListener progress;
     private final Duration timeout;
-
-    /** Only bounds the search for another node: the {@link JobTimeout} decides when a job has stalled. */
-    private final IdleTimeout idleTimeout;
-
     private final Stopwatch age = new Stopwatch();
     private final Set<Integer> doneChunks = new HashSet<>();
     private final ChunkDone.Builder counts = ChunkDone.newBuilder();
@@ -46,6 +42,8 @@ final class ResultDownload {
     private Usage usage = Usage.getDefaultInstance();
     private OptionalLong snapshot = OptionalLong.empty();
     private String snapshotId = "";
+    private Optional<ChunkSet> only = Optional.empty();
+    private int chunkCount;
     private int tries;
     private int resumptions;
     private Optional<SubmitRequest> unconfirmed = Optional.empty();
@@ -54,8 +52,7 @@ final class ResultDownload {
         this.job = job;
         this.sink = sink;
         this.timeout = timeout;
-        this.idleTimeout = new IdleTimeout(timeout);
-        this.progress = new FurthestProgress(idleTimeout, progress);
+        this.progress = progress;
     }
 
     /** Submits the job with the same call, which saves a round trip and lets the node begin sooner. */
@@ -64,10 +61,23 @@ final class ResultDownload {
         return this;
     }
 
+    /** Asks for these chunks alone. */
+    ResultDownload only(Collection<Integer> chunks) {
+        only = Optional.of(ChunkSet.newBuilder().addAllIndices(chunks).build());
+        return this;
+    }
+
+    /** Of the whole result, after a download of {@link #only} some. */
+    int chunkCount() {
+        return chunkCount;
+    }
+
     JobReport from(FailoverNodes nodes) {
-        JobTimeout jobTimeout = new JobTimeout(timeout, JobTimeout.GRACE, nodes::stretch);
+        ProgressDeadline deadline = nodes.deadline(timeout, progress);
         nodes.withFailover(
-                idleTimeout, _ -> idleTimeout.isOver() || jobTimeout.isOver(), node -> fetch(nodes, node, jobTimeout));
+                deadline,
+                node -> node.call(
+                        ClientsGrpc.getFetchMethod(), request(node.waitMillis()), frame -> accept(frame, deadline)));
         sink.finish();
         Usage total = usage.toBuilder()
                 .setRetriedTasks(usage.getRetriedTasks() + resumptions)
@@ -82,29 +92,6 @@ final class ResultDownload {
                 List.copyOf(warnings));
     }
 
-    private void fetch(FailoverNodes nodes, NodeConnection node, JobTimeout jobTimeout) {
-        try (CutOffWatch cutOff = new CutOffWatch(nodes, node, idleTimeout)) {
-            Runnable check = () -> {
-                if (jobTimeout.isOver()) {
-                    throw jobTimeout.error();
-                }
-                cutOff.check();
-            };
-            node.stream(
-                    ClientsGrpc.getFetchMethod(),
-                    request(nodes.millisForTry(idleTimeout)),
-                    frame -> {
-                        accept(frame, jobTimeout);
-                        cutOff.heard();
-                        if (frame.getProgress().getObstacle().getIsData()) {
-                            cutOff.suspect();
-                        }
-                        check.run();
-                    },
-                    check);
-        }
-    }
-
     private FetchRequest request(long millis) {
         FetchRequest.Builder request = FetchRequest.newBuilder()
                 .setJob(job.toString())
@@ -114,36 +101,38 @@ final class ResultDownload {
                 .setTimeoutMillis(timeout.toMillis())
                 .setAgeMillis(age.elapsed().toMillis())
                 .setCatalogTimeoutMillis(millis);
+        only.ifPresent(request::setOnly);
         unconfirmed.ifPresent(
                 submission -> request.setSubmission(submission.toBuilder().setTimeoutMillis(millis)));
         return request.build();
     }
 
-    private void accept(ResultFrame frame, JobTimeout jobTimeout) {
-        boolean isRepeat = frame.hasLayout() && snapshot.isPresent();
+    private void accept(ResultFrame frame, ProgressDeadline deadline) {
+        boolean isNews = frame.hasLayout()
+                ? snapshot.isEmpty()
+                : frame.hasDone() && !doneChunks.contains(frame.getDone().getChunk());
         usage = UsageCounters.max(usage, frame.getTotal());
         warnings.addAll(frame.getWarningsList());
+        chunkCount = Math.max(chunkCount, frame.getChunking().getCount());
         switch (frame.getContentCase()) {
             case LAYOUT -> begin(frame.getLayout());
             case BLOCK -> sink.accept(ResultWire.decode(frame.getBlock()));
             case DONE -> count(frame.getDone());
-            case PROGRESS -> progress.reached(frame.getProgress().getFraction());
-            case CONTENT_NOT_SET -> {}
+            case PROGRESS, CONTENT_NOT_SET -> {}
         }
         // Afterwards, since the time that the sink takes is no waiting.
         if (frame.getProgress().hasObstacle()) {
-            jobTimeout.waitsFor(frame.getProgress().getObstacle());
-        } else if (!isRepeat) {
-            jobTimeout.progressed();
+            deadline.waitsFor(frame.getProgress().getObstacle());
+        } else if (isNews) {
+            deadline.progressed();
+        } else if (!frame.hasLayout()) {
+            deadline.reached(frame.getProgress().getFraction());
         }
     }
 
     private void begin(LayoutProto layout) {
         unconfirmed.ifPresent(submission -> JobClient.checkSnapshot(submission, layout.getSnapshotId()));
-        if (unconfirmed.isPresent()) {
-            unconfirmed = Optional.empty();
-            idleTimeout.progressed();
-        }
+        unconfirmed = Optional.empty();
         if (snapshot.isEmpty()) {
             snapshot = OptionalLong.of(layout.getSnapshot());
             snapshotId = layout.getSnapshotId();
@@ -155,7 +144,6 @@ final class ResultDownload {
 
     private void count(ChunkDone done) {
         if (doneChunks.add(done.getChunk())) {
-            idleTimeout.progressed();
             ChunkCounts.add(counts, done);
         }
     }

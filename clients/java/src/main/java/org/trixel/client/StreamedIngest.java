@@ -13,7 +13,6 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.DuplexCall;
 import org.trixel.protocol.rpc.IdleTimeout;
-import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.IngestReply;
@@ -25,9 +24,6 @@ import org.trixel.protocol.v1.IngestRequest;
  * the earlier attempt committed; so the ingest takes effect once.
  */
 final class StreamedIngest implements IngestAttempts.Attempt {
-    /** An attempt is long if it sent cells for this time, or outlasts the timeout by as much and so did not just wait. */
-    private static final Duration LONG_ATTEMPT_MARGIN = Duration.ofSeconds(5);
-
     /** Counting their cells opens each file once more. */
     private static final int MAX_FILES_COUNTED = 256;
 
@@ -39,15 +35,8 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     private final String user;
     private final List<Function<Dataset, CellSource>> files;
     private final Namesakes namesakes;
-    private final ProgressListener progress;
-    private final IdleTimeout idleTimeout;
-    private final Stopwatch attemptAge = new Stopwatch();
-
-    /** The attempt's age when it last sent cells. */
-    private Duration sentFor = Duration.ZERO;
-
-    /** Attempts that may still begin after the timeout: one for each other site of three. */
-    private int lateAttemptsLeft = 2;
+    private final ProgressDeadline deadline;
+    private boolean hasSentCells;
 
     /** The last attempt that was told to commit. */
     private IngestReply.Staged staged = IngestReply.Staged.getDefaultInstance();
@@ -64,8 +53,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         this.user = user;
         this.files = files;
         this.namesakes = namesakes;
-        this.idleTimeout = new IdleTimeout(timeout);
-        this.progress = new FurthestProgress(idleTimeout, progress);
+        deadline = nodes.deadline(timeout, progress);
     }
 
     /** A small ingest declares its size, so that it need not wait for others to end. */
@@ -118,11 +106,15 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     private IngestReport stream(
             IngestRequest.Start.Builder start, Consumer<DuplexCall<IngestRequest, IngestReply>> sendFiles) {
         List<IngestReply.Committed> outcomes = new ArrayList<>();
-        idleTimeout.progressed();
-        nodes.withFailover(idleTimeout, this::givesUpAfter, node -> {
-            attemptAge.restart();
-            sentFor = Duration.ZERO;
-            try (DuplexCall<IngestRequest, IngestReply> call = node.open(ClientsGrpc.getIngestMethod())) {
+        // The dataset has just been described, or the last attempt answered, and opening files is no waiting.
+        deadline.progressed();
+        nodes.withFailover(deadline, node -> {
+            if (hasSentCells && node.lackedCatalog()) {
+                // It would take all the cells again, only to wait as the last one did.
+                throw NodeTry.noCatalog();
+            }
+            try (DuplexCall<IngestRequest, IngestReply> call = node.openSilent(ClientsGrpc.getIngestMethod())) {
+                start.setWaitedMillis(deadline.waited().toMillis());
                 start.setEarlierAttempt(staged.getAttempt());
                 call.send(IngestRequest.newBuilder().setStart(start).build());
                 IngestReply reply = call.receive();
@@ -136,21 +128,6 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         IngestReply.Committed outcome = outcomes.getLast();
         nodes.noteVersion(outcome.getVersion());
         return new IngestReport(outcome.getVersion(), staged.getCells(), staged.getDropped(), outcome.getReplaced());
-    }
-
-    /**
-     * A long attempt uses up the timeout, by sending cells again or by its coordinator's long wait, and that node may be
-     * the one that is cut off. Another site then gets a turn. If it can do no better, its young attempt fails within
-     * seconds.
-     */
-    private boolean givesUpAfter(ErrorCode failure) {
-        if (!idleTimeout.isOver()) {
-            return false;
-        }
-        boolean mayBeCutOff = failure == ErrorCode.TOO_FEW_COPIES || failure == ErrorCode.CATALOG_UNAVAILABLE;
-        boolean wasLong = sentFor.compareTo(LONG_ATTEMPT_MARGIN) > 0
-                || attemptAge.elapsed().compareTo(timeout.plus(LONG_ATTEMPT_MARGIN)) > 0;
-        return !(mayBeCutOff && wasLong && lateAttemptsLeft-- > 0);
     }
 
     private IngestRequest.Start.Builder start(Dataset dataset, long maxCells) {
@@ -194,8 +171,8 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     }
 
     private void reached(double fraction) {
-        sentFor = attemptAge.elapsed();
-        progress.reached(fraction);
+        hasSentCells = true;
+        deadline.reached(fraction);
     }
 
     private static long cellsOf(CellSource source) {

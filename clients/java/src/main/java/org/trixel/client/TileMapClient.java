@@ -73,13 +73,11 @@ public final class TileMapClient {
                 .setShape(SplitShapeProto.newBuilder().setLevels(levels).setParts(parts))
                 .setTimeoutMillis(timeout.toMillis())
                 .build();
-        IdleTimeout idleTimeout = new IdleTimeout(timeout);
-        FurthestProgress furthest = new FurthestProgress(idleTimeout, progress);
-        nodes.withFailover(idleTimeout, node -> {
-            try (CutOffWatch cutOff = new CutOffWatch(nodes, node, idleTimeout)) {
-                cutOff.follow(ClientsGrpc.getSplitTilesMethod(), request, furthest);
-            }
-        });
+        ProgressDeadline deadline = nodes.deadline(timeout, progress);
+        nodes.withFailover(
+                deadline,
+                node -> node.callSilent(
+                        ClientsGrpc.getSplitTilesMethod(), request, reply -> deadline.reached(reply.getFraction())));
     }
 
     /** Changes the settings that are given, and returns them all. */

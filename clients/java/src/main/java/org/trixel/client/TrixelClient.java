@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -221,6 +222,11 @@ public final class TrixelClient implements AutoCloseable {
 
     public Confirmation submit(JobText job, Optional<SnapshotName> snapshot) {
         return jobs.submit(job, snapshot);
+    }
+
+    /** As {@link #result}, for some of the result's chunks, which are numbered from 0. Name none to learn how many it has. */
+    public ChunksReport chunks(JobId job, Collection<Integer> chunks, ResultSink sink) {
+        return jobs.chunks(job, chunks, sink);
     }
 
     public JobReport result(JobId job, ResultSink sink, ProgressListener progress) {

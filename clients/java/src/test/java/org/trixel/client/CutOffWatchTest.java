@@ -21,13 +21,13 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.IngestReply;
+import org.trixel.protocol.v1.IngestRequest;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.Progress;
-import org.trixel.protocol.v1.RetainRequest;
-import org.trixel.protocol.v1.RetentionStatus;
 import org.trixel.protocol.v1.SplitRequest;
 
-/** At node a, a split never ends and a widening lacks holders. At node b both succeed. */
+/** At node a, a split or an ingest never ends, and a widening lacks holders. At node b all succeed. */
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CutOffWatchTest {
     private static final Dataset TRACK = new Dataset("track", OneCellIngest.SCHEMA, Halo.NONE, Map.of());
@@ -57,6 +57,36 @@ class CutOffWatchTest {
         assertThat(asked).containsExactly("a");
     }
 
+    @Test
+    void anIngestLeavesANodeThatIsCutOffEvenAfterItsTimeout() {
+        try (TrixelClient client = client("b"::equals, Duration.ofSeconds(2))) {
+            assertThat(OneCellIngest.run(1, client).version()).isEqualTo(1);
+        }
+        assertThat(asked).containsExactly("a", "b");
+    }
+
+    @Test
+    void anIngestThatNoNodeCanCommitSendsItsCellsOnce() {
+        try (TrixelClient client = client(_ -> false, Duration.ofSeconds(2))) {
+            assertThatThrownBy(() -> OneCellIngest.run(1, client)).hasMessageContaining("reaches the catalog");
+        }
+        assertThat(asked).containsExactly("a");
+    }
+
+    private Object ingest(String host, IngestRequest step) {
+        if (step.hasSource()) {
+            asked.add(host);
+        }
+        IngestReply.Builder reply = IngestReply.newBuilder();
+        if (step.hasStart()) {
+            return reply.setAccepted(IngestReply.Accepted.getDefaultInstance()).build();
+        }
+        return step.hasEnd() && host.equals("b")
+                ? reply.setCommitted(IngestReply.Committed.newBuilder().setVersion(1))
+                        .build()
+                : ScriptedChannel.NO_REPLY;
+    }
+
     private void widenWithCatalogAt(Predicate<String> hasCatalog) {
         try (TrixelClient client = client(hasCatalog, Duration.ofSeconds(20))) {
             client.widenHalo("track", OptionalLong.of(1), OptionalLong.empty(), false, ProgressListener.NONE);
@@ -65,11 +95,15 @@ class CutOffWatchTest {
 
     private TrixelClient client(Predicate<String> hasCatalog, Duration timeout) {
         Dialer dialer = (host, _) -> new ScriptedChannel(request -> switch (request) {
-            case RetainRequest _ when hasCatalog.test(host) -> RetentionStatus.getDefaultInstance();
-            case RetainRequest _ -> throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
             case DescribeRequest _ -> OneCellIngest.describe(TRACK);
+            case IngestRequest step -> ingest(host, step);
             case SplitRequest _, AlterRequest _ -> work(host, request);
-            default -> Pong.newBuilder().setReady(true).setSite(host).build();
+            default ->
+                Pong.newBuilder()
+                        .setReady(true)
+                        .setSite(host)
+                        .setLacksCatalog(!asked.isEmpty() && !hasCatalog.test(host))
+                        .build();
         });
         return new TrixelClient(List.of("a:1", "b:1"), dialer, timeout);
     }

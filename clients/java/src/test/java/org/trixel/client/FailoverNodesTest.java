@@ -9,12 +9,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
-import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
-import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Empty;
@@ -22,6 +21,10 @@ import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.SubmitRequest;
 
 class FailoverNodesTest {
+    private static ProgressDeadline deadline(Duration timeout) {
+        return new ProgressDeadline(timeout, () -> 1, ProgressListener.NONE);
+    }
+
     @Test
     void aSlowFirstHandshakeDoesNotCostTheFirstNodeItsPlace() {
         CompletableFuture<Boolean> farAnswered = new CompletableFuture<>();
@@ -51,11 +54,9 @@ class FailoverNodesTest {
             InterruptibleWaits.sleep(timeout);
             return new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
         };
-        IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        ProgressDeadline deadline = deadline(timeout);
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
-            nodes.withFailover(
-                    idleTimeout,
-                    _ -> assertThat(nodes.millisForTry(idleTimeout)).isGreaterThan(1));
+            nodes.withFailover(deadline, node -> assertThat(node.waitMillis()).isGreaterThan(1));
         }
     }
 
@@ -64,12 +65,11 @@ class FailoverNodesTest {
         Dialer dialer = (_, _) -> new ScriptedChannel(
                 _ -> Pong.newBuilder().setReady(true).setTimeoutStretch(2).build());
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
-            IdleTimeout idleTimeout = new IdleTimeout(Duration.ofMinutes(1));
+            ProgressDeadline deadline = deadline(Duration.ofMinutes(1));
+            nodes.withFailover(deadline, node -> assertThat(node.waitMillis()).isGreaterThanOrEqualTo(8000));
             nodes.withFailover(
-                    idleTimeout,
-                    _ -> assertThat(nodes.millisForTry(idleTimeout)).isGreaterThanOrEqualTo(8000));
-            assertThat(nodes.millisForTry(new IdleTimeout(Duration.ofSeconds(5))))
-                    .isLessThanOrEqualTo(5000);
+                    deadline(Duration.ofSeconds(5)),
+                    node -> assertThat(node.waitMillis()).isLessThanOrEqualTo(5000));
         }
     }
 
@@ -85,7 +85,7 @@ class FailoverNodesTest {
         });
         AtomicInteger tries = new AtomicInteger();
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
-            nodes.withFailover(new IdleTimeout(Duration.ofSeconds(2)), _ -> tries.incrementAndGet());
+            nodes.withFailover(deadline(Duration.ofSeconds(2)), _ -> tries.incrementAndGet());
         }
         assertThat(tries).hasValue(1);
     }
@@ -95,10 +95,10 @@ class FailoverNodesTest {
         Dialer dialer = (host, _) -> new ScriptedChannel(
                 _ -> Pong.newBuilder().setReady(true).setSite(host).build());
         Duration failbackAfter = Duration.ofSeconds(4);
-        List<NodeConnection> tried = new ArrayList<>();
+        List<String> tried = new ArrayList<>();
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1"), dialer, failbackAfter)) {
-            nodes.withFailover(new IdleTimeout(Duration.ofMinutes(1)), node -> {
-                tried.add(node);
+            nodes.withFailover(deadline(Duration.ofMinutes(1)), node -> {
+                node.call(ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), pong -> tried.add(pong.getSite()));
                 if (tried.size() == 1) {
                     InterruptibleWaits.sleep(failbackAfter);
                     throw new TrixelException(ErrorCode.TOO_FEW_COPIES, "Cut off");
@@ -115,7 +115,7 @@ class FailoverNodesTest {
         Dialer dialer = (_, _) ->
                 new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1", "c:1"), dialer)) {
-            nodes.withFailover(new IdleTimeout(Duration.ofSeconds(1)), _ -> {
+            nodes.withFailover(deadline(Duration.ofSeconds(1)), _ -> {
                 if (tries.incrementAndGet() <= 2) {
                     InterruptibleWaits.sleep(Duration.ofMillis(2100));
                     throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
@@ -126,23 +126,57 @@ class FailoverNodesTest {
     }
 
     @Test
-    void slowFailuresAreForgivenOnlyThreeTimesSinceTheLastProgress() {
+    void slowFailuresEndWithTheGrace() {
         AtomicInteger tries = new AtomicInteger();
-        IdleTimeout idleTimeout = new IdleTimeout(Duration.ofSeconds(2));
+        ProgressDeadline deadline =
+                new ProgressDeadline(Duration.ofSeconds(2), Duration.ofSeconds(1), () -> 1, _ -> {});
         Dialer dialer = (_, _) ->
                 new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
-        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
-            assertThatThrownBy(() -> nodes.withFailover(idleTimeout, _ -> {
-                        assertThat(tries.incrementAndGet()).isLessThanOrEqualTo(5);
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1", "c:1", "d:1"), dialer)) {
+            assertThatThrownBy(() -> nodes.withFailover(deadline, _ -> {
+                        assertThat(tries.incrementAndGet()).isLessThanOrEqualTo(4);
                         InterruptibleWaits.sleep(Duration.ofMillis(2100));
                         if (tries.get() == 2) {
-                            idleTimeout.progressed();
+                            deadline.progressed();
                         }
                         throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
                     }))
                     .hasMessage("Connection reset");
         }
-        assertThat(tries).hasValue(5);
+        assertThat(tries).hasValue(4);
+    }
+
+    @Test
+    void workThatIsAlwaysLostIsExcusedOnceForEachNode() {
+        AtomicInteger tries = new AtomicInteger();
+        ProgressDeadline deadline = deadline(Duration.ofSeconds(2));
+        Dialer dialer = (_, _) ->
+                new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1"), dialer)) {
+            assertThatThrownBy(() -> nodes.withFailover(deadline, _ -> {
+                        assertThat(tries.incrementAndGet()).isLessThanOrEqualTo(3);
+                        InterruptibleWaits.sleep(Duration.ofMillis(2100));
+                        deadline.worked();
+                        throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
+                    }))
+                    .hasMessage("Connection reset");
+        }
+        assertThat(tries).hasValue(3);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aRequestEndsThoughItsNodeAnswersPingsAndNeverEndsTheCall() {
+        Dialer dialer = (_, _) -> new ScriptedChannel(request -> request instanceof Empty
+                ? Pong.newBuilder().setReady(true).build()
+                : new ScriptedChannel.NoEnd(Confirmation.getDefaultInstance()));
+        try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
+            assertThatThrownBy(() -> nodes.call(
+                            ClientsGrpc.getSubmitMethod(),
+                            _ -> SubmitRequest.getDefaultInstance(),
+                            Duration.ofMillis(100)))
+                    .hasMessageContaining("no progress");
+        }
     }
 
     @Test
@@ -151,7 +185,7 @@ class FailoverNodesTest {
                 new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
         AtomicInteger tries = new AtomicInteger();
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
-            assertThatThrownBy(() -> nodes.withFailover(new IdleTimeout(Duration.ofMillis(700)), _ -> {
+            assertThatThrownBy(() -> nodes.withFailover(deadline(Duration.ofMillis(700)), _ -> {
                         throw tries.getAndIncrement() == 0
                                 ? new TrixelException(ErrorCode.OVERLOADED, "Too busy")
                                 : new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
@@ -165,7 +199,7 @@ class FailoverNodesTest {
         Dialer dialer = (_, _) ->
                 new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1"), dialer)) {
-            assertThatThrownBy(() -> nodes.withFailover(new IdleTimeout(Duration.ofMillis(500)), _ -> {
+            assertThatThrownBy(() -> nodes.withFailover(deadline(Duration.ofMillis(500)), _ -> {
                         throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Connection reset");
                     }))
                     .hasMessage("Connection reset");
@@ -178,7 +212,7 @@ class FailoverNodesTest {
                 new ScriptedChannel(_ -> Pong.newBuilder().setReady(true).build());
         AtomicInteger tries = new AtomicInteger();
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1"), dialer)) {
-            assertThatThrownBy(() -> nodes.withFailover(new IdleTimeout(Duration.ofMillis(700)), _ -> {
+            assertThatThrownBy(() -> nodes.withFailover(deadline(Duration.ofMillis(700)), _ -> {
                         throw tries.getAndIncrement() == 0
                                 ? new TrixelException(ErrorCode.DISK_FULL, "Full")
                                 : new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");

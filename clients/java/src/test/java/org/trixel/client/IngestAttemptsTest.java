@@ -76,13 +76,20 @@ class IngestAttemptsTest {
     }
 
     @Test
-    void aLongAttemptThatUsesUpTheTimeoutIsFollowedByAnother() {
-        assertThat(ingestCutOff(1).version()).isEqualTo(1);
-    }
-
-    @Test
-    void theTimeoutEndsTheIngestIfThatOneFailsSoon() {
-        assertThatThrownBy(() -> ingestCutOff(2)).hasMessage("Cut off");
+    void noAttemptBeginsAfterOneThatHasWaitedForTheWholeTimeout() {
+        AtomicInteger attempts = new AtomicInteger();
+        assertThatThrownBy(() -> OneCellIngest.run(
+                        request -> {
+                            if (request instanceof IngestRequest step && step.hasEnd()) {
+                                attempts.incrementAndGet();
+                                InterruptibleWaits.sleep(Duration.ofSeconds(2));
+                                throw new TrixelException(ErrorCode.TOO_FEW_COPIES, "Too few");
+                            }
+                            return answer(request);
+                        },
+                        Duration.ofSeconds(2)))
+                .hasMessage("Too few");
+        assertThat(attempts).hasValue(1);
     }
 
     @Test
@@ -101,22 +108,6 @@ class IngestAttemptsTest {
                 Duration.ofSeconds(5));
 
         assertThat(report.version()).isEqualTo(1);
-    }
-
-    /** The first attempt fails long after the timeout, and the others at once. */
-    private IngestReport ingestCutOff(int failures) {
-        AtomicInteger attempts = new AtomicInteger();
-        return OneCellIngest.run(
-                request -> {
-                    if (request instanceof IngestRequest step
-                            && step.hasEnd()
-                            && attempts.incrementAndGet() <= failures) {
-                        InterruptibleWaits.sleep(Duration.ofSeconds(attempts.get() == 1 ? 7 : 0));
-                        throw new TrixelException(ErrorCode.TOO_FEW_COPIES, "Cut off");
-                    }
-                    return answer(request);
-                },
-                Duration.ofSeconds(2));
     }
 
     private static Dataset madeAnew() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -29,8 +30,6 @@ import org.trixel.protocol.v1.Obstacle;
 import org.trixel.protocol.v1.Pong;
 import org.trixel.protocol.v1.Progress;
 import org.trixel.protocol.v1.ResultFrame;
-import org.trixel.protocol.v1.RetainRequest;
-import org.trixel.protocol.v1.RetentionStatus;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class JobTimeoutTest {
@@ -69,15 +68,23 @@ class JobTimeoutTest {
 
     /** Node a lacks cells, and node b has the result. */
     private static void fetchWithCatalogAt(Predicate<String> hasCatalog, Duration timeout) {
+        AtomicBoolean hasBegun = new AtomicBoolean();
         Dialer dialer = (host, _) -> new ScriptedChannel(request -> switch (request) {
-            case RetainRequest _ when hasCatalog.test(host) -> RetentionStatus.getDefaultInstance();
-            case RetainRequest _ -> throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "No answer");
-            case FetchRequest _ when host.equals("a") -> new ScriptedChannel.NoEnd(LACKS_CELLS);
+            case FetchRequest _
+            when host.equals("a") -> {
+                hasBegun.set(true);
+                yield new ScriptedChannel.NoEnd(LACKS_CELLS);
+            }
             case FetchRequest _ ->
                 ResultFrame.newBuilder()
                         .setLayout(LayoutProto.getDefaultInstance())
                         .build();
-            default -> Pong.newBuilder().setReady(true).setSite(host).build();
+            default ->
+                Pong.newBuilder()
+                        .setReady(true)
+                        .setSite(host)
+                        .setLacksCatalog(hasBegun.get() && !hasCatalog.test(host))
+                        .build();
         });
         fetch(dialer, timeout);
     }
@@ -93,16 +100,15 @@ class JobTimeoutTest {
 
     @Test
     void aClientThatWasSuspendedFirstReadsWhatCameMeanwhile() {
-        JobTimeout timeout = new JobTimeout(Duration.ZERO, Duration.ofSeconds(2), () -> 1);
+        ProgressDeadline timeout = new ProgressDeadline(Duration.ZERO, Duration.ofSeconds(2), () -> 1, _ -> {});
         InterruptibleWaits.sleep(Duration.ofMillis(2100));
 
-        assertThat(timeout.isOver()).isFalse();
+        assertThat(timeout.isGraceOver()).isFalse();
     }
 
     private static void fetch(Supplier<Object> coordinator) {
         Dialer dialer = (_, _) -> new ScriptedChannel(request -> switch (request) {
             case Empty _ -> Pong.newBuilder().setReady(true).build();
-            case RetainRequest _ -> RetentionStatus.getDefaultInstance();
             default -> coordinator.get();
         });
         fetch(dialer, TIMEOUT);

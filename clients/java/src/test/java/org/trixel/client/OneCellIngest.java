@@ -39,15 +39,19 @@ final class OneCellIngest {
     }
 
     static IngestReport run(int files, Function<Object, Object> answers, Duration timeout) {
+        Dialer dialer = (_, _) -> new ScriptedChannel(answers);
+        try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, timeout)) {
+            return run(files, client);
+        }
+    }
+
+    static IngestReport run(int files, TrixelClient client) {
         CellSource file = ArraySource.ofPoints(
                 SCHEMA,
                 List.of(new IngestUnit.Granule("g")),
                 new CellPositions(new int[1], new int[1], new long[1]),
                 List.of(List.of(new LayerValues.Doubles(new double[1], Packing.NONE))));
-        Dialer dialer = (_, _) -> new ScriptedChannel(answers);
-        try (TrixelClient client = new TrixelClient(List.of("node:1"), dialer, timeout)) {
-            return client.ingest("track", Collections.nCopies(files, _ -> file), ProgressListener.NONE);
-        }
+        return client.ingest("track", Collections.nCopies(files, _ -> file), ProgressListener.NONE);
     }
 
     /** The node's answer when it is asked to describe the dataset. */

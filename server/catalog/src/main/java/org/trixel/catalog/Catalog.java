@@ -163,6 +163,11 @@ public interface Catalog extends AutoCloseable {
     /** Whether this node leads the log. Only a hint: for a moment, two may think so. */
     boolean leads();
 
+    /** Whether this node has lately heard of a leader. Only a hint that writes can succeed. */
+    default boolean knowsLeader() {
+        return true;
+    }
+
     /** Always the same object, which moves forward with the log. */
     CatalogView view();
 

@@ -221,6 +221,11 @@ public final class RatisCatalog extends LoggedCatalog {
     }
 
     @Override
+    public boolean knowsLeader() {
+        return writer.knowsLeader();
+    }
+
+    @Override
     public boolean leads() {
         return node.voter().filter(RaftVoter::leads).isPresent();
     }

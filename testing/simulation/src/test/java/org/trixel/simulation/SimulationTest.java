@@ -46,6 +46,7 @@ class SimulationTest {
         "job done after retries",
         "job begun again after an ingest",
         "fetch done",
+        "result fetched in named chunks",
         "widening done",
         "widening refused as WIDENING_CANCELLED",
         "piece handed back",

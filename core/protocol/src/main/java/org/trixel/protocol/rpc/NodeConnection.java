@@ -118,9 +118,13 @@ public final class NodeConnection implements AutoCloseable {
         }
     }
 
-    /** Begins a call that streams both ways. */
-    public <Q, R> DuplexCall<Q, R> open(MethodDescriptor<Q, R> method) {
-        return new DuplexCall<>(node, calls.newCall(method, CallOptions.DEFAULT), new LivenessCheck());
+    /** Begins a call that streams both ways. It runs {@code whenQuiet}, which may throw, after each half second of waiting. */
+    public <Q, R> DuplexCall<Q, R> open(MethodDescriptor<Q, R> method, Runnable whenQuiet) {
+        LivenessCheck liveness = new LivenessCheck();
+        return new DuplexCall<>(node, calls.newCall(method, CallOptions.DEFAULT), () -> {
+            liveness.run();
+            whenQuiet.run();
+        });
     }
 
     /** Shares a ping that is under way. Fails with a {@link TrixelException} within a few seconds. */

@@ -82,6 +82,7 @@ public final class AdminServices {
     private Pong pong() {
         return Pong.newBuilder()
                 .setReady(catalog.isReady())
+                .setLacksCatalog(!catalog.knowsLeader())
                 .setSite(network.self().site())
                 .setVersion(catalog.view().version())
                 .setIndex(catalog.view().index())

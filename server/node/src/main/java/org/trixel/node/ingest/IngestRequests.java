@@ -1,5 +1,6 @@
 package org.trixel.node.ingest;
 
+import org.trixel.node.rpc.RequestChecks;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.trixel.node.rpc.RequestChecks.checkId;
 import static org.trixel.node.rpc.RequestChecks.checkName;
@@ -16,6 +17,7 @@ final class IngestRequests {
     static void check(IngestRequest request) {
         IngestRequest.Start start = request.getStart();
         checkTimeout(start.getTimeoutMillis());
+        RequestChecks.checkDuration("waited_millis", start.getWaitedMillis());
         checkName("dataset", start.getDataset());
         checkName("user", start.getUser());
         checkArgument(start.getMaxCells() >= 0, "'max_cells' cannot be negative");

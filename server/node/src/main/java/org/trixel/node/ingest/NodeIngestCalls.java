@@ -30,19 +30,24 @@ final class NodeIngestCalls implements IngestCalls {
     private final Stopwatch age = new Stopwatch();
     private long seenVersion;
 
+    /** Of the client's timeout, which begins again only when some cells have been stored. */
+    private volatile Duration timeLeft;
+
     NodeIngestCalls(
             Catalog catalog,
             BatchVerifier verifier,
             ParcelReplicator replicator,
             IngestCommitter committer,
             LocalHealth health,
-            Duration timeout) {
+            Duration timeout,
+            Duration waitedBefore) {
         this.health = health;
         this.catalog = catalog;
         this.verifier = verifier;
         this.replicator = replicator;
         this.committer = committer;
         this.timeout = timeout;
+        timeLeft = Comparators.min(timeout, Comparators.max(health.stretch(MIN_WAIT), timeout.minus(waitedBefore)));
     }
 
     /**
@@ -51,7 +56,7 @@ final class NodeIngestCalls implements IngestCalls {
      * up to the client's timeout.
      */
     Duration maxWait() {
-        return Comparators.min(timeout, Comparators.max(health.stretch(MIN_WAIT), age.elapsed()));
+        return Comparators.min(timeLeft, Comparators.max(health.stretch(MIN_WAIT), age.elapsed()));
     }
 
     /** The next commit may replace only what was written up to this version. */
@@ -66,10 +71,12 @@ final class NodeIngestCalls implements IngestCalls {
 
     @Override
     public Receipts replicate(ReplicateRequest request) {
-        return replicator.replicate(request.toBuilder()
+        Receipts receipts = replicator.replicate(request.toBuilder()
                 .setTimeoutMillis(maxWait().toMillis())
-                .setStallTimeoutMillis(timeout.toMillis())
+                .setStallTimeoutMillis(timeLeft.toMillis())
                 .build());
+        timeLeft = timeout;
+        return receipts;
     }
 
     @Override

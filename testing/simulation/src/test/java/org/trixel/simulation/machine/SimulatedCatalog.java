@@ -135,6 +135,11 @@ final class SimulatedCatalog extends LoggedCatalog {
     }
 
     @Override
+    public boolean knowsLeader() {
+        return log.reaches(host);
+    }
+
+    @Override
     public boolean leads() {
         return log.seemsToLead(host);
     }

@@ -103,6 +103,12 @@ final class Requests {
         running.remove(host);
     }
 
+    /** For the process of a request. It begins at any node of any site. */
+    TrixelClient anotherClient() {
+        return new TrixelClient(
+                urlsFrom(dice.pick(cluster.initialMembers().sites())), cluster.sockets().dialerOf(Host.current()), TIMEOUT);
+    }
+
     private List<String> urlsFrom(String site) {
         return dice.shuffled(cluster.log().view().federation().members()).stream()
                 .sorted(Comparator.comparing(member -> !member.site().equals(site)))

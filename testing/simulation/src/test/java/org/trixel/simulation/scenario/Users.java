@@ -132,7 +132,10 @@ final class Users {
         requests.make("fetch", job.question(), isForgotten, client -> {
             Received result = new Received(world, history, job.question());
             long snapshot = job.confirmation().getSnapshot();
-            result.checkReport(client.result(new JobId(id), result, ProgressListener.NONE), snapshot, snapshot);
+            JobReport report = dice.chance(0.4)
+                    ? new ChunkByChunk(world, result).fetch(new JobId(id), requests::anotherClient)
+                    : client.result(new JobId(id), result, ProgressListener.NONE);
+            result.checkReport(report, snapshot, snapshot);
         });
     }
 

@@ -1,0 +1,133 @@
+package org.trixel.client;
+
+import com.google.common.collect.Comparators;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.DuplexCall;
+import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.rpc.Stopwatch;
+
+/**
+ * One try of a request, at one node. It makes the call, and ends it when the {@link ProgressDeadline} has passed or the
+ * node proves to be cut off. For one thread.
+ */
+final class NodeTry implements AutoCloseable {
+    /** How long one node may wait for the catalog or for copies, at first and at most: it may be the one cut off. */
+    private static final Duration MIN_WAIT = Duration.ofSeconds(4);
+
+    private static final Duration MAX_WAIT = Duration.ofSeconds(10);
+
+    private final NodePool.Choice node;
+    private final ProgressDeadline deadline;
+    private final boolean isOwed;
+    private final CutOffWatch watch;
+    private final Stopwatch age = new Stopwatch();
+    private boolean wasCutOff;
+
+    /** @param isOwed whether the request has had no fair try yet, so that this one may go on into the grace */
+    NodeTry(NodePool pool, NodePool.Choice node, ProgressDeadline deadline, boolean isOwed) {
+        this.node = node;
+        this.deadline = deadline;
+        this.isOwed = isOwed;
+        watch = new CutOffWatch(pool, node);
+    }
+
+    /**
+     * How long the node may wait. A node that is short of processor time gets longer: it is slow rather than cut off,
+     * and the next one would only repeat its work.
+     */
+    long waitMillis() {
+        double stretch = node.pong().getTimeoutStretch();
+        long least = LocalHealth.stretch(MIN_WAIT, stretch).toMillis();
+        long timeout = deadline.timeout().toMillis();
+        long waited = deadline.waited().toMillis();
+        long left = Math.max(timeout - waited, isOwed ? Math.min(timeout, least) : 0);
+        return Math.clamp(
+                left,
+                1,
+                Math.clamp(waited, least, LocalHealth.stretch(MAX_WAIT, stretch).toMillis()));
+    }
+
+    /** Whether the node knew of no leader of the catalog when it was chosen. Then nor did any other that was ready. */
+    boolean lackedCatalog() {
+        return node.pong().getLacksCatalog();
+    }
+
+    /** Makes a call that is soon answered, or whose node gives signs of its work. */
+    <Q, R> void call(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        Runnable check = () -> {
+            deadline.check();
+            leaveIfCutOff(watch.look(deadline.idle()), Duration.ZERO);
+        };
+        node.connection().stream(
+                method,
+                request,
+                method.getType().serverSendsOneMessage() ? replies : replies.andThen(_ -> check.run()),
+                check);
+    }
+
+    /**
+     * Makes a call whose node may work for long in silence, and so must bound its own waits by the timeout. The work
+     * cannot end without the catalog, so the time without that is known to be waiting.
+     */
+    <Q, R> void callSilent(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        node.connection().stream(method, request, replies, () -> checkContact(Duration.ZERO));
+    }
+
+    /**
+     * Likewise, both ways. To leave the node means to send everything again, so it is given as long as that has taken,
+     * and at most half of the timeout.
+     */
+    <Q, R> DuplexCall<Q, R> openSilent(MethodDescriptor<Q, R> method) {
+        return node.connection()
+                .open(
+                        method,
+                        () -> checkContact(Comparators.min(
+                                age.elapsed().minus(deadline.idle()),
+                                deadline.timeout().dividedBy(2))));
+    }
+
+    /** Makes a call that only its node can end, or that node's death. */
+    <Q, R> void callUntimed(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        node.connection().stream(method, request, replies);
+    }
+
+    boolean wasCutOff() {
+        return wasCutOff;
+    }
+
+    private void checkContact(Duration patience) {
+        NodePool.Contact contact = watch.look(deadline.idle());
+        leaveIfCutOff(contact, patience);
+        Duration mayHaveWorked = deadline.idle().minus(watch.outOfContactFor(deadline.idle()));
+        if (contact != NodePool.Contact.IN_CONTACT
+                && deadline.waited().minus(mayHaveWorked).compareTo(deadline.timeout()) >= 0) {
+            throw noCatalog();
+        }
+    }
+
+    private void leaveIfCutOff(NodePool.Contact contact, Duration patience) {
+        if (contact == NodePool.Contact.CUT_OFF
+                && watch.outOfContactFor(deadline.idle()).compareTo(patience) >= 0) {
+            wasCutOff = true;
+            throw new TrixelException(
+                    ErrorCode.CATALOG_UNAVAILABLE,
+                    "The node that took the request is cut off from the other nodes. Try again.");
+        }
+    }
+
+    static TrixelException noCatalog() {
+        return new TrixelException(
+                ErrorCode.CATALOG_UNAVAILABLE,
+                "No node in TRIXEL_URL reaches the catalog. Most of its voters are down, overloaded or cut off; see"
+                        + " 'trixel status'. The change has been made wholly or not at all, and is safe to repeat.");
+    }
+
+    @Override
+    public void close() {
+        watch.close();
+    }
+}
