@@ -1,5 +1,6 @@
 package org.trixel.protocol.rpc;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,6 +36,27 @@ public final class TaskGroup implements AutoCloseable {
         try (TaskGroup taskGroup = new TaskGroup(Integer.MAX_VALUE)) {
             items.forEach(item -> taskGroup.start(() -> action.accept(item)));
             taskGroup.awaitAll();
+        }
+    }
+
+    /** Likewise, but ignores each {@link TrixelException}, and stops the actions that have not ended after so long. */
+    public static <T> void tryEach(Collection<T> items, Duration time, Consumer<T> action) {
+        Semaphore ended = new Semaphore(0);
+        IdleTimeout deadline = new IdleTimeout(time);
+        try (TaskGroup taskGroup = new TaskGroup(Integer.MAX_VALUE)) {
+            items.forEach(item -> taskGroup.start(() -> {
+                try {
+                    action.accept(item);
+                } catch (TrixelException _) {
+                    // The caller does without this one.
+                } finally {
+                    ended.release();
+                }
+            }));
+            int waiting = items.size();
+            while (waiting > 0 && InterruptibleWaits.tryAcquire(ended, deadline.left())) {
+                waiting--;
+            }
         }
     }
 

@@ -1,12 +1,12 @@
 package org.trixel.node.ingest;
 
-import org.trixel.node.rpc.RequestChecks;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.trixel.node.rpc.RequestChecks.checkId;
 import static org.trixel.node.rpc.RequestChecks.checkName;
 import static org.trixel.node.rpc.RequestChecks.checkTimeout;
 import static org.trixel.node.rpc.RequestChecks.checkTimes;
 
+import org.trixel.node.rpc.RequestChecks;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestRequest;
 

@@ -78,7 +78,13 @@ final class StreamingIngestService {
                 .orElseThrow(() -> new TrixelException(ErrorCode.NODE_UNREACHABLE, "An ingest did not start in time."));
         IngestRequest.Start start = expect(first, StepCase.START).getStart();
         NodeIngestCalls calls = new NodeIngestCalls(
-                catalog, verifier, replicator, committer, health, Duration.ofMillis(start.getTimeoutMillis()), Duration.ofMillis(start.getWaitedMillis()));
+                catalog,
+                verifier,
+                replicator,
+                committer,
+                health,
+                Duration.ofMillis(start.getTimeoutMillis()),
+                Duration.ofMillis(start.getWaitedMillis()));
         Committed outcome = settleEarlierAttempt(start, calls).orElseGet(() -> attempt(start, call, calls));
         witnesses.awaitSafe(calls.maxWait());
         call.reply(IngestReply.newBuilder()

@@ -6,14 +6,11 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.UsageCounters;
-import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.LedgerRow;
@@ -118,23 +115,7 @@ public final class JobTrafficLedger {
                 .filter(node -> !node.equals(network.self()) && !network.isSuspect(node))
                 .filter(isAsked)
                 .toList();
-        Semaphore ended = new Semaphore(0);
-        IdleTimeout deadline = new IdleTimeout(network.health().stretch(MAX_REPORT_DELAY));
-        try (TaskGroup calls = new TaskGroup(Integer.MAX_VALUE)) {
-            others.forEach(node -> calls.start(() -> {
-                try {
-                    ask(node, job);
-                } catch (TrixelException _) {
-                    // The last of its rows that anyone heard stands.
-                } finally {
-                    ended.release();
-                }
-            }));
-            int waiting = others.size();
-            while (waiting > 0 && InterruptibleWaits.tryAcquire(ended, deadline.left())) {
-                waiting--;
-            }
-        }
+        TaskGroup.tryEach(others, network.health().stretch(MAX_REPORT_DELAY), node -> ask(node, job));
     }
 
     private void ask(Member node, String job) {

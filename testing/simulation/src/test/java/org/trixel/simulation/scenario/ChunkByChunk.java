@@ -1,20 +1,21 @@
 package org.trixel.simulation.scenario;
 
-import org.trixel.client.ChunksReport;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.trixel.model.result.JobId;
-import org.trixel.client.JobReport;
-import java.util.List;
 import com.google.common.collect.Lists;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.trixel.client.ChunksReport;
+import org.trixel.client.JobReport;
+import org.trixel.client.TrixelClient;
+import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
-import java.util.function.Supplier;
-import java.util.TreeMap;
-import org.trixel.client.TrixelClient;
 import org.trixel.simulation.world.World;
+
 /** Fetches a result by naming its chunks, a few at a time, in any order and from any nodes, and joins them into one. */
 final class ChunkByChunk implements ResultSink {
     private final World world;
@@ -33,7 +34,8 @@ final class ChunkByChunk implements ResultSink {
             }
         };
         ChunksReport none = ask.apply(List.of());
-        List<Integer> order = world.dice().shuffled(IntStream.range(0, none.chunkCount()).boxed().toList());
+        List<Integer> order = world.dice()
+                .shuffled(IntStream.range(0, none.chunkCount()).boxed().toList());
         long cells = none.report().cellsScanned();
         Map<String, Long> unmatched = new TreeMap<>();
         for (List<Integer> some : Lists.partition(order, world.dice().between(1, 4))) {
@@ -45,7 +47,8 @@ final class ChunkByChunk implements ResultSink {
         if (order.size() > 1) {
             world.count("result fetched in named chunks");
         }
-        return new JobReport(job, none.report().snapshot(), cells, unmatched, none.report().usage(), List.of());
+        return new JobReport(
+                job, none.report().snapshot(), none.report().snapshotId(), cells, unmatched, none.report().usage(), List.of());
     }
 
     @Override

@@ -106,7 +106,9 @@ final class Requests {
     /** For the process of a request. It begins at any node of any site. */
     TrixelClient anotherClient() {
         return new TrixelClient(
-                urlsFrom(dice.pick(cluster.initialMembers().sites())), cluster.sockets().dialerOf(Host.current()), TIMEOUT);
+                urlsFrom(dice.pick(cluster.initialMembers().sites())),
+                cluster.sockets().dialerOf(Host.current()),
+                TIMEOUT);
     }
 
     private List<String> urlsFrom(String site) {

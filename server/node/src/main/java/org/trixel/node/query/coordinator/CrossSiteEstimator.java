@@ -1,8 +1,8 @@
 package org.trixel.node.query.coordinator;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +14,6 @@ import java.util.stream.Stream;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.match.reduce.StepWindows;
-import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
@@ -28,6 +27,9 @@ import org.trixel.node.query.plan.CostEstimate;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.OneSitePolicy;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
 
 /**
  * Estimates the bytes that a job would send between sites if this node coordinated it now. It applies the job's
@@ -43,6 +45,9 @@ final class CrossSiteEstimator {
     /** Of one bucket, to count its steps. Each takes a read of its record. */
     private static final int BATCHES_SAMPLED = 32;
 
+    /** Split tiles, and a small region's few, send more partials than a count of base tiles suggests. */
+    private static final int MARGIN_FOR_SPLITS = 2;
+
     private final PeerNetwork network;
     private final Catalog catalog;
 
@@ -56,8 +61,10 @@ final class CrossSiteEstimator {
         CostEstimate estimate = plan.estimate();
         double nodes = catalog.view().federation().members().size();
         double trixels = 8L << 2 * plan.tiling().level();
-        return Math.max((double) estimate.crossSiteBytes(1), (double) estimate.resultBytes() + estimate.haloBytes())
-                + (estimate.summaryBytes() + estimate.partials().queryBytes()) * nodes
+        double buckets = RemoteScans.bucketsInRange(plan);
+        double ofScans = new RemoteScans(plan, trixels * buckets, buckets, 1, nodes).bytes();
+        return Math.max(MARGIN_FOR_SPLITS * ofScans, (double) estimate.resultBytes() + estimate.haloBytes())
+                + estimate.summaryBytes() * nodes
                 + estimate.stepListBytes()
                         * trixels
                         * nodes
@@ -70,7 +77,8 @@ final class CrossSiteEstimator {
         List<Tile> sample = sample(plan);
         String here = network.self().site();
         double remoteShare = shareOf(sample, tile -> !isAt(here, tile));
-        double ofScans = estimate.crossSiteBytes(remoteShare) + queryBytes(plan, sample, remoteShare);
+        double ofScans =
+                remoteShare == 0 ? 0 : remoteScans(plan, sample, remoteShare).bytes();
         if (!OneSitePolicy.appliesTo(plan)) {
             return (long) ofScans;
         }
@@ -91,6 +99,19 @@ final class CrossSiteEstimator {
         return (long) (ofScans + crossings * estimate.summaryBytes() + stepListBytes(plan, sample));
     }
 
+    /** Pings this site's nodes, so that an estimate does not count on one that has died unnoticed. */
+    void checkHolders(Duration time) {
+        List<Member> others = catalog
+                .view()
+                .federation()
+                .membersAt(network.self().site())
+                .stream()
+                .filter(node -> !node.equals(network.self()) && !network.isSuspect(node))
+                .toList();
+        TaskGroup.tryEach(
+                others, time, node -> network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()));
+    }
+
     /** The nodes that would be asked first for a tile. */
     List<Member> workers(Tile tile) {
         List<Member> live = liveHolders(tile);
@@ -108,20 +129,18 @@ final class CrossSiteEstimator {
                 .toList();
     }
 
-    /** Each node that scans for a chunk is told of all its open groups, however few of its tiles it has. */
-    private double queryBytes(JobPlan plan, List<Tile> sample, double remoteShare) {
-        double toOneNode = plan.estimate().partials().queryBytes();
-        if (toOneNode == 0 || remoteShare == 0) {
-            return 0;
-        }
+    private RemoteScans remoteScans(JobPlan plan, List<Tile> sample, double remoteShare) {
         long remoteNodes = sample.stream()
                 .flatMap(tile -> workers(tile).stream())
                 .filter(node -> !network.isAtThisSite(node))
                 .distinct()
                 .count();
-        List<Chunk> chunks = plan.chunks();
-        int tilesOfAChunk = Iterables.size(Iterables.limit(plan.tiles(chunks.get(chunks.size() / 2)), TILES_SAMPLED));
-        return toOneNode * Math.min((double) remoteNodes, remoteShare * Math.max(1, tilesOfAChunk));
+        return new RemoteScans(
+                plan,
+                (double) Streams.stream(plan.tiles()).count(),
+                (double) Math.max(1, drivingBuckets(plan)),
+                remoteShare,
+                (double) remoteNodes);
     }
 
     /** The tile, and the rest of any larger trixel by which it is joined. */
@@ -153,7 +172,7 @@ final class CrossSiteEstimator {
 
     /**
      * Every request for summaries of a swath lists the driving grid's steps in its bucket. A bucket outside the sample
-     * counts as the median one, since a few may have nearly all the steps or partners.
+     * counts as the mean of those in it, leaving out the largest, since one may have nearly all the steps or partners.
      */
     private double stepListBytes(JobPlan plan, List<Tile> sample) {
         if (plan.estimate().stepListBytes() == 0 || sample.isEmpty()) {
@@ -167,8 +186,8 @@ final class CrossSiteEstimator {
                         stepListBytes(plan, bucket.intersection(plan.job().time())))
                 .sorted()
                 .toArray();
-        double median = sampled[(sampled.length - 1) / 2];
-        return Arrays.stream(sampled).sum() + median * Math.max(0, drivingBuckets(plan) - sampled.length);
+        double usual = Arrays.stream(sampled, 0, sampled.length - 1).average().orElse(sampled[0]);
+        return Arrays.stream(sampled).sum() + usual * Math.max(0, drivingBuckets(plan) - sampled.length);
     }
 
     /** @param times in one bucket */

@@ -43,6 +43,8 @@ public final class JobAdmission {
     private static final long BYTES_PER_LISTED_CHUNK = 80;
 
     private static final int MAX_USER = 128;
+    private static final Duration TIME_TO_FIND_DEAD = Duration.ofMillis(300);
+    private static final Duration TIME_TO_FIND_FROZEN = Duration.ofSeconds(4);
 
     private final PeerNetwork network;
     private final Catalog catalog;
@@ -85,7 +87,8 @@ public final class JobAdmission {
                 }
             }
         }
-        JobPlan plan = admitted(new JobId(request.getId()), timeout);
+        JobPlan plan = plans.ofId(new JobId(request.getId()), timeout);
+        checkLimitsAfresh(plan);
         checkSameJob(request, snapshot, plan.record());
         checkClientLimit(request, plan);
         return plan;
@@ -146,7 +149,7 @@ public final class JobAdmission {
     JobPlan guessed(JobPlanner.Checked guess) {
         catalog.retention().check(guess.record());
         JobPlan plan = plans.of(guess);
-        checkLimits(plan);
+        checkLimitsAfresh(plan);
         return plan;
     }
 
@@ -231,11 +234,23 @@ public final class JobAdmission {
         return explanation.build();
     }
 
+    /** Most jobs would be within the limit between sites even if all their work were remote. */
+    private boolean mayPassLimit(JobPlan plan) {
+        return crossSite.mostBytesOf(plan) > limits.crossSiteBytes();
+    }
+
+    /** For a job that has not begun. A submission returns at once, so it waits only to find dead holders, not frozen ones. */
+    private void checkLimitsAfresh(JobPlan plan) {
+        if (mayPassLimit(plan)) {
+            crossSite.checkHolders(plan.record().getDetached() ? TIME_TO_FIND_DEAD : TIME_TO_FIND_FROZEN);
+        }
+        checkLimits(plan);
+    }
+
     private void checkLimits(JobPlan plan) {
         limits.checkResult(plan.estimate().resultBytes());
         JobLimits.checkVisits(plan);
-        // Most jobs would be within the limit even if all their work were remote.
-        if (crossSite.mostBytesOf(plan) > limits.crossSiteBytes()) {
+        if (mayPassLimit(plan)) {
             limits.checkCrossSite(memory.step(plan.record().getUser(), () -> crossSite.bytesOf(plan)));
         }
     }

@@ -40,13 +40,14 @@ public final class OneSitePolicy {
         if (groups < MIN_GROUPS || plan.job().driver().schema().isTimeless()) {
             return false;
         }
-        double buckets =
-                bucketsOfAGroup(plan.job().grouping().time(), plan.tiling().bucketMillis());
+        double buckets = bucketsOfAGroup(plan);
         return buckets > MAX_BUCKETS && plan.estimate().cells() < buckets * groups * MIN_CELLS;
     }
 
     /** An hour of the day is in every bucket, and a day of the year in one bucket a year. */
-    private static double bucketsOfAGroup(TimeGroups periods, long bucketMillis) {
+    public static double bucketsOfAGroup(JobPlan plan) {
+        TimeGroups periods = plan.job().grouping().time();
+        long bucketMillis = plan.tiling().bucketMillis();
         TimeRange range = periods.range();
         TimeRange stretch = periods.stretchAround(range.start() + (range.end() - range.start()) / 2);
         double millis = (double) (range.end() - range.start());
