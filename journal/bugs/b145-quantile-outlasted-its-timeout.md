@@ -8,3 +8,5 @@ It exited with 3, named the trixels, and left its output alone. Two other jobs o
 **Cause.** Not known. A client that is short of processor time allows 15 s of grace, which explains 30 s of the 40. The check cannot see progress of under 1%, so the job may have been scanning its other tiles.
 
 **Not fixed,** and not brought about again, so it has no test. The scenario passed with seed 4101.
+
+**Fixed later.** Asking in vain for the tile's halo gave signs of progress: see [one loop for the merger](../decisions/merge-attempts.md).

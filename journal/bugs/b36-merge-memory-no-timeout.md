@@ -28,3 +28,5 @@ While a job is being planned, any work on that node's cores counts as its progre
 
 **A later attempt, dropped.** A demoted merge was allowed only the first turn's 4 s until its first partial. The waiter of the expected failure then got its memory in time.
 But a merge whose tiles take longer has no partial by then. By reading, two such merges would stop each other for ever, while both give signs of progress. That trades a clear error for a hang.
+
+**What was left is fixed** by [one loop for the merger](../decisions/merge-attempts.md).

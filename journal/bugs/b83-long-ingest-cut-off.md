@@ -18,3 +18,5 @@ That was found by reading. An attempt that has sent cells for 5 s is now long to
 
 **Cost.** A long ingest that no site can take may end long after its timeout, since two more attempts begin, and each may send all the cells and then wait.
 An independent tester cut all sites apart during an ingest of 25 s, with `--timeout 10s`. It exited with 3 about 105 s after the cut, having sent its cells three times.
+
+**Replaced** by [one mechanism for failover](../decisions/client-failover.md), which has no late attempts.

@@ -39,6 +39,20 @@ def fetch(cluster, node, *arguments, **more):
         return list(bare.clients.Fetch(request(*arguments, **more)))
 
 
+def check_chunk(frames, chunking, chunk):
+    got, expected = np.full(VALUES.size, np.nan), np.full(VALUES.size, np.nan)
+    for block in (frame.block for frame in frames if frame.HasField("block")):
+        values = np.frombuffer(block.values[0], "<f8")
+        got[block.first_group : block.first_group + len(values)] = values
+    edges = [period * 180 * 360 for period in [*chunking.period_starts, DAYS]]
+    own = slice(*edges[chunk : chunk + 2])
+    expected[own] = VALUES.ravel()[own]
+    np.testing.assert_array_equal(got, expected)
+    done = {(frame.done.chunk, frame.done.cells_scanned) for frame in frames if frame.HasField("done")}
+    assert done == {(chunk, own.stop - own.start)}
+    assert not any(frame.HasField("layout") for frame in frames)
+
+
 def confirm(cluster, detached):
     submission = client.SubmitRequest(id=new_id(), text=json.dumps(JOB), detached=detached, timeout_millis=60_000)
     frames = fetch(cluster, None, submission.id, [], submission=submission)
@@ -51,21 +65,10 @@ def confirm(cluster, detached):
 def test_each_chunk_comes_from_any_node_with_just_its_own_groups(two_sites, detached):
     job, chunking = confirm(two_sites, detached)
     assert chunking.count == len(chunking.period_starts) > 2
-    edges = [period * 180 * 360 for period in [*chunking.period_starts, DAYS]]
 
     for node in two_sites.names():
         for chunk in reversed(range(chunking.count)):
-            frames = fetch(two_sites, node, job, [chunk], omit_layout=True)
-            got, expected = np.full(VALUES.size, np.nan), np.full(VALUES.size, np.nan)
-            for block in (frame.block for frame in frames if frame.HasField("block")):
-                values = np.frombuffer(block.values[0], "<f8")
-                got[block.first_group : block.first_group + len(values)] = values
-            own = slice(*edges[chunk : chunk + 2])
-            expected[own] = VALUES.ravel()[own]
-            np.testing.assert_array_equal(got, expected)
-            done = {(frame.done.chunk, frame.done.cells_scanned) for frame in frames if frame.HasField("done")}
-            assert done == {(chunk, own.stop - own.start)}
-            assert not any(frame.HasField("layout") for frame in frames)
+            check_chunk(fetch(two_sites, node, job, [chunk], omit_layout=True), chunking, chunk)
 
 
 def test_a_chunk_that_is_done_is_left_out_and_one_that_does_not_exist_is_refused(two_sites):
@@ -78,3 +81,14 @@ def test_a_chunk_that_is_done_is_left_out_and_one_that_does_not_exist_is_refused
         for chunk in (-1, chunking.count):
             code, message = refusal(bare.clients.Fetch, request(job, [0, chunk]))
             assert code == "BAD_ARGUMENT" and f"no chunk {chunk}" in message
+
+
+@pytest.mark.parametrize("detached", [False, True])
+def test_a_chunk_comes_though_its_owner_is_frozen(two_sites, detached):
+    job, chunking = confirm(two_sites, detached)
+    home, owner = two_sites.names()[:2]
+    two_sites.freeze(owner)
+    try:
+        check_chunk(fetch(two_sites, home, job, [1], omit_layout=True), chunking, 1)
+    finally:
+        two_sites.thaw(owner)

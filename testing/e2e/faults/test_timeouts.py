@@ -1,5 +1,7 @@
 """`--timeout` bounds the time spent waiting without progress."""
 
+import itertools
+import json
 import time
 from pathlib import Path
 
@@ -7,7 +9,7 @@ import numpy as np
 import pytest
 
 from harness.bare import BareClient, client
-from harness.cluster import PATIENCE_SECONDS, Cluster, Outcome, eventually
+from harness.cluster import PATIENCE_SECONDS, Cluster, Outcome, eventually, trixel
 from harness.files import write_grid
 from harness.known import call_for, load, running, total_of, write_globe
 from harness.mirror import Mirror
@@ -73,6 +75,31 @@ def test_frozen_mergers_do_not_stretch_the_timeout_of_a_result(mirror, tmp_path)
     assert cluster.times_logged("moves on from") <= moves + 1, "it waited for several frozen mergers"
     # 3 s for one merger, the timeout, and 3 s to spare: too few for the client's own timer to end it.
     assert seconds < 11 * slowness, f"{seconds:.1f} s, on a machine that was slowed by {slowness:.1f}"
+
+
+@pytest.mark.parametrize("mirror", [{"sites": 3, "nodes_per_site": 1, "wan_mbit": 8}], indirect=True, ids=["3x1"])
+@pytest.mark.parametrize("links_cut", [2, 3], ids=["its site", "all sites"])
+def test_a_long_ingest_that_is_cut_off_moves_on_or_ends_at_its_timeout(mirror, links_cut, tmp_path):
+    cluster = mirror.cluster
+    file = write_globe(tmp_path / "rain.nc", 0.25, range(4))
+    cluster.call("dataset", "create", "rain", like=file).succeeded()
+
+    def has_crossed():
+        return max(link["bytes"] for link in json.loads((cluster.folder / "links.json").read_text())["links"])
+
+    with running(cluster, "ingest", "rain", file, "--timeout", "5s") as process:
+        eventually(lambda: has_crossed() > 7_000_000 or process.poll() is not None, "it has outlived its timeout")
+        for sites in list(itertools.combinations(cluster.sites(), 2))[:links_cut]:
+            trixel("cluster", "partition", *sites, dir=cluster.folder).succeeded()
+        seconds, slowness = time_to_end(process, cluster, cluster.names()[0])
+        outcome = Outcome(process.args[1:], process.returncode, *process.communicate())
+
+    if links_cut == 2:
+        outcome.succeeded()
+    else:
+        outcome.failed(3)
+        # The timeout, its grace, and 3 s for the nodes to miss their leader.
+        assert seconds < 13 * slowness, f"{seconds:.1f} s, on a machine that was slowed by {slowness:.1f}"
 
 
 def has_a_job_in_hand(cluster, node):

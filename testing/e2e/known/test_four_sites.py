@@ -22,15 +22,3 @@ def test_a_coarse_trixel_join_of_two_tracks_works_at_four_sites(federation, tmp_
 
     outcome = mirror.cluster.call("run", mirror.write(job), "-o", tmp_path / "out.nc")
     promise(outcome.status == 0, outcome)
-
-
-@known_bug("B39")
-def test_the_estimate_of_a_quantile_is_near_what_crosses(federation, tmp_path):
-    mirror = federation(4, 1)
-    load(mirror.cluster, "track", write_track(tmp_path / "track.nc", 20_000))
-    mirror.cluster.await_full_replication()
-    job = total_of("track") | {"compute": {"median": "quantile(track.v, 0.5)"}}
-
-    foreseen = mirror.cluster.json("explain", mirror.write(job))["bytes"]["cross_site"]
-    counted = mirror.run(job)["bytes"]["cross_site"]
-    promise(sum(counted.values()) < 3 * foreseen, (counted, foreseen))

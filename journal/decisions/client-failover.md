@@ -1,0 +1,32 @@
+# One mechanism for a client's failover
+
+## The problem
+
+A download had two timers. A lost node restarted the timeout, once for each node listed. A long ingest was tried twice more after its timeout, so one with `--timeout 10s` ended 105 s after all sites were cut apart.
+A short request had no timer at all while its node answered pings. Whether a node was cut off was found by reading the retention policy, which is a write to the catalog, at every node listed.
+
+## The design
+
+`NodePool` has the connections and chooses among them. `Remedy` is the table from an error to an action. `ProgressDeadline` is the only timer, and `NodeTry` ends a call by it.
+
+The timer knows three states. *Progress* is getting further than any try before, and restarts it. *Work* is a sign from a node, or cells that are sent again, and stops it. All else is waiting.
+Work that is lost with a node is excused once for each node or site. So a rolling restart that takes every coordinator in turn does not fail a long job, and a proxy that resets every call does not keep one alive.
+After the timeout come 5 s of grace, in which only a try that was lost to a dead, frozen or cut-off node is made up for.
+
+A ping's answer says whether the node knows a leader. A client that has waited for 2 s asks, and leaves a node that knows none if another does. If none does, an ingest's cells are not sent again.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Count sending again as waiting | An ingest longer than its timeout could never fail over. |
+| Count it as progress | That was B116: a request that always fails midway never ends. |
+| Signs of progress for ingests, splits and widenings, and so one hard deadline for all | Not built. On a slow link an ingest's bytes wait in buffers for a minute, and the node has no evidence to send. Such calls trust their node's own limits, but end when it has had no catalog for the timeout. |
+| Share the table with `ParcelReplicator` and `SiteRelay` | Dropped after reading them. They pass over a node for any error but a bad piece, even one that is final for a client. One table would need a second column for three comparisons. |
+
+## Costs
+
+- A request that fails over with little of its timeout left has less patience than before.
+- `explain`, `submit` and `status` now end at their timeout, even if their node is still working.
+- Older nodes do not say that they lack the catalog. A new client leaves such a node only when its call fails.
+- A node that hears the leader, but cannot reach it, is not seen to be cut off. Its own limits end the call.
