@@ -1,8 +1,8 @@
 package org.trixel.client;
 
 import java.time.Duration;
-import java.util.Optional;
 import java.util.Collection;
+import java.util.Optional;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.result.SnapshotName;
@@ -55,13 +55,13 @@ final class JobClient {
         return new ResultDownload(job, sink, progress, timeout).from(nodes);
     }
 
-    JobReport run(JobText job, Optional<SnapshotName> snapshot, ResultSink sink, ProgressListener progress) {
     ChunksReport chunks(JobId job, Collection<Integer> chunks, ResultSink sink) {
         ResultDownload download = new ResultDownload(job, sink, ProgressListener.NONE, timeout).only(chunks);
         JobReport report = download.from(nodes);
         return new ChunksReport(download.chunkCount(), report);
     }
 
+    JobReport run(JobText job, Optional<SnapshotName> snapshot, ResultSink sink, ProgressListener progress) {
         SubmitRequest submission = submission(job, snapshot).build();
         return new ResultDownload(new JobId(submission.getId()), sink, progress, timeout)
                 .submitting(submission)

@@ -48,7 +48,13 @@ final class ChunkByChunk implements ResultSink {
             world.count("result fetched in named chunks");
         }
         return new JobReport(
-                job, none.report().snapshot(), none.report().snapshotId(), cells, unmatched, none.report().usage(), List.of());
+                job,
+                none.report().snapshot(),
+                none.report().snapshotId(),
+                cells,
+                unmatched,
+                none.report().usage(),
+                List.of());
     }
 
     @Override
