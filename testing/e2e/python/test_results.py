@@ -9,7 +9,7 @@ import xarray as xr
 
 import trixel as tx
 from harness.notebook_data import BASINS, box
-from trixel.result.netcdf import hyperslabs
+from trixel.boxes import hyperslabs
 from trixel.rpc.fetch import Download
 
 

@@ -10,6 +10,7 @@ import xarray as xr
 from trixel import command
 from trixel.catalog import Catalog
 from trixel.errors import bad_argument
+from trixel.ingest import in_memory
 
 Data: TypeAlias = xr.Dataset | str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
@@ -23,7 +24,7 @@ def store(
     if not (name.isascii() and name.isidentifier()):
         raise bad_argument(f"{name!r} cannot name a dataset. Use letters, digits and _, and start with no digit.")
     if isinstance(data, xr.Dataset):
-        raise bad_argument("Only files can be ingested. Write the dataset with to_netcdf first.")
+        return in_memory.store(catalog, name, data, is_new, granule, options)
     paths: list[Any] = list(data) if isinstance(data, Iterable) and not isinstance(data, str) else [data]
     if not paths or not all(isinstance(path, str | os.PathLike) for path in paths):
         raise bad_argument("Give ingest a path, a list of paths, or an xarray.Dataset.")

@@ -1,10 +1,9 @@
 """Writes a result of any size as NetCDF, Zarr or CSV. The file appears only when it is whole."""
 
-import math
 import os
 import re
 import tempfile
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -14,6 +13,7 @@ import numpy as np
 import pandas as pd
 import xarray as xr
 
+from trixel.boxes import box_shape, boxes
 from trixel.errors import Error, bad_argument
 from trixel.result.assembly import Assembly
 from trixel.result.netcdf import NetcdfTable
@@ -49,17 +49,6 @@ def result_file(path: Path) -> Iterator[Assembly]:
         raise Error("IO_FAILURE", f"Cannot write {path}: {error}") from error
 
 
-def _chunk_shape(shape: Sequence[int]) -> list[int]:
-    """The largest box of consecutive groups that is handled at once."""
-    return [max(1, min(length, _GROUPS_AT_ONCE // math.prod(shape[axis + 1 :]))) for axis, length in enumerate(shape)]
-
-
-def _chunks(shape: Sequence[int]) -> Iterator[tuple[slice, ...]]:
-    sides = _chunk_shape(shape)
-    for place in np.ndindex(*(-(-length // side) for length, side in zip(shape, sides, strict=True))):
-        yield tuple(slice(index * side, (index + 1) * side) for index, side in zip(place, sides, strict=True))
-
-
 def _copy_as_zarr(table: NetcdfTable, path: Path) -> None:
     import zarr  # It takes longer to import than all the rest of this package.
 
@@ -76,7 +65,7 @@ def _copy_as_zarr(table: NetcdfTable, path: Path) -> None:
         array[...] = coordinate.values
     layout: dict[str, Any] = {
         "shape": header.shape,
-        "chunks": tuple(_chunk_shape(header.shape)),
+        "chunks": tuple(box_shape(header.shape, _GROUPS_AT_ONCE)),
         "dimension_names": list(header.sizes),
     }
     arrays = {
@@ -89,7 +78,7 @@ def _copy_as_zarr(table: NetcdfTable, path: Path) -> None:
             arrays[name][box] = values
 
     with ThreadPoolExecutor(_COMPRESSING_THREADS) as pool:
-        list(pool.map(copy, _chunks(header.shape)))
+        list(pool.map(copy, boxes(header.shape, _GROUPS_AT_ONCE)))
 
 
 def _copy_as_csv(table: NetcdfTable, path: Path) -> None:
@@ -101,7 +90,7 @@ def _copy_as_csv(table: NetcdfTable, path: Path) -> None:
             labels.coords[name] = labels[name].dims, np.array([*map(_as_text, labels[name].values)], object)
     with path.open("w", encoding="utf-8", newline="") as file:
         file.write(",".join([*given, *header.entries]) + "\n")
-        for box in _chunks(header.shape):
+        for box in boxes(header.shape, _GROUPS_AT_ONCE):
             entries = {name: (tuple(header.sizes), values) for name, values in table.read(box).items()}
             part = labels.isel(dict(zip(header.sizes, box, strict=True))).assign(entries)
             model = part[next(iter(entries))]

@@ -2,7 +2,7 @@
 
 import math
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -10,27 +10,11 @@ import netCDF4
 import numpy as np
 import xarray as xr
 
+from trixel.boxes import hyperslabs
 from trixel.result.header import Header, Values
 
 # The NetCDF library crashes if two threads call it at once, even for different files.
 _LIBRARY = threading.Lock()
-
-
-def hyperslabs(shape: Sequence[int], first: int, count: int) -> Iterator[tuple[slice, ...]]:
-    """Cuts a run of groups, in row-major order, into the fewest boxes."""
-    if not shape:
-        yield ()
-        return
-    stride, end = math.prod(shape[1:]), first + count
-    while first < end:
-        row, within = divmod(first, stride)
-        if within == 0 and (rows := (end - first) // stride):
-            yield (slice(row, row + rows), *(slice(0, length) for length in shape[1:]))
-            first += rows * stride
-        else:
-            part = min(end - first, stride - within)
-            yield from ((slice(row, row + 1), *inner) for inner in hyperslabs(shape[1:], within, part))
-            first += part
 
 
 class NetcdfTable:

@@ -15,7 +15,7 @@ from trixel.v1.retention_pb2 import RetainRequest, RetentionStatus
 
 T = TypeVar("T")
 
-_NODES_OWN = {"NODE_UNREACHABLE", "OVERLOADED"}
+_NODES_OWN = {"NODE_UNREACHABLE", "OVERLOADED", "STALE_INGEST"}
 # A node that answers, but cannot reach the others, is likely cut off along with its whole site.
 _SITES_OWN = {"CATALOG_UNAVAILABLE", "TOO_FEW_COPIES", "DISK_FULL"}
 _HEDGE_SECONDS = 0.5
@@ -75,7 +75,7 @@ class Federation:
                 if most_telling is None:
                     timeout.progressed()
                 return work(node)
-            except Unavailable as error:
+            except Error as error:
                 if error.code not in _NODES_OWN | _SITES_OWN:
                     raise
                 was_slow = time.monotonic() - began > _SLOW_FAILURE_SECONDS

@@ -2,7 +2,8 @@
 
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from operator import methodcaller
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -74,7 +75,7 @@ class Node:
     def stream(
         self,
         method: str,
-        request: Message,
+        request: Message | Iterator[Message],
         reply: type[Reply],
         accept: Callable[[Reply], None],
         check: Callable[[], None] = lambda: None,
@@ -101,14 +102,16 @@ class Node:
         while self._channels:
             self._channels.popitem()[1].close()
 
-    def _start(self, method: str, request: Message, reply: type[Reply], seconds: float | None = None) -> Any:
+    def _start(
+        self, method: str, request: Message | Iterator[Message], reply: type[Reply], seconds: float | None = None
+    ) -> Any:
         is_ping = method == "Ping"
         if is_ping not in self._channels:
             credentials = self._trust.credentials(self._host, self._port, _PING_SECONDS)
             self._channels.setdefault(is_ping, grpc.secure_channel(self.address, credentials, _OPTIONS))
-        start = self._channels[is_ping].unary_stream(
-            f"/trixel.v1.Clients/{method}", type(request).SerializeToString, reply.FromString
-        )
+        channel = self._channels[is_ping]
+        kind: Any = channel.unary_stream if isinstance(request, Message) else channel.stream_stream
+        start = kind(f"/trixel.v1.Clients/{method}", methodcaller("SerializeToString"), reply.FromString)
         return start(request, timeout=seconds, metadata=(("authorization", f"Bearer {self._trust.token}"),))
 
     def _error(self, failure: grpc.RpcError) -> Error:

@@ -1,0 +1,129 @@
+"""Streams an `xarray.Dataset` to a node as plain cells, a few megabytes at a time. It needs no command and no file."""
+
+import math
+import uuid
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+
+from trixel import times
+from trixel.boxes import boxes
+from trixel.catalog import Catalog
+from trixel.errors import bad_argument
+from trixel.ingest import variables
+from trixel.ingest.positions import Positions, unfit
+from trixel.rpc.upload import Upload
+from trixel.v1.common_pb2 import Empty
+from trixel.v1.datasets_pb2 import CreateRequest
+from trixel.v1.ingest_pb2 import Slab, SlabSourceProto
+from trixel.v1.model_pb2 import DatasetProto, HaloProto
+
+_OPTIONS = "variables halo_km halo_time force replace timeless swath latitude longitude time totals timeout".split()
+_SLAB_BYTES = 2 << 20
+
+
+def store(
+    catalog: Catalog, name: str, data: xr.Dataset, is_new: bool, granule: str | None, options: Mapping[str, Any]
+) -> dict[str, Any]:
+    if unknown := options.keys() - _OPTIONS:
+        raise bad_argument(f"'{unknown.pop()}' is no option for data in memory. There are: {', '.join(_OPTIONS)}.")
+    known = None if is_new else catalog.describe(name).message.dataset
+    positions = Positions(
+        xr.decode_cf(data, decode_timedelta=False),
+        options,
+        is_timeless=known.timing == "TIMELESS" if known else bool(options.get("timeless")),
+        is_swath=bool(options.get("swath") or (known and known.reader_options.get("swath") == "true")),
+    )
+    if positions.schema.HasField("swath") != bool(granule):
+        raise bad_argument("A swath in memory needs a granule, the name by which it is replaced. A grid takes none.")
+    chosen = options.get("variables") or variables.names_in(positions)
+    names = (
+        [each.name for each in known.variables] if known else chosen.split(",") if isinstance(chosen, str) else chosen
+    )
+    cells = _Cells(positions, variables.schema_of(positions, names, known, _totals(options)))
+    if known is None:
+        # Refused values must not leave an empty dataset behind.
+        cells.check_ranges()
+        _create(catalog, name, cells, options)
+        known = catalog.describe(name).message.dataset
+    timeout = times.duration_millis(options["timeout"]) / 1000 if "timeout" in options else None
+    upload = Upload(catalog.federation, known, timeout, may_replace_namesake=bool(options.get("replace")))
+    return upload.run(cells.source(granule), cells.slabs, math.prod(cells.shape))
+
+
+def _totals(options: Mapping[str, Any]) -> Mapping[str, str]:
+    totals = options.get("totals") or {}
+    return dict(each.partition("=")[::2] for each in totals.split(",")) if isinstance(totals, str) else totals
+
+
+def _create(catalog: Catalog, name: str, cells: "_Cells", options: Mapping[str, Any]) -> None:
+    halo = HaloProto(
+        millimetres=round(float(options.get("halo_km", 0)) * 1e6),
+        millis=times.duration_millis(options.get("halo_time", "1h")),
+    )
+    metadata = variables.metadata_of(cells.positions.data, (each.name for each in cells.schema.variables))
+    reading = {option: "true" for option in ("timeless", "swath") if options.get(option)}
+    dataset = DatasetProto(name=name, halo=halo, ingest_halo=halo, metadata=metadata, reader_options=reading)
+    dataset.MergeFrom(cells.schema)
+    request_id, force = str(uuid.uuid4()), bool(options.get("force"))
+    catalog.federation.call(
+        "CreateDataset", lambda ms: CreateRequest(id=request_id, dataset=dataset, force=force, timeout_millis=ms), Empty
+    )
+
+
+class _Cells:
+    def __init__(self, positions: Positions, schema: DatasetProto) -> None:
+        self.positions = positions
+        self.schema = schema
+        self.shape = [positions.data.sizes[name] for name in positions.dimensions]
+        self._arrays = [positions.data[each.name] for each in schema.variables]
+        if not self._arrays or 0 in self.shape:
+            raise unfit("it has no cells, or no variable with a number for each")
+        self._cells_at_once = _SLAB_BYTES // (16 + 8 * sum(each.size // math.prod(self.shape) for each in self._arrays))
+
+    def source(self, granule: str | None) -> SlabSourceProto:
+        rows, columns = self.positions.rows_and_columns
+        return SlabSourceProto(
+            name="The data in memory",
+            schema=self.schema,
+            rows=rows,
+            columns=columns,
+            steps=self.positions.steps.astype("<i8").tobytes(),
+            bounds=self.positions.bounds.astype("<i8").tobytes(),
+            granule=granule,
+            experiment="" if granule else str(self.positions.data.attrs.get("experiment_id", "")).lower(),
+        )
+
+    def slabs(self) -> Iterator[Slab]:
+        for box in boxes(self.shape, self._cells_at_once):
+            layers = [layer for array in self._arrays for layer in self._layers(array, box)]
+            slab = Slab(cells=len(layers[0]))
+            for layer in layers:
+                slab.layers.add(values=layer.tobytes(), is_float64=layer.itemsize == 8)
+            for field, values in self.positions.per_cell.items():
+                setattr(slab, field, np.broadcast_to(values, self.shape)[box].tobytes())
+            yield slab
+
+    def check_ranges(self) -> None:
+        for array in self._arrays:
+            if variables.valid_range(array) != (-np.inf, np.inf):
+                for box in boxes(self.shape, self._cells_at_once):
+                    self._layers(array, box)
+
+    def _layers(self, array: xr.DataArray, box: tuple[slice, ...]) -> NDArray[Any]:
+        """A row of the box's values for each combination of the further dimensions."""
+        dimensions = self.positions.dimensions
+        part = array.variable[dict(zip(dimensions, box, strict=True))].load().transpose(..., *dimensions).values
+        low, high = map(np.float64, variables.valid_range(array))
+        if (low, high) != (-np.inf, np.inf) and (
+            outside := part[((part < low) | (part > high)) & np.isfinite(part)]
+        ).size:
+            raise unfit(
+                f"'{array.name}' has the value {outside[0]}, outside its valid range of {low:g} to {high:g}."
+                " Mask such values with where(), or remove the range from its attributes"
+            )
+        layers = math.prod(part.shape[: part.ndim - len(dimensions)])
+        return part.astype("<f4" if np.can_cast(part.dtype, np.float32) else "<f8", copy=False).reshape(layers, -1)

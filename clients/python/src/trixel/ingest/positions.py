@@ -1,0 +1,205 @@
+"""Finds where and when the cells of an `xarray.Dataset` are, and puts them in the order that the nodes take."""
+
+import datetime
+import hashlib
+import math
+import re
+from collections.abc import Hashable, Mapping
+from typing import Any, TypeAlias
+
+import cftime
+import numpy as np
+import xarray as xr
+from numpy.typing import NDArray
+
+from trixel import times
+from trixel.errors import Refused
+from trixel.query.area import HALF_TURN, MICRO, POLE, TURN
+from trixel.v1.model_pb2 import DatasetProto
+
+Integers: TypeAlias = NDArray[np.int64]
+
+_DROPPED = -(2**31)
+_NO_TIME = -(2**63)
+_DURATION_UNITS = re.compile(r"(millisecond|second|sec|minute|hour|day)s?|ms|s|h")
+_OWN_CALENDARS = {"360_day": "DAY_360", "all_leap": "ALL_LEAP"}
+
+
+def unfit(message: str) -> Refused:
+    return Refused("BAD_FILE", f"The dataset cannot be ingested: {message}.")
+
+
+class Positions:
+    """`dimensions` are those of the cells: a grid's time, if it has one, and then rows and columns.
+
+    `data` is the dataset, sorted along them. `schema` has the geometry, timing and calendar. `per_cell` has whatever
+    positions and times are sent with each cell, by their fields in a slab.
+    """
+
+    def __init__(self, data: xr.Dataset, options: Mapping[str, Any], *, is_timeless: bool, is_swath: bool) -> None:
+        self._latitude = options.get("latitude") or _position(data, "latitude", "lat", "north")
+        self._longitude = options.get("longitude") or _position(data, "longitude", "lon", "east")
+        self.time = None if is_timeless else options.get("time") or _time(data)
+        self.names = {self._latitude, self._longitude, self.time} - {None}
+        if absent := self.names - data.variables.keys():
+            raise unfit(f"it has no variable '{absent.pop()}'")
+        self.data = data
+        self.schema = DatasetProto(timing="TIMELESS" if is_timeless else "INSTANTS", calendar="STANDARD")
+        self.space = tuple(dict.fromkeys(data[self._latitude].dims + data[self._longitude].dims))
+        self.dimensions = self.space
+        self.per_cell: dict[str, NDArray[Any]] = {}
+        self.steps: Integers = np.zeros(1, np.int64)
+        self.bounds: Integers = np.zeros(0, np.int64)
+        if self.time is not None:
+            calendar = getattr(next(iter(data[self.time].values.flat), None), "calendar", "")
+            self.schema.calendar = _OWN_CALENDARS.get(calendar, "STANDARD")
+        if self.time is not None and (is_swath or {*data[self.time].dims} & {*self.space}):
+            self._find_swath()
+        else:
+            self._find_grid()
+
+    @property
+    def rows_and_columns(self) -> tuple[int, int]:
+        """A track has one column."""
+        lengths = [self.data.sizes[name] for name in self.space]
+        return (math.prod(lengths[:-1]), lengths[-1]) if len(lengths) > 1 else (math.prod(lengths), 1)
+
+    def _find_swath(self) -> None:
+        self.space = self.dimensions = tuple(dict.fromkeys(self.space + self.data[self.time].dims))
+        self.schema.swath.SetInParent()
+        self.steps = self.steps[:0]
+        cell_times = self._on_cells(self.time, _millis(self.data[self.time]))
+        self.per_cell = self._cell_positions(cell_times != _NO_TIME) | {"times": cell_times.astype("<i8")}
+
+    def _find_grid(self) -> None:
+        if self.time is not None:
+            self._find_steps()
+        latitude, longitude = self.data[self._latitude], self.data[self._longitude]
+        if latitude.ndim == longitude.ndim == 1 and len(self.space) == 2:
+            rows, columns = _axis(latitude), (_axis(longitude) + HALF_TURN) % TURN - HALF_TURN
+            if all(2 <= len(axis) == len(np.unique(axis)) for axis in (rows, columns)) and (abs(rows) <= POLE).all():
+                self._sort_axes(rows, columns)
+                return
+        self.per_cell = self._cell_positions(np.True_)
+        pairs = np.stack([self.per_cell["latitudes"], self.per_cell["longitudes"]], axis=-1).astype(">i4")
+        if (pairs[..., 0] == _DROPPED).any():
+            raise unfit("some cells of its grid have no position")
+        if _has_repeated_edge(np.ascontiguousarray(pairs).view(np.int64)[..., 0]):
+            raise unfit("an outer row or column only repeats other positions. Leave it out, or ingest the file")
+        grid = self.schema.curvilinear
+        grid.rows, grid.columns = self.rows_and_columns
+        grid.positions_sha256 = hashlib.sha256(pairs.tobytes()).hexdigest()
+
+    def _sort_axes(self, rows: Integers, columns: Integers) -> None:
+        """Northward, and eastward from the widest gap."""
+        northward, eastward = np.argsort(rows), np.argsort(columns)
+        eastward = np.roll(eastward, -np.argmax((columns[eastward] - np.roll(columns[eastward], 1)) % TURN))
+        self._reorder(self.space[0], northward)
+        self._reorder(self.space[1], eastward)
+        self.schema.rectilinear.latitudes.extend(rows[northward].tolist())
+        self.schema.rectilinear.longitudes.extend(columns[eastward].tolist())
+
+    def _find_steps(self) -> None:
+        time = self.data[self.time]
+        if time.ndim > 1:
+            raise unfit(f"its times, '{self.time}', run along several dimensions. Select one series")
+        self.dimensions = time.dims + self.space
+        if time.dims:
+            self._reorder(time.dims[0], np.argsort(_millis(time)))
+        self.steps = _millis(self.data[self.time]).reshape(-1)
+        if (bounds := time.attrs.get("bounds", time.encoding.get("bounds"))) in self.data.variables:
+            self.names.add(bounds)
+            self.schema.timing = "BOUNDED"
+            self.bounds = np.sort(_millis(self.data[bounds].transpose(*time.dims, ...)))
+        if _NO_TIME in self.steps or _NO_TIME in self.bounds:
+            raise unfit("a step has no time")
+        if not np.diff(self.steps).all():
+            raise unfit("it has a step twice")
+
+    def _reorder(self, dimension: Hashable, order: Integers) -> None:
+        if (np.diff(order) != 1).any():
+            self.data = self.data.isel({dimension: order})
+
+    def _on_cells(self, name: Hashable, values: NDArray[Any]) -> NDArray[Any]:
+        own = xr.DataArray(values, dims=self.data[name].dims)
+        lacking = {dimension: self.data.sizes[dimension] for dimension in self.space if dimension not in own.dims}
+        return own.expand_dims(lacking).transpose(*self.space).values
+
+    def _cell_positions(self, has_time: Any) -> dict[str, NDArray[Any]]:
+        latitudes, longitudes = (
+            self._on_cells(name, self.data[name].values.astype(np.float64))
+            for name in (self._latitude, self._longitude)
+        )
+        is_placed = has_time & (abs(latitudes) <= 90) & np.isfinite(longitudes)
+        eastward = (np.rint(np.where(is_placed, longitudes, 0) * MICRO) + HALF_TURN) % TURN
+        return {
+            "latitudes": np.where(is_placed, np.rint(latitudes * MICRO), _DROPPED).astype("<i4"),
+            "longitudes": (eastward - HALF_TURN).astype("<i4"),
+        }
+
+
+def _position(data: xr.Dataset, role: str, short_name: str, direction: str) -> Hashable:
+    units = (f"degrees_{direction}", f"degree_{direction}", f"degrees_{direction[0]}", f"degree_{direction[0]}")
+    declared = [
+        name
+        for name, each in data.variables.items()
+        if each.attrs.get("standard_name") == role or str(each.attrs.get("units")).lower() in units
+    ]
+    return _only(data, declared or [name for name in data.variables if str(name).lower() in (role, short_name)], role)
+
+
+def _time(data: xr.Dataset) -> Hashable:
+    dates = [name for name in data.variables if _holds_dates(data[name])]
+    if "valid_time" in dates:
+        return "valid_time"
+    if not dates:
+        raise unfit("it has no dates. If its cells hold at every time, give timeless=True")
+    for name, each in data.variables.items():
+        is_duration = each.dtype.kind == "m" or _DURATION_UNITS.fullmatch(str(each.attrs.get("units")))
+        if is_duration and (name in data.coords or "time" in str(name).lower()):
+            raise unfit(f"'{name}' may be an offset from its times. Add it if so, and name the times with time=")
+    declared = [name for name in dates if data[name].attrs.get("standard_name") == "time"]
+    return _only(data, declared or dates, "time")
+
+
+def _only(data: xr.Dataset, candidates: list[Hashable], role: str) -> Hashable:
+    bounds = {each.attrs.get("bounds", each.encoding.get("bounds")) for each in data.variables.values()}
+    if len(names := [name for name in candidates if name not in bounds]) != 1:
+        raise unfit(f"it has {' and '.join(map(repr, names)) or 'nothing'} for its {role}s. Name one with {role}=")
+    return names[0]
+
+
+def _holds_dates(array: xr.DataArray) -> bool:
+    return array.dtype.kind == "M" or (
+        array.dtype == object and isinstance(next(iter(array.values.flat), None), cftime.datetime | datetime.datetime)
+    )
+
+
+def _millis(dates: xr.DataArray) -> Integers:
+    if not _holds_dates(dates):
+        raise unfit(f"'{dates.name}' does not hold dates")
+    values = np.asarray(dates.values)
+    if values.dtype != object:
+        whole = values.astype("datetime64[ms]")
+        return np.asarray(whole.astype(np.int64) + (values - whole >= np.timedelta64(500, "us")))
+    # The dates of the other calendars stand for the same dates of the standard one.
+    own = getattr(values.flat[0], "calendar", "")
+    if own == "julian" and not 1900 < values.min().year <= values.max().year < 2100:
+        raise unfit("Julian dates are taken only from 1901 to 2099")
+    calendar = own if own in _OWN_CALENDARS else times.STANDARD
+    return np.array([times.period_of(date, calendar)[0] for date in values.flat], np.int64).reshape(values.shape)
+
+
+def _axis(axis: xr.DataArray) -> Integers:
+    """A float32 is read as its shortest decimal: 30.05, and not 30.049999."""
+    degrees = (axis.values.astype(str) if axis.dtype == np.float32 else axis.values).astype(np.float64)
+    if not np.isfinite(degrees).all():
+        raise unfit(f"its axis '{axis.name}' has missing values")
+    return np.asarray(np.rint(degrees * MICRO), np.int64)
+
+
+def _has_repeated_edge(places: Integers) -> bool:
+    """As an ocean model's wrap and fold are. They would count twice."""
+    if places.ndim != 2 or min(places.shape) < 4:
+        return False
+    return any(np.isin(each[0], each[1:]).all() for each in (places, places[::-1], places.T, places.T[::-1]))

@@ -1,0 +1,139 @@
+"""Data in memory is stored as its file would be, and each kind of ingest can follow the other."""
+
+import os
+
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+
+import trixel as tx
+from harness.cluster import REPOSITORY
+from harness.notebook_data import LATITUDE, LONGITUDE, datasets, grid, swath
+
+DAYS = pd.date_range("2020-01-01", periods=3)
+
+
+@pytest.fixture(scope="module")
+def data():
+    return {}
+
+
+@pytest.fixture(autouse=True)
+def command_on_path(monkeypatch):
+    monkeypatch.setenv("PATH", str(REPOSITORY), prepend=os.pathsep)
+
+
+def shuffled():
+    data = grid(1, ["a"], [3.1, 1.7, 2.3], [359.9, 0.1, 359.7], time=DAYS[::-1]).transpose("lon", "time", "lat")
+    data = data.assign_coords(lat=data.lat.astype("f4"), lon=data.lon.astype("f4"), height=((), 2.0, {"units": "m"}))
+    return data.assign(a=data.a.astype("f4"), big=data.a.notnull() * (2**40 + 1))
+
+
+def monthly_sums():
+    edges = xr.date_range("2000-01-01", periods=4, freq="MS", calendar="noleap")
+    data = grid(2, ["pr"], [0, 1], [0, 1], time=edges[1:])
+    data.pr.attrs, data.time.attrs = {"cell_methods": "time: sum"}, {"bounds": "time_bnds"}
+    data.time.encoding["units"] = "days since 2000-01-01"
+    return data.assign(time_bnds=(("time", "bnds"), np.stack([edges[:-1], edges[1:]], 1)))
+
+
+def curvilinear():
+    y, x = np.mgrid[:5, :6]
+    coords = {"lat": (("y", "x"), y + x / 7, LATITUDE), "lon": (("y", "x"), 178 + x - y / 9, LONGITUDE), "time": DAYS}
+    return xr.Dataset({"sst": (("time", "y", "x"), np.arange(90).reshape(3, 5, 6) / 7)}, coords)
+
+
+def holed_swath():
+    data = swath(3)
+    return data.assign_coords(lat=data.lat.where(data.wind != 1))
+
+
+KINDS = {
+    "shuffled": shuffled,
+    "monthly_sums": monthly_sums,
+    "curvilinear": curvilinear,
+    "holed_swath": holed_swath,
+    "one_step": lambda: grid(4, ["a"], [0, 1], [0, 1], time=DAYS).isel(time=1),
+    "many_slabs": lambda: grid(5, ["a"], np.arange(300) / 4, np.arange(400) / 4, time=DAYS),
+    **{name: lambda name=name: datasets()[name] for name in ("cloud", "model", "land", "d360")},
+}
+
+
+def fingerprint(dataset):
+    """Tells any cell's value, place and time."""
+    key = dataset.lat * 1000 + dataset.lon + (dataset.time * 7 if "time" in dataset.dims else 0)
+    return (dataset * key).sum([name for name in ("time", "lat", "lon") if name in dataset.dims]).compute()
+
+
+def attributes(dataset):
+    return [dataset.attrs, *(array.attrs for array in dataset.data_vars.values())]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_memory_and_files_give_the_same_cells(store, tmp_path, kind):
+    data = KINDS[kind]()
+    data.to_netcdf(path := tmp_path / "a.nc")
+    granule, options = "a.nc" if "swath" in kind else None, {"timeless": kind == "land", "create": True}
+    of_file = store.ingest(f"{kind}_1", path, **options)
+    of_memory = store.ingest(f"{kind}_2", data, granule=granule, **options)
+    assert of_memory == of_file | {"version": store.version}
+    expected = fingerprint(store[f"{kind}_1"])
+    xr.testing.assert_equal(fingerprint(store[f"{kind}_2"]), expected)
+    assert attributes(store[f"{kind}_2"]) == attributes(store[f"{kind}_1"])
+
+    crossed = store.ingest(f"{kind}_1", xr.open_dataset(path), granule=granule), store.ingest(f"{kind}_2", [path])
+    assert crossed[0]["replaced"] == crossed[1]["replaced"] > 0
+    xr.testing.assert_equal(fingerprint(store[f"{kind}_1"]), expected)
+
+
+def test_refused_data_changes_nothing(store):
+    data = shuffled()
+    version = store.ingest("kept", data, create=True)["version"]
+    ranged = data.assign(a=data.a.assign_attrs(valid_max=5))
+    refused = {
+        "outside its valid range": ("kept", ranged),
+        "'a' has the value": ("never", ranged),
+        "the units 'K'": ("kept", data.assign(a=data.a.assign_attrs(units="K"))),
+        "height = 10": ("kept", data.assign_coords(height=10)),
+        "grid": ("kept", data.assign_coords(lat=data.lat + 1)),
+        "no variable 'big'": ("kept", data[["a"]]),
+        "twice": ("never", data.isel(time=[0, 0])),
+        "needs a granule": ("never", swath(1)),
+        "timeless=True": ("never", datasets()["land"]),
+        "sum without time bounds": ("never", monthly_sums().drop_vars("time_bnds")),
+        "does not exist": ("kept", "absent.nc"),
+    }
+    for message, (name, bad) in refused.items():
+        with pytest.raises(tx.Refused, match=message):
+            store.ingest(name, bad, create=True)
+    assert (store.version, "never" in store) == (version, False)
+
+
+def test_omitted_limits_are_the_coverage_at_the_jobs_snapshot(cluster, store):
+    def days(first, last):
+        return grid(1, ["a"], [0, 1], [0, 1], time=pd.date_range(f"{first}T12", f"{last}T12"))
+
+    first = store.ingest("growing", days("2020-03-02", "2020-03-09"), create=True)["version"]
+    lazy = store["growing"].a.count()
+    snapshot_id = lazy.compute().attrs["snapshot_id"]
+    second = store.ingest("growing", days("2020-02-20", "2020-03-20"))["version"]
+    cluster.json("delete", "growing", "--time", "2020-01-01", "2020-03-05")
+    assert lazy.to_job()["time"] == ["2020-03-05", "2020-03-20T12:00:00.001"]
+    for snapshot, start, end in [
+        (first, "03-02", "03-09"),
+        (snapshot_id, "03-02", "03-09"),
+        (second, "02-20", "03-20"),
+    ]:
+        assert store.at(snapshot)["growing"].a.count().to_job()["time"] == [f"2020-{start}", f"2020-{end}T12:00:00.001"]
+    assert store.at(first).datasets().cells["growing"] == 8 * 4
+    assert cluster.json("dataset", "show", "growing", snapshot=snapshot_id)["units"] == 8
+    with pytest.raises(tx.Refused):
+        store.at(f"{first}@{'0' * 16}")["growing"]
+
+
+def test_sums_that_are_stamped_at_their_end_are_all_covered(store):
+    store.ingest("stamped", data := monthly_sums(), create=True)
+    result = store["stamped"].pr.resample(time="MS").sum().compute()
+    assert result.time.dt.month.values.tolist() == [1, 2, 3]
+    np.testing.assert_array_equal(result, data.pr)
