@@ -24,8 +24,8 @@ class ProgressBar:
             if self._bar is not None:
                 self._bar.update(fraction - self._bar.n)
             elif time.monotonic() > self._due:
-                shape = "Computing: {percentage:3.0f}%|{bar}| {remaining} left"
-                self._bar = tqdm(total=1, initial=fraction, bar_format=shape, leave=False)
+                shape = "Computing: {percentage:3.0f}%|{bar}| {elapsed}"
+                self._bar = tqdm(total=1, initial=fraction, bar_format=shape, leave=False, miniters=0)
 
     def close(self) -> None:
         if self._bar is not None:
