@@ -11,6 +11,7 @@ import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetMetadata;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
@@ -34,7 +35,7 @@ public final class FileReaders {
      *
      * @param leftOut the reason for each variable that was passed over, by its path
      */
-    public record SampleFile(Schema schema, Reading reading, Map<String, String> leftOut) {}
+    public record SampleFile(Schema schema, Reading reading, Map<String, String> leftOut, DatasetMetadata metadata) {}
 
     /** Completes the reading from a sample file, or refuses the file with every doubt that is left. */
     public static SampleFile sample(Path file, Reading given) {
@@ -43,7 +44,8 @@ public final class FileReaders {
             return new SampleFile(
                     source.schema().withoutRootGroups(),
                     draft.settled().with(ReadingKey.READING, "1"),
-                    source.cells().sources().leftOut());
+                    source.cells().sources().leftOut(),
+                    source.errors().run(new MetadataReader(source)::read));
         }
     }
 

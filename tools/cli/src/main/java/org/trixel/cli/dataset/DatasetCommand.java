@@ -58,7 +58,11 @@ public final class DatasetCommand {
         public void run() {
             FileReaders.SampleFile sample = FileReaders.sample(like, reader.toReading());
             var dataset = new Dataset(
-                    name, sample.schema(), halo.orDefault(), sample.reading().toMap());
+                            name,
+                            sample.schema(),
+                            halo.orDefault(),
+                            sample.reading().toMap())
+                    .with(sample.metadata());
             DatasetView view = request("Creating " + name, (client, _) -> {
                 client.createDataset(dataset, halo.force);
                 return DatasetView.ofEmpty(dataset);

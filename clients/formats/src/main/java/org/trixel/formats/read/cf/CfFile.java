@@ -188,6 +188,11 @@ public final class CfFile {
         positions.forEachBand(action);
     }
 
+    /** For each of the schema's variables. */
+    public List<ArrayAttributes> variableAttributes() {
+        return selection.variables().stream().map(FileArray::attributes).toList();
+    }
+
     /** Which of the file's variables were used for what. */
     public Sources sources() {
         return new Sources(
