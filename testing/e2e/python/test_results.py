@@ -43,7 +43,7 @@ def test_results_equal_the_commands_files(cluster, store, tmp_path, grouping):
     expected = xr.load_dataset(tmp_path / "command.nc")
     submitted = lazy.submit()
 
-    for result in (computed, lazy.open(), submitted.result(), store.query(job).compute()):
+    for result in (computed, lazy.open(), store.job(submitted.id).result(), store.query(job).compute()):
         xr.testing.assert_identical(as_in_a_file(result), as_in_a_file(expected))
     xr.testing.assert_identical(xr.load_dataset(lazy.download(tmp_path / "python.nc")), expected)
     xr.testing.assert_identical(

@@ -101,6 +101,12 @@ class Job:
         """Streams the result into a `.nc`, `.zarr` or `.csv` file, which appears only when it is whole."""
         return self._result.in_file(path)
 
+    def status(self) -> str:
+        raise bad_argument("These nodes cannot tell a job's state. Its report() waits for its end.")
+
+    def cancel(self) -> None:
+        raise bad_argument("These nodes cannot cancel a submitted job. Interrupting compute() does cancel its job.")
+
     def __repr__(self) -> str:
         return f"<trixel.Job {self.id} at snapshot {self.snapshot}>"
 

@@ -16,10 +16,12 @@ from trixel import command, ingest, times
 from trixel.api.arrays import Dataset
 from trixel.catalog import EDGES, Catalog
 from trixel.errors import NotFound, Refused, bad_argument
+from trixel.jobs import Job
 from trixel.query import compiler
 from trixel.query.model import Query
 from trixel.query.written import WrittenJob
 from trixel.rpc.failover import Federation
+from trixel.rpc.fetch import Download
 from trixel.times import Duration
 from trixel.v1.retention_pb2 import RetainRequest, RetentionStatus
 
@@ -67,6 +69,17 @@ class Store:
         if self._catalog.snapshot is not None:
             raise bad_argument("A view of a snapshot is read-only. Ingest through the store that it was made from.")
         return ingest.store(self._catalog, name, data, create and name not in self, granule, options)
+
+    def job(self, id: str) -> Job:
+        """Reattaches to a job that was submitted at most a day ago."""
+        return Job(
+            self._catalog.federation,
+            id,
+            Download(self._catalog.federation, id, only=(), on_layout=lambda _: None).run().report()["snapshot"],
+        )
+
+    def jobs(self) -> list[Job]:
+        raise bad_argument("These nodes cannot list jobs. Keep each job's id, and give it to store.job.")
 
     def export(self, name: str, folder: str | os.PathLike[str], *, time: Any = None, region: Any = None) -> list[Path]:
         raise bad_argument(

@@ -14,6 +14,7 @@ from trixel.boxes import boxes
 from trixel.catalog import Catalog
 from trixel.errors import bad_argument
 from trixel.ingest import variables
+from trixel.ingest.metadata import metadata_of
 from trixel.ingest.positions import Positions, unfit
 from trixel.rpc.upload import Upload
 from trixel.v1.common_pb2 import Empty
@@ -64,7 +65,7 @@ def _create(catalog: Catalog, name: str, cells: "_Cells", options: Mapping[str, 
         millimetres=round(float(options.get("halo_km", 0)) * 1e6),
         millis=times.duration_millis(options.get("halo_time", "1h")),
     )
-    metadata = variables.metadata_of(cells.positions.data, (each.name for each in cells.schema.variables))
+    metadata = metadata_of(cells.positions, (each.name for each in cells.schema.variables))
     reading = {option: "true" for option in ("timeless", "swath") if options.get(option)}
     dataset = DatasetProto(name=name, halo=halo, ingest_halo=halo, metadata=metadata, reader_options=reading)
     dataset.MergeFrom(cells.schema)

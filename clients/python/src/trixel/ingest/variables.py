@@ -1,25 +1,18 @@
 """Describes the variables of an `xarray.Dataset`, so that the nodes can refuse other units, levels or members."""
 
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
 import xarray as xr
 
 from trixel.ingest.positions import Positions, unfit
-from trixel.v1.attribute_pb2 import AttributeProto
-from trixel.v1.model_pb2 import DatasetMetadataProto, DatasetProto
+from trixel.v1.model_pb2 import DatasetProto
 
 _RUNNING_TOTAL = "running total"
 _OF_ONE_FILE = {"crs", "spatial_ref", "expver", "step", "year", "month", "day", "hour", "dayofyear", "season"}
 _OF_A_SERIES = ("variant_label", "source_id", "frequency")
-# Those that `trixel dataset create` keeps of a file.
-_KEPT = (
-    "title summary institution source references license long_name standard_name description comment cell_methods"
-    " flag_values flag_masks flag_meanings"
-).split()
-_MAX_TEXT = 1000
 
 
 def names_in(positions: Positions) -> list[str]:
@@ -108,19 +101,3 @@ def valid_range(array: xr.DataArray) -> tuple[float, float]:
 
     limits = unpacked(array.attrs.get("valid_min", low), -0.5), unpacked(array.attrs.get("valid_max", high), 0.5)
     return min(limits), max(limits)
-
-
-def metadata_of(data: xr.Dataset, names: Iterable[str]) -> DatasetMetadataProto:
-    variables = [DatasetMetadataProto.Variable(name=name, attributes=_attributes(data[name].attrs)) for name in names]
-    return DatasetMetadataProto(attributes=_attributes(data.attrs), variables=variables)
-
-
-def _attributes(attributes: Mapping[Any, Any]) -> Iterator[AttributeProto]:
-    for name in _KEPT:
-        kind = np.asarray(value := attributes.get(name, ())).dtype.kind
-        if isinstance(value, str):
-            yield AttributeProto(name=name, text=value if name == "flag_meanings" else value[:_MAX_TEXT])
-        elif kind in "iu":
-            yield AttributeProto(name=name, integers=np.ravel(value).astype(np.int64).tolist())
-        elif kind == "f" and np.size(value):
-            yield AttributeProto(name=name, numbers=np.ravel(value).tolist())
