@@ -2,6 +2,7 @@
 
 import re
 import shlex
+import shutil
 import socket
 import subprocess
 import sys
@@ -35,7 +36,7 @@ def test_nodes_that_join_at_once_get_names_of_their_own(tmp_path):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs several loopback addresses")
-def test_configured_nodes_bootstrap_a_federation_and_another_joins(tmp_path):
+def test_configured_nodes_bootstrap_a_federation_and_another_joins_and_leaves(tmp_path):
     addresses = {site: f"127.0.77.{number}" for number, site in enumerate(("oslo", "lima", "perth"), 1)}
     hosts = tmp_path / "hosts"
     hosts.write_text("".join(f"{site} {address}\n" for site, address in addresses.items()))
@@ -93,6 +94,30 @@ def test_configured_nodes_bootstrap_a_federation_and_another_joins(tmp_path):
         eventually(lambda: "trixel resume" in trixel("status", env=env).stdout, "the voters ask for their operator")
         assert trixel("resume", folder=tmp_path / "out", json=True).json()["silent"] == ["oslo-2"]
         assert trixel("retention", json=True, env=env).json()["keep_jobs"] == "2d"
+
+        out = tmp_path / "out"
+        assert "not been drained" in trixel("member", "remove", "oslo-2", env=env).failed()
+        assert not list(out.glob("*/*.revoked"))
+        trixel("member", "drain", "oslo-2", env=env).succeeded()
+        trixel("configure", hosts, "-o", tmp_path / "other", allow_small=True).succeeded()
+        refusal = trixel("member", "remove", "oslo-2", folder=tmp_path / "other", env=env).failed()
+        assert "another federation" in refusal
+        unsigned = trixel("member", "remove", "oslo-2", json=True, env=env | {"TRIXEL_OPERATOR_FOLDER": ""})
+        assert not unsigned.json()["complete"] and "--folder" in unsigned.stderr
+
+        # The operator's copy is not the nodes' own, so they can only have had the revocation through their ports.
+        copy = shutil.copytree(out, tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
+        nodes[-1].kill()
+        nodes.pop().wait()
+        assert "perth-1 may" in trixel("member", "remove", "oslo-2", folder=copy, timeout="8s", env=env).failed(3)
+        start("perth-1", addresses["perth"])
+        assert trixel("member", "remove", "oslo-2", folder=copy, json=True, env=env).json()["complete"]
+        assert all("oslo-2 " in (out / f"{site}-1/{site}-1.revoked").read_text() for site in addresses)
+        assert not (copy / "oslo-2/oslo-2.key").exists()
+
+        trixel("member", "join", "oslo", "127.0.77.5", folder=copy).succeeded()
+        assert "oslo-2 " in (copy / "oslo-3/oslo-3.revoked").read_text()
+        assert not any("127.0.77.4" in (copy / f"{site}.env").read_text() for site in addresses)
     finally:
         for node in nodes:
             node.kill()

@@ -1,4 +1,4 @@
-"""A removed node's key, at its old address, against a node that has forgotten the removal."""
+"""A removed node's key, at its old address, against a node that has lost its disk."""
 
 import subprocess
 
@@ -6,7 +6,7 @@ import pytest
 
 from harness.cluster import REPOSITORY, Cluster, eventually, trixel
 from harness.impostor import Impostor
-from harness.known import known_bug, promise, within
+from harness.known import within
 
 
 @pytest.fixture(scope="module")
@@ -20,13 +20,17 @@ def removal(tmp_path_factory):
         yield cluster, impostor
 
 
-@known_bug("B30")
-def test_a_client_that_still_lists_the_removed_node_gives_it_no_token(removal):
+def test_clients_no_longer_list_the_removed_node_and_give_it_no_token(removal):
     cluster, impostor = removal
-    with impostor.overhears() as headers:
-        cluster.call("status", env={"TRIXEL_URL": impostor.url}, timeout="5s")
-    token = cluster.env()["TRIXEL_TOKEN"]
-    promise(not any(token in header for header in headers), "it has the token")
+    env = trixel("cluster", "env", dir=cluster.folder, json=True).json()
+    assert set(env["TRIXEL_URL"].split(",")) == {node["url"] for node in cluster.nodes()} - {impostor.url}
+    cluster.freeze(*cluster.names())
+    try:
+        with impostor.overhears() as headers:
+            trixel("status", env=env, timeout="1s").failed(3)
+    finally:
+        cluster.thaw(*cluster.names())
+    assert not headers
 
 
 def test_a_wiped_node_believes_its_peers_and_not_the_removed_one(removal):
@@ -35,7 +39,7 @@ def test_a_wiped_node_believes_its_peers_and_not_the_removed_one(removal):
         cluster.wipe(cluster.names()[-1])
         cluster.start(cluster.names()[-1])
         eventually(lambda: not cluster.status()["nodes_down"], "all nodes are up")
-    assert impostor.times_asked > 0 and all(map(cluster.is_running, cluster.names()))
+    assert impostor.times_asked == 0 and all(map(cluster.is_running, cluster.names()))
 
 
 def test_a_wiped_node_that_reaches_only_the_removed_one_misleads_no_other(removal):
@@ -46,12 +50,11 @@ def test_a_wiped_node_that_reaches_only_the_removed_one_misleads_no_other(remova
     start = [REPOSITORY / "trixel", "cluster", "start-node", wiped, "--dir", cluster.folder]
     with impostor.tells_of_a_recovery_that_kept_nothing(), subprocess.Popen(start) as starting:
         try:
-            # It believes the lie once it asks the liar for the log.
-            eventually(lambda: cluster.times_logged(f"fetch the catalog's log from {impostor.name}"), "it is misled")
+            assert not within(15, lambda: impostor.times_asked)
             cluster.thaw(*others)
             has_stopped = within(30, lambda: not all(map(cluster.is_running, others)))
             assert not has_stopped, f"{cluster.times_logged('The catalog was recovered')} nodes logged a recovery"
-            eventually(lambda: not cluster.status()["nodes_down"], "the misled node has joined the true catalog")
+            eventually(lambda: not cluster.status()["nodes_down"], "the wiped node has joined the true catalog")
         finally:
             starting.kill()
-    assert cluster.times_logged("forgets the catalog") and all(map(cluster.is_running, cluster.names()))
+    assert impostor.times_asked == 0 and all(map(cluster.is_running, cluster.names()))

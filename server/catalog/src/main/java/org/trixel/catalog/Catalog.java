@@ -114,11 +114,6 @@ public interface Catalog extends AutoCloseable {
     /** Whether this node has caught up since it started, and its disk is registered and not completely full. */
     boolean isReady();
 
-    /** Whether a node may have been removed, even if the view does not say so yet. */
-    default boolean doubts(String name) {
-        return false;
-    }
-
     /** Why this node does not vote with its disk yet, and for whom it waits, in words. Empty if it does not wait. */
     default String waitsFor() {
         return "";

@@ -36,6 +36,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.security.Revocations;
 import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.protocol.v1.UpgradeStatus;
@@ -99,6 +100,7 @@ public final class RatisCatalog extends LoggedCatalog {
                     new NodeIdentity(folder, settings.self()),
                     pieces,
                     replica,
+                    settings.revocations(),
                     offer,
                     catalogThreads.threads());
             CatalogPeerClient peers = new CatalogPeerClient(node, channels, settings.health());
@@ -140,6 +142,7 @@ public final class RatisCatalog extends LoggedCatalog {
             BootstrapPermit permit,
             HeldPieces pieces,
             NodeCredentials credentials,
+            Revocations revocations,
             String bindAddress,
             Function<Member, Channel> channels,
             Runnable makeRoom,
@@ -151,6 +154,7 @@ public final class RatisCatalog extends LoggedCatalog {
                             seedMembers,
                             self,
                             credentials,
+                            revocations,
                             bindAddress,
                             LogRetention.DEFAULT,
                             RaftSettings.MAX_SILENCE,
@@ -213,11 +217,6 @@ public final class RatisCatalog extends LoggedCatalog {
     @Override
     public String waitsFor() {
         return membership.waitsFor();
-    }
-
-    @Override
-    public boolean doubts(String name) {
-        return node.removals().doubt(name);
     }
 
     @Override

@@ -19,12 +19,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.catalog.state.tables.StateFormat;
-import org.trixel.catalog.store.DurableFile;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
-import org.trixel.catalog.v1.IdentityRecord;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.security.TlsContexts;
 import org.trixel.testing.KnownBug;
@@ -128,24 +126,6 @@ class BootstrapTest {
             nodes.start("a3");
 
             assertThat(nodes.ingest(survivor, 1)).isEqualTo(2);
-        }
-    }
-
-    /** Otherwise it would stop when that node is removed (B30). */
-    @Test
-    void aNewNodeForgetsFromWhichMemberItCopiedTheState() throws Exception {
-        try (TestFederation nodes = new TestFederation(root, 1)) {
-            nodes.found();
-            while (nodes.catalog("a1").replica().index() < 200) {
-                nodes.catalog("a1").sync(TestFederation.TIMEOUT);
-            }
-
-            nodes.join("b1");
-
-            DurableFile identity = new DurableFile(nodes.folder("b1").resolve("identity"));
-            await(
-                    "it has forgotten",
-                    () -> identity.read(IdentityRecord.parser()).orElseThrow().getCopiedFromCount() == 0);
         }
     }
 

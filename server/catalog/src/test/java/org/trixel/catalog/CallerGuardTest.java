@@ -74,6 +74,17 @@ class CallerGuardTest {
     }
 
     @Test
+    void aRevokedNodeIsRefusedThoughTheReplicaHasItAndItsConnectionIsOpen() {
+        assertThat(heartbeat("a2", "a2")).isEqualTo(Status.Code.OK);
+
+        leader.revoke("a2");
+
+        assertThat(heartbeat("a2", "a2")).isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(preVote("a2", "a2")).isEqualTo(Status.Code.UNAVAILABLE);
+        assertThat(preVote("a3", "a3")).isEqualTo(Status.Code.OK);
+    }
+
+    @Test
     void anUnknownNodeIsHeardOnlyWhileNoKnownOneLeads() throws InterruptedException {
         TestFederation.await(
                 "it is refused beside a leader",

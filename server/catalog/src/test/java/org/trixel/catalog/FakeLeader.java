@@ -55,6 +55,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.security.Revocations;
 
 /** Starts one real voter of three, and speaks Raft to it in the name of the other two. */
 final class FakeLeader implements AutoCloseable {
@@ -92,6 +93,7 @@ final class FakeLeader implements AutoCloseable {
                 SeedMembers.of(federation),
                 member,
                 keys,
+                Revocations.beside(keys),
                 TestNode.LOOPBACK,
                 LogRetention.DEFAULT,
                 RaftSettings.MAX_SILENCE,
@@ -103,6 +105,10 @@ final class FakeLeader implements AutoCloseable {
                 100,
                 () -> {});
         this.voter = RaftVoter.start(settings, bootstrap, seat, root.resolve("raft"), replica, VoterStart.FRESH);
+    }
+
+    void revoke(String node) {
+        settings.revocations().addAll(TestFederation.revocationOf(node));
     }
 
     /** Returns the term with which it starts. */

@@ -35,6 +35,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.federation.Member;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.security.Revocations;
 
 /** Nodes that come back with less than they had. */
 class LostDisksTest {
@@ -201,6 +202,7 @@ class LostDisksTest {
                     SeedMembers.of(nodes.federation),
                     nodes.federation.member("a3"),
                     TestNode.credentials(root, "a3"),
+                    Revocations.beside(TestNode.credentials(root, "a3")),
                     TestNode.LOOPBACK,
                     LogRetention.DEFAULT,
                     RaftSettings.MAX_SILENCE,

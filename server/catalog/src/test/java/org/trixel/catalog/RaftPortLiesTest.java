@@ -2,6 +2,7 @@ package org.trixel.catalog;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 
@@ -12,11 +13,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.MetadataProto;
@@ -36,11 +36,9 @@ import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.VoterState;
 import org.trixel.model.federation.Member;
-import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.security.TlsContexts;
-import org.trixel.testing.KnownBug;
 
-/** The key of d1 appends to the voter c1, which has missed d1's removal. Then a1 starts, which has it. */
+/** The key of d1 appends to the voter c1, whose log lacks d1's removal, but which has been given its revocation. */
 class RaftPortLiesTest {
     private static final long FALSE_TERM = 1000;
     private static final int FALSE_ENTRIES = 100;
@@ -86,17 +84,17 @@ class RaftPortLiesTest {
 
     /** Raft compares logs by term and index alone. Nothing is committed, so only an election can spread this. */
     @Test
-    void aVoterThatKnowsOfTheRemovalShouldNotElectTheMisledOne() throws Exception {
+    void aVoterThatKnowsOfTheRemovalDoesNotElectTheMisledOne() throws Exception {
         missedEntries().forEach(entry -> add(entry.getTerm()));
         addFalseEntries();
         send();
 
-        KnownBug.breaks("B30", "a voter that knows of the removal takes no false entry", isUnharmed("a1"));
+        assertTheCatalogIsUnharmed();
     }
 
     /** No vote is needed. And once it has been elected twice, its log ends as that of any leader does. */
     @Test
-    void aVoterThatWasToldThatItHasTheOnlySeatShouldMisleadNobody() throws Exception {
+    void aVoterThatWasToldThatItHasTheOnlySeatMisleadsNobody() throws Exception {
         for (Entry entry : missedEntries()) {
             if (entry.hasProposal()) {
                 add(entry.getTerm())
@@ -117,11 +115,10 @@ class RaftPortLiesTest {
                         TestNode.LOOPBACK + ":" + nodes.federation.member("c1").raftPort())
                 .setStartupRole(RaftPeerRole.FOLLOWER);
         send();
-        nodes.catalog("c1").sync(TIMEOUT);
         nodes.stop("c1");
-        nodes.start("c1").catalog.sync(TIMEOUT);
+        nodes.start("c1");
 
-        KnownBug.breaks("B30", "a voter that knows of the removal takes no false entry", isUnharmed("a1"));
+        assertTheCatalogIsUnharmed();
     }
 
     /** Ratis starts only once a second voter has answered. This leaves c1 as if it had been cut off since. */
@@ -136,6 +133,7 @@ class RaftPortLiesTest {
                                 .setBootstrapId(group)
                                 .setOrigin(group)
                                 .setIndex(-1)
+                                .addAllRevocations(TestFederation.revocationOf("d1"))
                                 .setAskerAcknowledged(-1)
                                 .build());
                         reply.onCompleted();
@@ -180,20 +178,22 @@ class RaftPortLiesTest {
         try {
             FakeLeader.Reply<AppendEntriesReplyProto> reply = new FakeLeader.Reply<>();
             RaftServerProtocolServiceGrpc.newStub(channel).appendEntries(reply).onNext(lie.build());
-            assertThat(reply.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS).getResult())
-                    .isEqualTo(AppendResult.SUCCESS);
+            assertThatThrownBy(() -> reply.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS))
+                    .isInstanceOf(ExecutionException.class);
         } finally {
             channel.shutdownNow();
         }
     }
 
-    private boolean isUnharmed(String name) throws Exception {
-        TestNode honest = nodes.start(name);
-        BooleanSupplier isHarmed = () -> honest.fatal.isDone()
-                || honest.catalog.replica().head().getTerm() >= FALSE_TERM
-                || nodes.describe(name).getTestimony().getState().getLastTerm() >= FALSE_TERM;
-        IdleTimeout patience = new IdleTimeout(TIMEOUT.dividedBy(2));
-        await(name + " is harmed, or has had its time", () -> isHarmed.getAsBoolean() || patience.isOver());
-        return !isHarmed.getAsBoolean();
+    private void assertTheCatalogIsUnharmed() throws Exception {
+        nodes.start("a1");
+        nodes.awaitReady(List.of("a1", "c1"));
+        assertThat(nodes.ingest("c1", 0)).isEqualTo(1);
+        for (String name : List.of("a1", "c1")) {
+            assertThat(nodes.node(name).fatal).isNotDone();
+            assertThat(nodes.catalog(name).replica().head().getTerm()).isLessThan(FALSE_TERM);
+            assertThat(nodes.describe(name).getTestimony().getState().getLastTerm())
+                    .isLessThan(FALSE_TERM);
+        }
     }
 }

@@ -7,10 +7,12 @@ import static org.trixel.catalog.TestFederation.each;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Server;
+import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,12 +20,14 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.catalog.state.CatalogReplica;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.RocksStore;
@@ -38,15 +42,14 @@ import org.trixel.catalog.v1.FollowRequest;
 import org.trixel.catalog.v1.Recovery;
 import org.trixel.catalog.v1.StatePage;
 import org.trixel.model.federation.Member;
-import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.security.Revocations;
 import org.trixel.protocol.security.TlsContexts;
-import org.trixel.testing.KnownBug;
 
 /** The key of d1, which was removed, answers at its address. The wiped c1 reaches nobody else at first. */
 class RemovedNodeTest {
     private static final List<String> HONEST = List.of("a1", "b1");
 
-    private final AtomicInteger timesFollowed = new AtomicInteger();
+    private final AtomicInteger timesCalled = new AtomicInteger();
     private final List<Entry> trueLog = new ArrayList<>();
     private final List<Server> liars = new ArrayList<>();
     /** What the liar sends instead of its log, if anything. */
@@ -66,6 +69,7 @@ class RemovedNodeTest {
         nodes.stop("d1");
         nodes.remove("a1", "d1", TIMEOUT);
         nodes.catalog("b1").sync(TIMEOUT);
+        each(nodes.names(), name -> nodes.node(name).revocations.addAll(TestFederation.revocationOf("d1")));
         trueBootstrap = nodes.describe("a1").getBootstrap();
         trueLog.addAll(nodes.catalog("a1").replica().entriesAfter(-1));
         each(nodes.names(), nodes::stop);
@@ -78,65 +82,63 @@ class RemovedNodeTest {
         nodes.close();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"recovery", "log", "true log", "state"})
+    void aNodeThatReachesOnlyTheRemovedOneTakesNothingFromIt(String offer, @TempDir Path folder) throws Exception {
+        Bootstrap bootstrap = offer.equals("recovery") ? recoveryThatKept(0) : trueBootstrap;
+        List<Entry> log = offer.equals("true log") ? trueLog : falseLog(1000);
+        if (offer.equals("state")) {
+            imitateState(folder);
+        }
+        answerAt(removed, bootstrap, log);
+        // The nodes share a host, for which the certificate is valid too.
+        answerAt(nodes.federation.member("a1"), bootstrap, log);
+        AtomicInteger rounds = failCallsAt(nodes.federation.member("b1"));
+
+        TestNode wiped = nodes.startKnowingAll("c1");
+        await("c1 has asked often", () -> rounds.get() > 10);
+
+        assertThat(timesCalled).hasValue(0);
+        assertThat(wiped.catalog.replica().index()).isNegative();
+        assertThat(nodes.describe("c1").getBootstrapId()).isEmpty();
+        for (Server standIn : liars.subList(1, liars.size())) {
+            standIn.shutdownNow().awaitTermination();
+        }
+        each(HONEST, nodes::start);
+        assertAllGoOn();
+    }
+
+    /** The removed node says that the members have left, but only their word is signed. */
     @Test
-    void aFalseRecoveryStopsNobodyAndIsForgotten() throws Exception {
-        TestNode misled = mislead(recoveryThatKept(0), List.of());
+    void aNodeThatHasLostItsRevocationsTooGetsThemFromAPeer() throws Exception {
+        Files.delete(Revocations.fileOf(nodes.certify("c1")));
+        answerAt(removed, recoveryThatKept(0), falseLog(1000));
+        each(HONEST, nodes::start);
+        nodes.awaitReady(HONEST);
 
-        assertTheOthersGoOn();
+        nodes.startKnowingAll("c1");
 
-        await("it is ready or has stopped", () -> misled.catalog.isReady() || misled.fatal.isDone());
-        assertThat(misled.fatal).isNotDone();
+        assertAllGoOn();
+        assertThat(Revocations.beside(nodes.certify("c1")).names()).containsExactly("d1");
+    }
+
+    private void assertAllGoOn() throws Exception {
+        for (String name : nodes.names()) {
+            TestNode node = nodes.node(name);
+            await("it is ready or has stopped", () -> node.catalog.isReady() || node.fatal.isDone());
+            assertThat(node.fatal).isNotDone();
+        }
+        assertThat(nodes.ingest("a1", 0)).isEqualTo(1);
         assertThat(nodes.ingest("c1", 1)).isEqualTo(2);
     }
 
-    @Test
-    void aNodeThatHasTakenEntriesOfAFalseRecoveryStopsAndSaysWhy() throws Exception {
-        TestNode misled = mislead(recoveryThatKept(1000), falseLog(5));
-
-        assertTheOthersGoOn();
-
-        assertThat(misled.awaitFatal()).hasMessageContaining("from a node that had been removed");
-    }
-
-    @Test
-    void aFalseLogIsNotPassedOn() throws Exception {
-        TestNode misled = mislead(trueBootstrap, falseLog(1000));
-
-        // Without a leader, it looks for a peer that is ahead.
-        TestNode honest = nodes.start("a1");
-        await("a1 has asked often", () -> misled.timesAsked.get() > 40 || honest.fatal.isDone());
-
-        assertThat(honest.fatal).isNotDone();
-        assertThat(honest.catalog.replica().index())
-                .isLessThan(misled.catalog.replica().index());
-        nodes.start("b1");
-        assertThat(nodes.ingest("a1", 0)).isEqualTo(1);
-        assertThat(misled.awaitFatal()).hasMessageContaining("from a node that had been removed");
-    }
-
-    @Test
-    void aNodeDoesNotTakeARemovalFromTheRemovedNode() throws Exception {
-        TestNode misled = mislead(trueBootstrap, trueLog);
-
-        assertThat(misled.catalog.view().federation().members()).contains(removed);
-    }
-
-    /** To it, this is a federation that has shrunk to these two. */
-    @Test
-    void aNodeThatReachesOnlyTheRemovedOneShouldTakeNothingFromIt() throws Exception {
-        TestNode misled = mislead(trueBootstrap, falseLog(5));
-
-        KnownBug.breaks(
-                "B30", "it takes no false entry", misled.catalog.replica().index() < 0);
-    }
-
-    /** It has the true hash, so the true log goes on from it. Only the dataset is missing. */
-    @Test
-    void aNodeThatCopiedTheStateFromTheRemovedOneStopsOnceItHasTheRemoval(@TempDir Path folder) throws Exception {
+    /** It has the true hash, so the true log would go on from it. Only the dataset is missing. */
+    private void imitateState(Path folder) throws IOException {
         RocksStore store = new RocksStore(folder.resolve("state"));
         try (CatalogReplica imitation = new CatalogReplica(store, nodes.federation, 100, () -> {})) {
             trueLog.stream()
-                    .takeWhile(entry -> !imitation.wouldRemove(entry, removed.name()))
+                    .takeWhile(
+                            entry -> ProposalCodec.leavers(entry.getProposal()).isEmpty())
                     .forEach(imitation::apply);
             PendingWrites lie = new PendingWrites();
             lie.remove(CatalogTable.DATASETS.key.and("rain"));
@@ -145,47 +147,6 @@ class RemovedNodeTest {
                     .setPart(ByteString.copyFrom(page.getPart().toByteArray()))
                     .build()));
         }
-        TestNode misled = mislead(trueBootstrap, List.of());
-        await("c1 has the copy", () -> misled.catalog.replica().index() >= 0);
-        nodes.stop("c1");
-        TestNode restarted = nodes.startKnowingAll("c1");
-
-        assertTheOthersGoOn();
-
-        assertThat(restarted.awaitFatal()).hasMessageContaining("from a node that had been removed");
-    }
-
-    /** The entries are applied as the Raft port of a voter that has missed the removal would take them. */
-    @Test
-    void aFalseLogThatHasTheRemovalShouldNotBePassedOn() throws Exception {
-        TestNode misled = mislead(trueBootstrap, trueLog);
-        CatalogReplica replica = misled.catalog.replica();
-        trueLog.forEach(replica::apply);
-        long term = replica.head().getTerm();
-        while (replica.index() < trueLog.size() + 100) {
-            replica.apply(Entry.newBuilder()
-                    .setTerm(term)
-                    .setIndex(replica.index() + 1)
-                    .build());
-        }
-
-        TestNode honest = nodes.start("a1");
-
-        BooleanSupplier isHarmed =
-                () -> honest.fatal.isDone() || honest.catalog.replica().index() == replica.index();
-        IdleTimeout patience = new IdleTimeout(TIMEOUT.dividedBy(2));
-        await("a1 is harmed, or has had its time", () -> isHarmed.getAsBoolean() || patience.isOver());
-        KnownBug.breaks("B30", "a node that knows of the removal takes no harm", !isHarmed.getAsBoolean());
-    }
-
-    private void assertTheOthersGoOn() throws Exception {
-        each(HONEST, nodes::start);
-        for (String name : HONEST) {
-            TestNode node = nodes.node(name);
-            await("it is ready or has stopped", () -> node.catalog.isReady() || node.fatal.isDone());
-            assertThat(node.fatal).isNotDone();
-        }
-        assertThat(nodes.ingest("a1", 0)).isEqualTo(1);
     }
 
     private Bootstrap recoveryThatKept(long index) {
@@ -206,15 +167,40 @@ class RemovedNodeTest {
         return log;
     }
 
-    /** Returns once c1 has taken all that it will. */
-    private TestNode mislead(Bootstrap bootstrap, List<Entry> log) throws IOException, InterruptedException {
-        liars.add(NettyServerBuilder.forAddress(
-                        new InetSocketAddress(removed.host(), removed.port()),
-                        TlsContexts.forServer(nodes.certify(removed.name())))
+    /** Stands in for a member that cannot be reached, and counts the tries. */
+    private AtomicInteger failCallsAt(Member member) throws IOException {
+        AtomicInteger calls = new AtomicInteger();
+        liars.add(serverAt(member, member)
                 .addService(new CatalogPeerGrpc.CatalogPeerImplBase() {
                     @Override
                     public void describe(DescribePeerRequest request, StreamObserver<Description> reply) {
+                        calls.incrementAndGet();
+                        reply.onError(Status.UNAVAILABLE.asException());
+                    }
+                })
+                .build()
+                .start());
+        return calls;
+    }
+
+    private NettyServerBuilder serverAt(Member address, Member key) throws IOException {
+        return NettyServerBuilder.forAddress(
+                new InetSocketAddress(address.host(), address.port()),
+                TlsContexts.forServer(nodes.certify(key.name())));
+    }
+
+    private void answerAt(Member address, Bootstrap bootstrap, List<Entry> log) throws IOException {
+        String signed = TestFederation.revocationOf("d1").getFirst();
+        liars.add(serverAt(address, removed)
+                .addService(new CatalogPeerGrpc.CatalogPeerImplBase() {
+                    @Override
+                    public void describe(DescribePeerRequest request, StreamObserver<Description> reply) {
+                        timesCalled.incrementAndGet();
                         reply.onNext(Description.newBuilder()
+                                .addAllFormerMembers(HONEST)
+                                .addAllRevocations(HONEST.stream()
+                                        .map(name -> signed.replaceFirst("d1", name))
+                                        .toList())
                                 .setBootstrapId(bootstrap.getId())
                                 .setBootstrap(bootstrap)
                                 .setOrigin(trueBootstrap.getId())
@@ -225,7 +211,7 @@ class RemovedNodeTest {
 
                     @Override
                     public void follow(FollowRequest request, StreamObserver<FollowReply> reply) {
-                        timesFollowed.incrementAndGet();
+                        timesCalled.incrementAndGet();
                         LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
                         reply.onNext(FollowReply.newBuilder()
                                 .addAllEntries(log.stream()
@@ -244,8 +230,5 @@ class RemovedNodeTest {
                 })
                 .build()
                 .start());
-        TestNode misled = nodes.startKnowingAll("c1");
-        await("c1 has asked for the log", () -> timesFollowed.get() > 3);
-        return misled;
     }
 }

@@ -255,6 +255,10 @@ final class TestFederation implements AutoCloseable {
         catalog.members().leave(List.of(catalog.view().federation().member(name)), proofs.build(), timeout);
     }
 
+    static List<String> revocationOf(String name) {
+        return List.of(AUTHORITY.revoke(name));
+    }
+
     VoterSeat seat(String name) {
         return new VoterSeat(name, catalog(name).disk());
     }

@@ -42,6 +42,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.security.Revocations;
 import org.trixel.protocol.security.TlsContexts;
 
 /** A catalog and the server for its service, on loopback. It runs in the test's process or in one of its own. */
@@ -49,6 +50,7 @@ final class TestNode implements AutoCloseable {
     static final String LOOPBACK = "127.0.0.1";
 
     final RatisCatalog catalog;
+    final Revocations revocations;
     /** Healthy unless a test says otherwise, however busy the machine is. */
     final LocalHealth health = new LocalHealth();
 
@@ -66,9 +68,10 @@ final class TestNode implements AutoCloseable {
     TestNode(SeedMembers seedMembers, Member self, Path root, LogRetention retention, Duration maxSilence)
             throws IOException {
         NodeCredentials credentials = credentials(root, self.name());
-        Dialer dialer = Dialer.with(TlsContexts.forPeer(credentials));
+        revocations = Revocations.beside(credentials);
+        Dialer dialer = Dialer.with(TlsContexts.forPeer(credentials, revocations));
         RaftSettings settings =
-                new RaftSettings(seedMembers, self, credentials, LOOPBACK, retention, maxSilence, health);
+                new RaftSettings(seedMembers, self, credentials, revocations, LOOPBACK, retention, maxSilence, health);
         try {
             catalog = new RatisCatalog(
                     settings,

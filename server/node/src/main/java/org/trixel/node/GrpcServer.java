@@ -56,7 +56,7 @@ public final class GrpcServer implements AutoCloseable {
             String address,
             Member self,
             Supplier<Federation> members,
-            Predicate<String> isDoubted,
+            Predicate<String> isRevoked,
             Supplier<Optional<String>> diskFault,
             NodeCredentials credentials,
             TokenHashes tokens,
@@ -74,7 +74,7 @@ public final class GrpcServer implements AutoCloseable {
                 heapBytes,
                 // A node that has left is limited as any stranger is.
                 connection -> AuthInterceptor.nameOf(connection)
-                        .filter(name -> !members.get().hasLeft(name)),
+                        .filter(name -> !members.get().hasLeft(name) && !isRevoked.test(name)),
                 name -> members.get()
                         .find(name)
                         .filter(peer -> !peer.site().equals(self.site()))
@@ -105,7 +105,7 @@ public final class GrpcServer implements AutoCloseable {
                 .intercept(new AdmissionControl(limits))
                 .intercept(new DiskFence(self, diskFault))
                 // The last is the first to see a call.
-                .intercept(new AuthInterceptor(members, isDoubted, self, tokens, routes::roleOf))
+                .intercept(new AuthInterceptor(members, isRevoked, self, tokens, routes::roleOf))
                 .build()
                 .start();
     }

@@ -29,6 +29,7 @@ import org.trixel.node.wan.WanScheduler;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.security.PrivateFolders;
+import org.trixel.protocol.security.Revocations;
 import org.trixel.protocol.security.TlsContexts;
 
 /**
@@ -72,7 +73,8 @@ public final class Node implements AutoCloseable {
 
         DiskPieceStore store = own(DiskPieceStore.open(dir.resolve("pieces")));
         DiskWatchdog watchdog = own(new DiskWatchdog(dir, store.calls()).start());
-        Dialer dialer = Dialer.with(TlsContexts.forPeer(config.credentials()));
+        Revocations revocations = Revocations.beside(config.credentials());
+        Dialer dialer = Dialer.with(TlsContexts.forPeer(config.credentials(), revocations));
         GrpcNetwork network = own(new GrpcNetwork(
                 config.members().initialMembers(), self, dialer, routes, config.repairMbit() * 1e6 / Byte.SIZE));
         Catalog catalog = own(RatisCatalog.start(
@@ -82,12 +84,14 @@ public final class Node implements AutoCloseable {
                 permit,
                 new HeldPieces(store.ingests().findAny().isPresent(), dir.resolve("origin")),
                 config.credentials(),
+                revocations,
                 config.listen(),
                 network::channel,
                 ballast::makeRoom,
                 () -> watchdog.fault().isPresent(),
                 stopped::completeExceptionally));
         network.follow(catalog.view());
+        network.shutOut(revocations::contains);
         WanScheduler wanScheduler = own(new WanScheduler(catalog.view()::federation, self, dialer));
         network.use(wanScheduler);
         CrashGuard guard = new CrashGuard(ActiveJobTable.inFolder(dir));
@@ -111,7 +115,7 @@ public final class Node implements AutoCloseable {
                 config.listen(),
                 self,
                 catalog.view()::federation,
-                catalog::doubts,
+                revocations::contains,
                 watchdog::fault,
                 config.credentials(),
                 config.tokens(),

@@ -20,6 +20,7 @@ import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.PrivateFolders;
+import org.trixel.protocol.security.Revocations;
 import org.trixel.protocol.security.TokenHashes;
 
 /**
@@ -93,6 +94,9 @@ final class ClusterSetup {
                         folder.dataFolder(newcomer.name()),
                         issue(folder, CertificateAuthority.loadFrom(folder.secrets()), newcomer));
         config.write(folder.configFile(newcomer.name()));
+        Revocations.beside(NodeConfig.read(folder.configFile(newcomer.name())).credentials())
+                .addAll(Revocations.beside(NodeConfig.read(configs.getFirst()).credentials())
+                        .beyond(List.of()));
         NewNodeSetup.addToSeedMembers(configs, config.members().joined());
         publish(
                 folder,

@@ -1,5 +1,6 @@
 package org.trixel.cluster;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
@@ -9,8 +10,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.trixel.catalog.membership.BootstrapPermit;
 import org.trixel.catalog.placement.InitialVoters;
@@ -29,6 +34,7 @@ import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.ClientTokens;
 import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.PrivateFolders;
+import org.trixel.protocol.security.Revocations;
 import org.trixel.protocol.security.TokenHashes;
 
 /**
@@ -68,8 +74,8 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                                     InitialVoters.bootstrapNode(federation).name())
                             .resolve(CONFIG))
                     .issue();
-            writeEnvironments(folder, federation.members(), token);
-            writeExport(folder.resolve(OPERATOR_ENVIRONMENT), ClientTokens.OPERATOR_VARIABLE, operatorToken);
+            writeEnvironments(folder, federation.members(), Set.of(), token);
+            writeOperatorEnvironment(folder, operatorToken);
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.IO_FAILURE, "Cannot write to %s: %s", folder, e).causedBy(e);
         }
@@ -103,7 +109,11 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                     model.forNewcomer(newcomer, memberSettings.weight(), model.dir(), issue(newcomer, authority, own));
             config.write(own.resolve(CONFIG));
             NewNodeSetup.addToSeedMembers(configs, config.members().joined());
-            writeEnvironments(folder, config.members().all(), token);
+            Revocations removed =
+                    Revocations.beside(NodeConfig.read(configs.getFirst()).credentials());
+            Revocations.beside(NodeConfig.read(own.resolve(CONFIG)).credentials())
+                    .addAll(removed.beyond(List.of()));
+            writeEnvironments(folder, config.members().all(), removed.names(), token);
             return newcomer;
         } catch (IOException e) {
             throw new TrixelException(
@@ -137,7 +147,32 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
         }
     }
 
-    private static List<Path> configsIn(Path folder) throws IOException {
+    /** Gives every node's folder these revocations, and takes the revoked nodes out of the clients' files. Their keys go. */
+    static void revoke(Path folder, List<String> revocations) throws IOException {
+        try (var turn = FileChannel.open(folder.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                var _ = turn.lock()) {
+            Map<Path, NodeConfig> configs = Maps.toMap(configsIn(folder), NodeConfig::read);
+            Set<String> removed = new HashSet<>();
+            Set<Member> members = new LinkedHashSet<>();
+            for (NodeConfig config : configs.values()) {
+                Revocations list = Revocations.beside(config.credentials());
+                list.addAll(revocations);
+                removed.addAll(list.names());
+                members.addAll(config.members().all());
+            }
+            AccessToken token =
+                    readToken(folder.resolve(members.iterator().next().site() + ".env"));
+            writeEnvironments(folder, List.copyOf(members), removed, token);
+            for (Map.Entry<Path, NodeConfig> config : configs.entrySet()) {
+                if (removed.contains(config.getValue().name())) {
+                    Files.deleteIfExists(config.getValue().credentials().key());
+                    Files.delete(config.getKey());
+                }
+            }
+        }
+    }
+
+    static List<Path> configsIn(Path folder) throws IOException {
         List<Path> configs = MoreFiles.listFiles(folder).stream()
                 .map(node -> node.resolve(CONFIG))
                 .filter(Files::exists)
@@ -161,13 +196,21 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
         return AccessToken.parse(Files.readString(environment).replaceFirst("(?s).*TRIXEL_TOKEN=(\\S*).*", "$1"));
     }
 
-    private static void writeExport(Path file, String variable, AccessToken token) throws IOException {
-        PrivateFolders.write(file, "export %s=%s\n".formatted(variable, token.text()));
+    private static void writeOperatorEnvironment(Path folder, AccessToken token) throws IOException {
+        String quoted = folder.toRealPath().toString().replace("'", "'\\''");
+        PrivateFolders.write(
+                folder.resolve(OPERATOR_ENVIRONMENT),
+                "export %s='%s'\nexport %s=%s\n"
+                        .formatted(Removal.FOLDER_VARIABLE, quoted, ClientTokens.OPERATOR_VARIABLE, token.text()));
     }
 
-    private static void writeEnvironments(Path folder, List<Member> members, AccessToken token) throws IOException {
+    private static void writeEnvironments(Path folder, List<Member> members, Set<String> removed, AccessToken token)
+            throws IOException {
+        List<Member> remaining = members.stream()
+                .filter(member -> !removed.contains(member.name()))
+                .toList();
         for (String site : members.stream().map(Member::site).distinct().toList()) {
-            PrivateFolders.write(folder.resolve(site + ".env"), environment(members, site, token));
+            PrivateFolders.write(folder.resolve(site + ".env"), environment(remaining, site, token));
         }
     }
 

@@ -271,6 +271,7 @@ public final class LocalCluster {
     /** The variables with which a client in another process reaches the cluster. */
     public SortedMap<String, String> environment(List<LocalNode> through) {
         SortedMap<String, String> variables = new TreeMap<>(folder.tokens().environment());
+        variables.put(Removal.FOLDER_VARIABLE, folder.root().toString());
         variables.put("TRIXEL_URL", String.join(",", urls(through)));
         return variables;
     }

@@ -13,11 +13,13 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.spec.AlgorithmParameterSpec;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.RSAKeyGenParameterSpec;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.Date;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -99,6 +101,22 @@ public final class CertificateAuthority {
     public void saveTo(Path folder) throws IOException {
         PrivateFolders.write(
                 folder.resolve(KEY_FILE), pem("PRIVATE KEY", key.getEncoded()) + pem("CERTIFICATE", certificate));
+    }
+
+    /** The line for {@link Revocations} that shuts a node out for good. */
+    public String revoke(String node) {
+        try {
+            Signature signer = Signature.getInstance(Revocations.ALGORITHM);
+            signer.initSign(key);
+            signer.update(Revocations.statementOf(node));
+            return node + " " + Base64.getEncoder().encodeToString(signer.sign());
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("Cannot sign the removal of " + node, e);
+        }
+    }
+
+    public boolean hasIssued(AccessToken token) {
+        return token.authority().equals(PinnedTrust.fingerprint(certificate));
     }
 
     public AccessToken newToken() {

@@ -10,6 +10,7 @@ import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
 import java.io.IOException;
+import java.security.Principal;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -41,19 +42,26 @@ public final class TlsContexts {
     /**
      * One context for all channels. gRPC would make one for each, and derive a key from a password twice every time.
      */
-    public static ChannelCredentials forPeer(NodeCredentials node) throws IOException {
+    public static ChannelCredentials forPeer(NodeCredentials node, Revocations revocations) throws IOException {
         return NettySslContextChannelCredentials.create(GrpcSslContexts.forClient()
                 .keyManager(node.certificate().toFile(), node.key().toFile())
-                .trustManager(node.authority().toFile())
+                .trustManager(PeerTrust.managerFor(revocations))
                 .build());
+    }
+
+    /** For a process that will not hear of further removals. */
+    public static ChannelCredentials forPeer(NodeCredentials node) throws IOException {
+        return forPeer(node, Revocations.beside(node));
+    }
+
+    static String nameOf(Principal subject) {
+        return subject.getName().substring("CN=".length());
     }
 
     /** The name in the certificate that the other end of a connection showed, if any. */
     public static Optional<String> certifiedName(@Nullable SSLSession session) {
         try {
-            return session == null
-                    ? Optional.empty()
-                    : Optional.of(session.getPeerPrincipal().getName().substring("CN=".length()));
+            return session == null ? Optional.empty() : Optional.of(nameOf(session.getPeerPrincipal()));
         } catch (SSLPeerUnverifiedException _) {
             return Optional.empty();
         }

@@ -16,7 +16,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
-import org.trixel.catalog.peer.Hearsay;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.tables.StateFormat;
@@ -96,16 +95,14 @@ final class CatalogBootstrap {
             checkSameBootstrap(Maps.filterKeys(answers, node.voters()::contains).values());
             return true;
         }
-        Optional<Hearsay> known = answers.entrySet().stream()
-                .filter(answer -> !answer.getValue().getBootstrapId().isEmpty())
-                .map(answer -> Hearsay.from(
-                        answer.getKey(), answer.getValue(), answer.getValue().getBootstrap()))
+        Optional<Bootstrap> known = answers.values().stream()
+                .filter(answer -> !answer.getBootstrapId().isEmpty())
+                .map(Description::getBootstrap)
                 .findFirst();
-        known.map(Hearsay::bootstrap).ifPresent(this::checkFederation);
-        Optional<Hearsay> bootstrap =
-                known.isPresent() ? known : bootstrapIfSafe(answers).map(Hearsay::firstHand);
+        known.ifPresent(this::checkFederation);
+        Optional<Bootstrap> bootstrap = known.isPresent() ? known : bootstrapIfSafe(answers);
         if (bootstrap.isPresent()) {
-            node.pieces().claimFor(bootstrap.get().bootstrap());
+            node.pieces().claimFor(bootstrap.get());
             permit.revoke();
             node.identity().join(bootstrap.get());
         }

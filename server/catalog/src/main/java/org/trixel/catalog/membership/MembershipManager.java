@@ -1,18 +1,19 @@
 package org.trixel.catalog.membership;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.CommandWriter;
-import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.v1.Command;
@@ -50,6 +51,7 @@ public final class MembershipManager implements AutoCloseable {
     private final RecoveryParticipant recovery;
     private final RollCall rollCall;
     private final LaggingVoterMonitor laggingVoterMonitor = new LaggingVoterMonitor();
+    private Set<String> revoked;
     private volatile boolean ready;
 
     /** @throws TrixelException if the node's disk belongs to a federation other than its configuration's */
@@ -65,6 +67,7 @@ public final class MembershipManager implements AutoCloseable {
         this.diskHasFailed = diskHasFailed;
         this.node = node;
         this.peers = peers;
+        this.revoked = node.revocations().names();
         this.writer = writer;
         this.health = settings.health();
         this.catalogBootstrap = new CatalogBootstrap(node, permit);
@@ -86,7 +89,7 @@ public final class MembershipManager implements AutoCloseable {
      * while its disk has no room for the log, so that clients go to another node.
      */
     public boolean isReady() {
-        return ready && !node.hasStateOfRemovedNode() && !supervisor.isOutOfRoom();
+        return ready && !supervisor.isOutOfRoom();
     }
 
     /** Why this node does not use its seat yet, and for whom it waits. Empty if it does not wait. */
@@ -134,6 +137,7 @@ public final class MembershipManager implements AutoCloseable {
             Thread.sleep(JOINING_PAUSE);
             return;
         }
+        dropConnectionsToRevoked();
         Optional<RaftVoter> voter = node.voter();
         if (voter.isPresent()) {
             superviseVoter(voter.get());
@@ -144,7 +148,6 @@ public final class MembershipManager implements AutoCloseable {
         if (!ready || shouldStart) {
             join(shouldStart);
         }
-        reviewCopySources();
         node.identity().raiseFormat(node.replica().view().format());
         Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
     }
@@ -163,15 +166,13 @@ public final class MembershipManager implements AutoCloseable {
         supervisor.close();
     }
 
-    /** A write that began after the copy comes after any earlier removal. A liar's own entry for it would show as a fork. */
-    private void reviewCopySources() {
-        NodeIdentity.CopySources sources = node.identity().copySources();
-        if (!sources.names().isEmpty()
-                && isReady()
-                && writer.knowsLeader()
-                && catalogWorks()
-                && !node.hasStateOfRemovedNode()) {
-            node.identity().trust(sources);
+    /** A voter that has missed a removal may still count that node's votes, on a connection that it opened before. */
+    private void dropConnectionsToRevoked() {
+        Set<String> before = revoked;
+        revoked = node.revocations().names();
+        if (node.voter().isPresent()
+                && !Sets.difference(revoked, before).stream().allMatch(node.federation()::hasLeft)) {
+            supervisor.close();
         }
     }
 
@@ -268,8 +269,7 @@ public final class MembershipManager implements AutoCloseable {
         }
         Map<Member, Description> answers = peers.describe(supervisor.whomToAsk(catalogBootstrap.whomToAsk(peers)));
         if (!catalogBootstrap.joinOrBootstrap(answers)
-                || node.recovery().successor().isPresent()
-                || node.removals().areAheadOfReplica()) {
+                || node.recovery().successor().isPresent()) {
             return;
         }
         supervisor.examineDisk();

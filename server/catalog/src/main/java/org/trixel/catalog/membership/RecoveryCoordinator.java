@@ -15,7 +15,7 @@ import org.trixel.catalog.peer.CatalogLineage;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.CommandWriter;
-import org.trixel.catalog.peer.Hearsay;
+import org.trixel.catalog.peer.RecoveryInbox.Successor;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.raft.SurvivingLogs;
@@ -77,14 +77,14 @@ public final class RecoveryCoordinator {
         boolean works = takesWrites(health.stretch(PROBE_TIMEOUT));
         Bootstrap own = node.recovery()
                 .successor()
-                .map(Hearsay::bootstrap)
+                .map(Successor::bootstrap)
                 .or(node.identity()::bootstrap)
                 .orElseThrow(() -> unfinished("node " + node.self() + " has found no disk that belongs to a catalog"));
         if (!own.getRecovery().getRequest().equals(request.getId())) {
             if (works && !request.getRestored()) {
                 throw hasLeaderError();
             }
-            node.recovery().hearOf(Hearsay.firstHand(found(own, request)));
+            node.recovery().hearOf(new Successor(found(own, request), true));
         }
         if (!takesWrites(Duration.ofMillis(request.getTimeoutMillis()))) {
             throw unfinished("the new voters have elected no leader in time");
@@ -108,14 +108,14 @@ public final class RecoveryCoordinator {
     /**
      * Nodes without a leader keep asking their peers, and so hear of a recovery. A leader must ask too: the voters that
      * were named as lost may have been a majority, and only cut off. And a learner calls back a leader that has called it,
-     * in case that it follows a false catalog. To be called in a loop.
+     * in case that the catalog which it follows has been replaced. To be called in a loop.
      */
     public void watchForSuccessor() throws InterruptedException {
         if (node.voter().filter(RaftVoter::leads).isPresent()) {
             peers.describe(peers.contacts());
         }
         Optional<Member> caller = node.takeLeadingCaller();
-        if (caller.isPresent() && !node.removals().doubt(caller.get().name())) {
+        if (caller.isPresent()) {
             peers.describe(List.of(caller.get()));
         }
         Thread.sleep(WATCH_PAUSE);

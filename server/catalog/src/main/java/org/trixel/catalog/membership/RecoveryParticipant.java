@@ -8,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.peer.CatalogLineage;
 import org.trixel.catalog.peer.CatalogNodeContext;
-import org.trixel.catalog.peer.Hearsay;
+import org.trixel.catalog.peer.RecoveryInbox.Successor;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.SurvivingLogs;
 import org.trixel.catalog.v1.Bootstrap;
@@ -49,10 +49,7 @@ final class RecoveryParticipant {
 
     /** Does what is due, and returns whether the node may take part in its catalog now. */
     boolean step() throws IOException {
-        if (node.recovery().takeExposure() || node.hasStateOfRemovedNode()) {
-            disown();
-        }
-        Optional<Hearsay> successor = node.recovery().successor();
+        Optional<Successor> successor = node.recovery().successor();
         if (successor.isPresent()) {
             consider(successor.get());
         }
@@ -82,43 +79,27 @@ final class RecoveryParticipant {
                 .build();
     }
 
-    /** A state may have writes that were acknowledged, so only a node without one starts afresh by itself. */
-    private void disown() {
-        if (node.replica().index() >= 0) {
-            throw new TrixelException(
-                    ErrorCode.IO_FAILURE,
-                    "Node %s has taken its catalog from a node that had been removed from the federation. Destroy that"
-                            + " node's key. To join again, move this node's data folder away and start it again.",
-                    node.self());
-        }
-        LOG.warn("{} forgets the catalog of which a removed node had told it. Destroy that node's key.", node.self());
-        giveUpSeat.run();
-        node.identity().forgetBootstrap();
-        hold = new IdleTimeout(Duration.ZERO);
-    }
-
     /**
      * A coordinator may have been paused for any time. So what it has founded comes into being only here, on the thread
      * that obeys fences, and only if its own fence still holds. And while a fence holds, a node joins no earlier recovery:
      * the later one would not keep that founding entry.
      */
-    private void consider(Hearsay hearsay) throws IOException {
-        Recovery recovery = hearsay.bootstrap().getRecovery();
+    private void consider(Successor successor) throws IOException {
+        Recovery recovery = successor.bootstrap().getRecovery();
         long fencedBy = node.identity().fencedBy();
         boolean isHeld = !hold.isOver();
-        if (hearsay.toldBy().isEmpty()
+        if (successor.isOwn()
                 && !(isHeld
                         && recovery.getNumber() == fencedBy
                         && keeps(recovery, node.replica().head()))) {
             LOG.warn("{} gives up its recovery of the catalog, which is out of date.", node.self());
-            node.recovery().forget(hearsay);
+            node.recovery().forget(successor);
         } else if (!isHeld || recovery.getNumber() >= fencedBy) {
-            adopt(hearsay);
+            adopt(successor.bootstrap());
         }
     }
 
-    private void adopt(Hearsay hearsay) throws IOException {
-        Bootstrap recovered = hearsay.bootstrap();
+    private void adopt(Bootstrap recovered) throws IOException {
         VoterSeat seat = node.identity().seat();
         if (!recovered.getSeatsList().contains(seat.id()) || logs.hasLog(seat)) {
             giveUpSeat.run();
@@ -128,7 +109,7 @@ final class RecoveryParticipant {
                 "The catalog was recovered with its log up to entry {}. {} joins it.",
                 recovered.getRecovery().getKeptIndex(),
                 node.self());
-        node.identity().join(hearsay);
+        node.identity().join(recovered);
         if (recovered.getRecovery().getNumber() >= node.identity().fencedBy()) {
             hold = new IdleTimeout(Duration.ZERO);
         }

@@ -29,6 +29,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
+import org.trixel.protocol.security.Revocations;
 
 /**
  * The state that the parts of one node's catalog share: the node's identity, its replica, its Ratis server while it
@@ -48,7 +49,7 @@ public final class CatalogNodeContext {
     private final SeatOffer offer;
     private final ProposalAdmission proposals;
     private final RecoveryInbox recovery;
-    private final RemovalReports removals;
+    private final Revocations revocations;
     private volatile @Nullable RaftVoter voter;
     private volatile @Nullable Testimony testimonyAtRest;
     private volatile @Nullable Member callerAhead;
@@ -60,6 +61,7 @@ public final class CatalogNodeContext {
             NodeIdentity identity,
             HeldPieces pieces,
             CatalogReplica replica,
+            Revocations revocations,
             SeatOffer offer,
             Executor threads) {
         this.seedMembers = seedMembers;
@@ -72,7 +74,7 @@ public final class CatalogNodeContext {
         this.offer = offer;
         this.proposals = new ProposalAdmission(this::append, replica::lastApplyTime, threads);
         this.recovery = new RecoveryInbox(identity);
-        this.removals = new RemovalReports(identity, replica);
+        this.revocations = revocations;
     }
 
     public SeedMembers seedMembers() {
@@ -90,7 +92,7 @@ public final class CatalogNodeContext {
         return Stream.of(federation.members().stream(), seedMembers.joined().stream(), callerAhead().stream())
                 .flatMap(members -> members)
                 .distinct()
-                .filter(member -> !federation.hasLeft(member))
+                .filter(member -> !isRemoved(member))
                 .toList();
     }
 
@@ -158,10 +160,9 @@ public final class CatalogNodeContext {
         this.testimonyAtRest = testimony;
     }
 
-    /** Whether the state is a copy from a node that may have been removed before it sent that, and so may be false. */
-    public boolean hasStateOfRemovedNode() {
-        Federation federation = federation();
-        return identity.copySources().names().stream().anyMatch(federation::hasLeft);
+    /** By the replica, or by a revocation, which may be ahead of it. */
+    public boolean isRemoved(Member member) {
+        return federation().hasLeft(member) || revocations.contains(member.name());
     }
 
     /** The error with which a node stops once it has left the federation. */
@@ -217,8 +218,8 @@ public final class CatalogNodeContext {
         return recovery;
     }
 
-    public RemovalReports removals() {
-        return removals;
+    public Revocations revocations() {
+        return revocations;
     }
 
     /** Present while this node runs Ratis. */

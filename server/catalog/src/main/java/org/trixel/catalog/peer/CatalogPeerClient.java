@@ -160,6 +160,7 @@ public final class CatalogPeerClient {
                         .getRecovery())
                 .setAskerOrigin(
                         node.identity().bootstrap().map(CatalogLineage::origin).orElse(""))
+                .addAllRevoked(node.revocations().names())
                 .setAskerIndex(node.replica().index())
                 .setAskerLeads(node.voter().filter(RaftVoter::leads).isPresent())
                 .setAsker(node.identity().registration())
@@ -171,51 +172,37 @@ public final class CatalogPeerClient {
             List<Member> members, DescribePeerRequest request, BiPredicate<Member, Description> enough)
             throws InterruptedException {
         BlockingQueue<Optional<Map.Entry<Member, Description>>> arrivals = new LinkedBlockingQueue<>();
-        Map<Member, CompletableFuture<Description>> calls = Maps.toMap(members, member -> askScreened(member, request));
+        Map<Member, CompletableFuture<Description>> calls = Maps.toMap(members, member -> ask(member, request));
         calls.forEach((member, call) -> {
             var _ = call.whenComplete(
                     (answer, _) -> arrivals.add(Optional.ofNullable(answer).map(_ -> Map.entry(member, answer))));
         });
-        if (!node.removals().hasCaughtUp() && !node.removals().hearAll(calls)) {
-            return Map.of();
-        }
+        // A node that has just started may have an old list of revocations, and a removed node may answer first.
+        boolean hearsAll = !node.replica().isRegistered(node.identity().registration());
         Map<Member, Description> answers = new LinkedHashMap<>();
         for (int left = calls.size(); left > 0; left--) {
-            Optional<Map.Entry<Member, Description>> arrival = arrivals.take();
-            arrival.ifPresent(answer -> node.removals().note(answer.getKey(), answer.getValue()));
-            arrival = arrival.filter(
-                    answer -> !node.removals().doubt(answer.getKey().name()));
-            if (arrival.filter(answer -> saysThisNodeHasLeft(answer.getValue())).isPresent()) {
-                throw node.hasLeftError();
-            }
-            arrival.ifPresent(answer -> noteLineage(answer.getKey(), answer.getValue()));
-            arrival = arrival.filter(answer -> !isAcrossRecovery(answer.getValue()));
-            arrival.ifPresent(answer -> answers.put(answer.getKey(), answer.getValue()));
-            if (arrival.filter(answer -> enough.test(answer.getKey(), answer.getValue()))
-                    .isPresent()) {
-                break;
+            Map.Entry<Member, Description> arrival = arrivals.take().orElse(null);
+            if (arrival != null) {
+                node.revocations().addAll(arrival.getValue().getRevocationsList());
+                answers.put(arrival.getKey(), arrival.getValue());
+                if (!hearsAll && counts(arrival) && enough.test(arrival.getKey(), arrival.getValue())) {
+                    break;
+                }
             }
         }
+        answers.keySet().removeIf(node::isRemoved);
+        for (Description answer : answers.values()) {
+            if (saysThisNodeHasLeft(answer)) {
+                throw node.hasLeftError();
+            }
+            node.recovery().hearOf(new RecoveryInbox.Successor(answer.getSuccessor(), false));
+        }
+        answers.entrySet().removeIf(answer -> !counts(answer));
         return answers;
     }
 
-    /** Fails if nothing of the answer may be believed. */
-    private CompletableFuture<Description> askScreened(Member member, DescribePeerRequest request) {
-        return ask(member, request)
-                .thenApply(answer -> MisledPeers.screen(
-                                answer,
-                                node.identity().bootstrapId(),
-                                node.federation(),
-                                node.replica().index())
-                        .orElseThrow());
-    }
-
-    private void noteLineage(Member peer, Description answer) {
-        node.recovery().hearOf(Hearsay.from(peer, answer, answer.getSuccessor()));
-        node.identity()
-                .hearsay()
-                .filter(own -> MisledPeers.exposes(answer, own, node.replica().index(), node.federation()))
-                .ifPresent(own -> node.recovery().expose(own.bootstrap()));
+    private boolean counts(Map.Entry<Member, Description> answer) {
+        return !node.isRemoved(answer.getKey()) && !isAcrossRecovery(answer.getValue());
     }
 
     /** One of the two has yet to join a recovered catalog. Until it has, the other counts as silent. */

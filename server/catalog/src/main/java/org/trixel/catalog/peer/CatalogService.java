@@ -66,6 +66,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     public void describe(DescribePeerRequest request, StreamObserver<Description> reply) {
         handleAtOnce(reply, () -> {
             checkAddressee(request.getAddressee());
+            node.revocations().addAll(request.getRevocationsList());
             if (request.hasAskerAddress()) {
                 node.noteCaller(MemberRegistry.memberOf(request.getAskerAddress()));
             }
@@ -114,7 +115,6 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
             FollowReply.Builder answer = FollowReply.newBuilder()
                     .addAllEntries(entries)
                     .setTooFarBehind(ahead && entries.isEmpty())
-                    .addAllCopiedFrom(node.identity().copySources().names())
                     .setLeader(node.leader());
             if (answer.getTooFarBehind()) {
                 node.replica().historyOf(request.getVersion()).ifPresent(answer::setVersionHistory);
@@ -169,8 +169,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         NodeIdentity identity = node.identity();
         // Before the index, so that the answer has no removal from beyond that.
         Federation federation = node.federation();
-        Optional<Hearsay> hearsay = identity.hearsay();
-        Optional<Bootstrap> bootstrap = hearsay.map(Hearsay::bootstrap);
+        Optional<Bootstrap> bootstrap = identity.bootstrap();
         String seat =
                 new VoterSeat(request.getAsker().getNode(), request.getAsker().getDisk()).id();
         long heard = node.voter()
@@ -187,6 +186,8 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 .setStart(identity.registration())
                 .setRelease(Release.NAME)
                 .setNewestFormat(StateFormat.NEWEST)
+                .addAllRevocations(node.revocations().beyond(request.getRevokedList()))
+                .addAllRevokedOnDisk(node.revocations().namesOnDisk())
                 .setRunsRaft(node.voter().isPresent())
                 .setDeclinesSeat(node.offer().isDeclined())
                 .setAskerHasLeft(federation
@@ -196,7 +197,6 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 .setAskerIsRolledBack(node.replica().isRolledBack(request.getAsker()))
                 .setAskerAcknowledged(Math.max(heard, node.replica().head().getAcknowledgedOrDefault(seat, -1)));
         federation.formerMembers().forEach(former -> description.addFormerMembers(former.name()));
-        hearsay.map(Hearsay::toldBy).ifPresent(description::addAllToldBy);
         bootstrap.map(CatalogLineage::origin).ifPresent(description::setOrigin);
         bootstrap
                 .filter(own -> CatalogLineage.ORDER.compare(own.getRecovery(), request.getRecovery()) > 0)

@@ -1,7 +1,6 @@
 package org.trixel.catalog.peer;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.Sets;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
@@ -11,8 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -21,7 +18,6 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.state.StateCopy;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.CopyStateRequest;
-import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.FollowReply;
 import org.trixel.catalog.v1.FollowRequest;
 import org.trixel.catalog.v1.Head;
@@ -78,24 +74,18 @@ final class LogFetcher {
                             source, timeout, (stub, observer) -> stub.follow(request, observer))
                     .get();
             longerTimeouts.remove(source);
-            checkSource(source, request);
+            checkSource(source, request.getBootstrapId());
             long before = node.replica().index();
             if (before < 0 && reply.getEntriesCount() > MAX_REPLAYED_BY_NEWCOMER && !hasTriedToSkipLog) {
                 hasTriedToSkipLog = true;
                 LOG.info("Taking the catalog's state from {}, rather than replaying its whole log.", source);
-                copyState(source, reply);
+                copyState(source, request.getBootstrapId());
             }
-            for (Entry entry : reply.getEntriesList()) {
-                if (node.replica().wouldRemove(entry, source.name())) {
-                    // A removed node's lies are told by the lack of this entry. See MisledPeers.
-                    throw new IOException("It tells of its own removal");
-                }
-                node.replica().apply(entry);
-            }
+            reply.getEntriesList().forEach(node.replica()::apply);
             if (reply.getTooFarBehind()) {
                 checkHistory(head.getVersion(), reply);
                 LOG.info("Copying the catalog from {}, since entry {} is no longer kept.", source, before + 1);
-                copyState(source, reply);
+                copyState(source, request.getBootstrapId());
             }
             return Optional.of(new Fetched(reply.getLeader(), node.replica().index() > before));
         } catch (ExecutionException | StatusException | TimeoutException | IOException e) {
@@ -107,10 +97,8 @@ final class LogFetcher {
         }
     }
 
-    private void checkSource(Member source, FollowRequest request) throws IOException {
-        if (node.removals().doubt(source.name())
-                || node.federation().hasLeft(source)
-                || !request.getBootstrapId().equals(node.identity().bootstrapId())) {
+    private void checkSource(Member source, String bootstrapId) throws IOException {
+        if (node.isRemoved(source) || !bootstrapId.equals(node.identity().bootstrapId())) {
             throw new IOException("It is no longer of this node's catalog");
         }
     }
@@ -123,26 +111,19 @@ final class LogFetcher {
         }
     }
 
-    private void copyState(Member source, FollowReply reply)
+    private void copyState(Member source, String bootstrapId)
             throws IOException, StatusException, TimeoutException, InterruptedException {
         BlockingClientCall<?, StatePage> pages = CatalogPeerGrpc.newBlockingV2Stub(peers.channel(source))
                 .copyState(CopyStateRequest.newBuilder()
-                        .setBootstrapId(node.identity().bootstrapId())
+                        .setBootstrapId(bootstrapId)
                         .build());
-        try (StateCopy copy = node.replica().beginCopy(source.name())) {
+        try (StateCopy copy = node.replica().beginCopy()) {
             for (StatePage page;
                     (page = pages.read(CatalogService.COPY_STALL.toMillis(), TimeUnit.MILLISECONDS)) != null; ) {
                 copy.add(page);
             }
-            Set<String> sources = new TreeSet<>(reply.getCopiedFromList());
-            sources.add(source.name());
-            // First, and with those of the present state, which stays if the copy fails or is no further.
-            node.identity()
-                    .setCopySources(Sets.union(
-                            sources, Set.copyOf(node.identity().copySources().names())));
-            if (node.replica().install(copy)) {
-                node.identity().setCopySources(sources);
-            }
+            checkSource(source, bootstrapId);
+            node.replica().install(copy);
         } finally {
             pages.cancel("The copy has ended", null);
         }

@@ -2,11 +2,8 @@ package org.trixel.catalog.peer;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Collection;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.DiskMark;
 import org.trixel.catalog.state.tables.StateFormat;
@@ -27,21 +24,12 @@ import org.trixel.model.federation.Member;
 public final class NodeIdentity {
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /**
-     * The nodes on whose word alone this node has its state. Nothing in a copy shows whether it is true, but the log shows
-     * whether its source had been removed.
-     *
-     * @param changes tells two copies from one source apart
-     */
-    public record CopySources(List<String> names, long changes) {}
-
     private final DurableFile file;
     private final Path folder;
     private final String node;
     private final long nonce = RANDOM.nextLong();
     private volatile IdentityRecord record;
     private volatile String drawnDisk = "";
-    private final AtomicLong changesOfCopySources = new AtomicLong();
 
     /**
      * Reads the identity from its file, or draws a new one, and durably counts this start.
@@ -117,38 +105,8 @@ public final class NodeIdentity {
         return record.getBootstrap().getId();
     }
 
-    /** The bootstrap, and how it came here. */
-    public Optional<Hearsay> hearsay() {
-        return Optional.of(record)
-                .filter(IdentityRecord::hasBootstrap)
-                .map(now -> new Hearsay(now.getBootstrap(), List.copyOf(now.getToldByList())));
-    }
-
-    public synchronized void join(Hearsay hearsay) {
-        save(record.toBuilder().setBootstrap(hearsay.bootstrap()).clearToldBy().addAllToldBy(hearsay.toldBy()));
-    }
-
-    /** For a bootstrap that was false. */
-    public synchronized void forgetBootstrap() {
-        save(record.toBuilder().clearBootstrap().clearToldBy().clearFencedBy());
-    }
-
-    /** It does not wait for the disk. */
-    public CopySources copySources() {
-        long changes = changesOfCopySources.get();
-        return new CopySources(List.copyOf(record.getCopiedFromList()), changes);
-    }
-
-    synchronized void setCopySources(Collection<String> names) {
-        save(record.toBuilder().clearCopiedFrom().addAllCopiedFrom(names));
-        changesOfCopySources.incrementAndGet();
-    }
-
-    /** They were still members after the copy. Does nothing if there has been another since. */
-    public synchronized void trust(CopySources sources) {
-        if (sources.equals(copySources())) {
-            setCopySources(List.of());
-        }
+    public synchronized void join(Bootstrap bootstrap) {
+        save(record.toBuilder().setBootstrap(bootstrap));
     }
 
     /** Notes the state's format, so that an earlier release refuses the folder before it opens anything there. */

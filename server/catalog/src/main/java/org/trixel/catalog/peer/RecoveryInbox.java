@@ -19,52 +19,44 @@ public final class RecoveryInbox {
         Standing answer(SurveyRequest request) throws IOException;
     }
 
+    /** @param isOwn whether this node has coordinated that recovery, and so may be the only one to know of it */
+    public record Successor(Bootstrap bootstrap, boolean isOwn) {}
+
+    private static final Successor NONE = new Successor(Bootstrap.getDefaultInstance(), false);
+
     private record Survey(SurveyRequest request, CompletableFuture<Standing> answer) {}
 
     private final NodeIdentity identity;
     private final Queue<Survey> surveys = new ConcurrentLinkedQueue<>();
-    private Hearsay latest = Hearsay.firstHand(Bootstrap.getDefaultInstance());
-    private String exposed = "";
+    private Successor latest = NONE;
 
     RecoveryInbox(NodeIdentity identity) {
         this.identity = identity;
     }
 
     /** Ignores any bootstrap but a later one of this node's federation. */
-    public synchronized void hearOf(Hearsay hearsay) {
+    public synchronized void hearOf(Successor news) {
         if (successor()
-                .or(identity::hearsay)
-                .filter(known -> CatalogLineage.supersedes(hearsay.bootstrap(), known.bootstrap()))
+                .map(Successor::bootstrap)
+                .or(identity::bootstrap)
+                .filter(known -> CatalogLineage.supersedes(news.bootstrap(), known))
                 .isPresent()) {
-            latest = hearsay;
+            latest = news;
         }
     }
 
     /** A recovered catalog that this node has heard of, and not yet joined. */
-    public synchronized Optional<Hearsay> successor() {
+    public synchronized Optional<Successor> successor() {
         return identity.bootstrap()
                 .filter(own -> CatalogLineage.supersedes(latest.bootstrap(), own))
                 .map(_ -> latest);
     }
 
     /** For a recovery that this node has coordinated, and must not found after all. */
-    public synchronized void forget(Hearsay founded) {
+    public synchronized void forget(Successor founded) {
         if (latest.equals(founded)) {
-            latest = Hearsay.firstHand(Bootstrap.getDefaultInstance());
+            latest = NONE;
         }
-    }
-
-    /** Notes that this node's catalog came from a node that had been removed. */
-    synchronized void expose(Bootstrap own) {
-        exposed = own.getId();
-        latest = Hearsay.firstHand(Bootstrap.getDefaultInstance());
-    }
-
-    /** Whether this node's catalog has turned out false since this was last asked. */
-    public synchronized boolean takeExposure() {
-        boolean isExposed = !exposed.isEmpty() && exposed.equals(identity.bootstrapId());
-        exposed = "";
-        return isExposed;
     }
 
     /** Cancel the result to withdraw the request. */

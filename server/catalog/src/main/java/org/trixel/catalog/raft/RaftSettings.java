@@ -11,6 +11,7 @@ import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.security.TlsConf;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
@@ -34,6 +35,8 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.security.PeerTrust;
+import org.trixel.protocol.security.Revocations;
 
 /**
  * The configuration of a node's Ratis server: network, TLS, timeouts and log, and the interceptors that work round
@@ -45,6 +48,7 @@ public record RaftSettings(
         SeedMembers seedMembers,
         Member self,
         NodeCredentials credentials,
+        Revocations revocations,
         String bindAddress,
         LogRetention retention,
         Duration maxSilence,
@@ -69,12 +73,15 @@ public record RaftSettings(
         parameters.put(PacedRpcType.HEALTH_PARAMETER, health, LocalHealth.class);
         GrpcConfigKeys.TLS.setConf(
                 parameters,
-                new GrpcTlsConfig(
-                        credentials.key().toFile(),
-                        credentials.certificate().toFile(),
-                        credentials.authority().toFile(),
-                        true));
-        CallerGuard callers = new CallerGuard(stateMachine::federation, stateMachine::division);
+                GrpcTlsConfig.newBuilder()
+                        .setPrivateKey(
+                                new TlsConf.PrivateKeyConf(credentials.key().toFile()))
+                        .setKeyCertificates(new TlsConf.CertificatesConf(
+                                credentials.certificate().toFile()))
+                        .setTrustManager(PeerTrust.managerFor(revocations))
+                        .setMutualTls(true)
+                        .build());
+        CallerGuard callers = new CallerGuard(stateMachine::federation, revocations::contains, stateMachine::division);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (server, _) -> server.channelFactory(() -> HandshakeLimit.newServerChannel(callers::hasLeft))

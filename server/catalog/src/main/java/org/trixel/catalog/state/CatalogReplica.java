@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.state.commands.CatalogStateMachine;
 import org.trixel.catalog.state.commands.ReserveQuotas;
 import org.trixel.catalog.state.limits.EntryBudget;
-import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.state.limits.UnknownEntry;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.CatalogTable;
@@ -174,18 +173,6 @@ public final class CatalogReplica implements AutoCloseable {
                 || (outcome.kind() != Command.KindCase.CONFIRM && outcome.kind() != Command.KindCase.KIND_NOT_SET));
     }
 
-    /** Whether an entry is the next, and would remove this node. A removal that is refused stays in the log too. */
-    public boolean wouldRemove(Entry entry, String node) {
-        if (!ProposalCodec.leavers(entry.getProposal()).contains(node)) {
-            return false;
-        }
-        synchronized (this) {
-            resumeAfterFailure();
-            return entry.getIndex() == index() + 1
-                    && view.whileApplying(budget -> effectOf(entry, budget)).refusal() == null;
-        }
-    }
-
     private CatalogStateMachine.Outcome effectOf(Entry entry, EntryBudget budget) {
         try {
             return catalogStateMachine.apply(view, entry, budget);
@@ -266,9 +253,8 @@ public final class CatalogReplica implements AutoCloseable {
         StateCopy.export(store, pages);
     }
 
-    /** @param source the node that sends it. A state in which that node has left is refused */
-    public StateCopy beginCopy(String source) {
-        return new StateCopy(store, source);
+    public StateCopy beginCopy() {
+        return new StateCopy(store);
     }
 
     /** Does nothing, and returns false, if this replica has come as far by itself. */

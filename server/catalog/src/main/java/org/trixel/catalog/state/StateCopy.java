@@ -9,8 +9,6 @@ import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Head;
-import org.trixel.catalog.v1.MemberRecord;
-import org.trixel.catalog.v1.MemberRegistryRecord;
 import org.trixel.catalog.v1.StatePage;
 
 /**
@@ -20,10 +18,8 @@ import org.trixel.catalog.v1.StatePage;
  */
 public final class StateCopy implements AutoCloseable {
     private final KeyValueStore.Replacement replacement;
-    private final String source;
 
-    StateCopy(KeyValueStore store, String source) {
-        this.source = source;
+    StateCopy(KeyValueStore store) {
         this.replacement = store.beginReplacement();
     }
 
@@ -40,14 +36,9 @@ public final class StateCopy implements AutoCloseable {
 
     /** Checks the whole copy, and returns its index. */
     long finish() throws IOException {
-        List<Optional<byte[]>> rows = replacement.finish(CatalogTable.HEAD.key, CatalogTable.MEMBERS.key);
+        List<Optional<byte[]>> rows = replacement.finish(CatalogTable.HEAD.key);
         Head head = Head.parseFrom(rows.getFirst().orElseThrow(() -> new IOException("The copied state is empty")));
         StateFormat.check(head);
-        if (MemberRegistryRecord.parseFrom(rows.getLast().orElse(new byte[0])).getGoneList().stream()
-                .map(MemberRecord::getName)
-                .anyMatch(source::equals)) {
-            throw new IOException("Its source has left the federation");
-        }
         return head.getIndex();
     }
 

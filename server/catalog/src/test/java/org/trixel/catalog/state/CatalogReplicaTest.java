@@ -256,7 +256,7 @@ class CatalogReplicaTest {
             throws IOException {
         List<StatePage> pages = new ArrayList<>();
         from.export(pages::add);
-        try (StateCopy copy = to.beginCopy("a1")) {
+        try (StateCopy copy = to.beginCopy()) {
             for (StatePage page : pages) {
                 copy.add(onTheWay.apply(page));
             }

@@ -34,20 +34,20 @@ public final class AuthInterceptor implements ServerInterceptor {
     private static final Context.Key<Principal> CALLER = Context.key("caller");
 
     private final Supplier<Federation> members;
-    private final Predicate<String> isDoubted;
+    private final Predicate<String> isRevoked;
     private final Member self;
     private final TokenHashes tokens;
     private final Function<MethodDescriptor<?, ?>, AccessRole> roles;
 
-    /** @param isDoubted whether a node may have been removed, though {@code members} does not say so yet */
+    /** @param isRevoked whether the authority has signed a node's removal, of which {@code members} may not know yet */
     public AuthInterceptor(
             Supplier<Federation> members,
-            Predicate<String> isDoubted,
+            Predicate<String> isRevoked,
             Member self,
             TokenHashes tokens,
             Function<MethodDescriptor<?, ?>, AccessRole> roles) {
         this.members = members;
-        this.isDoubted = isDoubted;
+        this.isRevoked = isRevoked;
         this.self = self;
         this.tokens = tokens;
         this.roles = roles;
@@ -72,8 +72,8 @@ public final class AuthInterceptor implements ServerInterceptor {
         MethodDescriptor<Q, R> method = call.getMethodDescriptor();
         Federation federation = members.get();
         Optional<Member> peer = federation.find(name);
-        if (federation.hasLeft(name) && isDescribe(method)) {
-            return FormerMemberCall.answer(peer.orElseThrow(), call, headers, next);
+        if (isDescribe(method) && (federation.hasLeft(name) || isRevoked.test(name))) {
+            return FormerMemberCall.answer(name, call, headers, next);
         }
         if (!isOpenTo(name, federation, method)) {
             return turnAway(name, call);
@@ -109,10 +109,10 @@ public final class AuthInterceptor implements ServerInterceptor {
                 new Principal.Client(matches(headers.get(TlsContexts.OPERATOR_TOKEN), tokens.operatorToken())));
     }
 
-    /** A newcomer needs the catalog in order to join. A node that is doubted may only ask, as all do at their start. */
+    /** A newcomer needs the catalog in order to join. */
     private boolean isOpenTo(String name, Federation federation, MethodDescriptor<?, ?> method) {
         return !federation.hasLeft(name)
-                && (isDescribe(method) || !isDoubted.test(name))
+                && !isRevoked.test(name)
                 && (federation.find(name).isPresent() || CatalogPeerGrpc.SERVICE_NAME.equals(method.getServiceName()));
     }
 

@@ -7,7 +7,6 @@ import io.grpc.ServerCallHandler;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Registration;
-import org.trixel.model.federation.Member;
 
 /**
  * The one call that a node may make after it has left: the catalog's {@code Describe}, by which it learns so, and
@@ -21,11 +20,11 @@ final class FormerMemberCall extends SimpleForwardingServerCall<DescribePeerRequ
 
     @SuppressWarnings("unchecked") // The caller has checked the method.
     static <Q, R> ServerCall.Listener<Q> answer(
-            Member former, ServerCall<Q, R> describe, Metadata headers, ServerCallHandler<Q, R> next) {
+            String former, ServerCall<Q, R> describe, Metadata headers, ServerCallHandler<Q, R> next) {
         var call = new FormerMemberCall((ServerCall<DescribePeerRequest, Description>) describe);
         var catalog = ((ServerCallHandler<DescribePeerRequest, Description>) next).startCall(call, headers);
         catalog.onMessage(DescribePeerRequest.newBuilder()
-                .setAsker(Registration.newBuilder().setNode(former.name()))
+                .setAsker(Registration.newBuilder().setNode(former))
                 .build());
         catalog.onHalfClose();
         return new ServerCall.Listener<>() {};
@@ -38,11 +37,11 @@ final class FormerMemberCall extends SimpleForwardingServerCall<DescribePeerRequ
     public void sendMessage(Description whole) {
         Description.Builder told =
                 Description.newBuilder().setAskerHasLeft(true).setBootstrapId(whole.getBootstrapId());
-        // It believes no peer that lacks a removal of which it knows.
+        // A node of format 6's release believes no peer that lacks a removal of which it knows.
         told.addAllFormerMembers(whole.getFormerMembersList());
         if (whole.hasSuccessor()) {
             // It believes only its own catalog, so it must hear of a recovery that it has missed.
-            told.setSuccessor(whole.getSuccessor()).addAllToldBy(whole.getToldByList());
+            told.setSuccessor(whole.getSuccessor());
         }
         super.sendMessage(told.build());
     }

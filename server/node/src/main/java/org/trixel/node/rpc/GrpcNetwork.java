@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +52,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final Map<Member, Long> lastCheckNanos = new ConcurrentHashMap<>();
     private volatile Supplier<Federation> members;
     private volatile ChannelSelector channelSelector = (_, _) -> Optional.empty();
+    private volatile Predicate<String> isRevoked = _ -> false;
     private volatile boolean closed;
 
     /**
@@ -79,6 +81,11 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     /** The catalog needs a network to start, so the network learns of it afterwards. */
     public void follow(CatalogView catalog) {
         members = catalog::federation;
+    }
+
+    /** These nodes get no further call, even on a connection that is open, whatever the catalog says. */
+    public void shutOut(Predicate<String> isRevoked) {
+        this.isRevoked = isRevoked;
     }
 
     public void use(ChannelSelector channelSelector) {
@@ -133,7 +140,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
             routes.answerPeer(self, method, request, replies);
             return;
         }
-        if (members.get().hasLeft(to)) {
+        if (hasLeft(to)) {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s has left the federation.", to);
         }
         try {
@@ -159,7 +166,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
 
     @Override
     public boolean isSuspect(Member member) {
-        if (members.get().hasLeft(member)) {
+        if (hasLeft(member)) {
             return true;
         }
         if (!suspects.contains(member)) {
@@ -181,6 +188,10 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
 
     public Channel channel(Member member) {
         return connection(member).channel();
+    }
+
+    private boolean hasLeft(Member member) {
+        return members.get().hasLeft(member) || isRevoked.test(member.name());
     }
 
     private NodeConnection connection(Member member) {
@@ -223,7 +234,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
 
     private void pingUntilItAnswers(Member member) {
         Duration pause = MIN_RECHECK_INTERVAL;
-        for (int failures = 0; !closed && !members.get().hasLeft(member); failures++) {
+        for (int failures = 0; !closed && !hasLeft(member); failures++) {
             try {
                 InterruptibleWaits.join(connection(member).ping());
                 if (suspects.remove(member) && failures > 0) {

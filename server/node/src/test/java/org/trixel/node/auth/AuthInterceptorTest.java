@@ -34,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.DescribePeerRequest;
@@ -105,7 +107,7 @@ class AuthInterceptorTest {
                         List.of(
                                 self,
                                 new Member("peer", "site", HOST, 1, 1),
-                                new Member("doubted", "site", HOST, 3, 3)),
+                                new Member("revoked", "site", HOST, 3, 3)),
                         Tiling.DEFAULT)
                 .without(new Member("gone", "site", HOST, 2, 2));
         wanScheduler = new WanScheduler(() -> federation, self, Dialer.with(TlsContexts.forPeer(credentials)));
@@ -115,7 +117,7 @@ class AuthInterceptorTest {
                 () -> federation,
                 name -> {
                     checks.release();
-                    return name.equals("doubted");
+                    return name.equals("revoked");
                 },
                 Optional::empty,
                 credentials,
@@ -275,9 +277,10 @@ class AuthInterceptorTest {
         }
     }
 
-    @Test
-    void aNodeThatHasLeftIsToldSoAndNothingElse() throws IOException {
-        ChannelCredentials gone = TlsContexts.forPeer(authority.issue("gone", List.of(HOST), folder));
+    @ParameterizedTest
+    @ValueSource(strings = {"gone", "revoked"})
+    void aNodeThatHasLeftIsToldSoAndNothingElse(String name) throws IOException {
+        ChannelCredentials gone = TlsContexts.forPeer(authority.issue(name, List.of(HOST), folder));
         DescribePeerRequest withdrawal =
                 DescribePeerRequest.newBuilder().setWithdrawsSeat(true).build();
 
@@ -323,21 +326,18 @@ class AuthInterceptorTest {
     }
 
     @Test
-    void aNodeThatMayHaveLeftOnlyAsksAndOnlyUnderItsOwnName() throws IOException {
-        ChannelCredentials doubted = TlsContexts.forPeer(authority.issue("doubted", List.of(HOST), folder));
+    void aNodeAsksOnlyUnderItsOwnName() throws IOException {
+        ChannelCredentials peer = TlsContexts.forPeer(authority.issue("peer", List.of(HOST), folder));
         DescribePeerRequest.Builder question = DescribePeerRequest.newBuilder();
 
         question.getAskerAddressBuilder().setName("alias");
         assertFails(
-                () -> call(doubted, CatalogPeerGrpc.getDescribeMethod(), question.build()), ErrorCode.NODE_UNREACHABLE);
+                () -> call(peer, CatalogPeerGrpc.getDescribeMethod(), question.build()), ErrorCode.NODE_UNREACHABLE);
         assertThat(questions).isEmpty();
-        question.getAskerAddressBuilder().setName("doubted");
-        assertThat(call(doubted, CatalogPeerGrpc.getDescribeMethod(), question.build())
+        question.getAskerAddressBuilder().setName("peer");
+        assertThat(call(peer, CatalogPeerGrpc.getDescribeMethod(), question.build())
                         .getLeader())
                 .isEqualTo("self");
-        allMethods()
-                .filter(method -> method != CatalogPeerGrpc.getDescribeMethod())
-                .forEach(method -> assertFails(() -> callEmpty(doubted, method), ErrorCode.NODE_UNREACHABLE));
     }
 
     private <Q, R> void callEmpty(ChannelCredentials who, MethodDescriptor<Q, R> method) {

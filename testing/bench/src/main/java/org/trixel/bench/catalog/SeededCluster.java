@@ -15,7 +15,6 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.trixel.catalog.peer.Hearsay;
 import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.placement.VoterSeat;
@@ -74,7 +73,7 @@ final class SeededCluster implements AutoCloseable {
         bootstrap.addAllFederation(org.trixel.catalog.peer.CatalogNodeContext.textOf(cluster.federation()));
         for (Member voter : running) {
             NodeIdentity identity = new NodeIdentity(catalogOf(voter), voter);
-            identity.join(Hearsay.firstHand(bootstrap.build()));
+            identity.join(bootstrap.build());
             copyState(catalog, catalogOf(voter));
             checkpoint(catalogOf(voter), identity.seat(), head);
         }

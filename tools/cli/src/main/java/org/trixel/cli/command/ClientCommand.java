@@ -21,6 +21,10 @@ public abstract class ClientCommand extends AnsweringCommand {
             description = "How long to wait without progress (default: ${DEFAULT-VALUE}).")
     Duration timeout;
 
+    protected final Duration timeout() {
+        return timeout;
+    }
+
     protected final TrixelClient connect() {
         if (timeout.isZero()) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "--timeout must be longer than 0s.");

@@ -13,7 +13,6 @@ import org.trixel.cluster.LocalNode;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.MemberSettings;
-import org.trixel.protocol.v1.NodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -84,9 +83,7 @@ final class ClusterMemberCommands {
                     var line = new ProgressLine(terminal(), "Draining")) {
                 client.members().drain(names, fraction -> line.show("Draining: " + (int) (100 * fraction) + "%"));
                 line.show("Removing");
-                removed = client.members().remove(names).stream()
-                        .map(NodeStatus::getName)
-                        .toList();
+                removed = new Removal(dir).run(client, names, timeout);
             }
             cluster.forget(removed);
             terminal().answer(Map.of("nodes", removed), () -> String.join(", ", removed) + ": removed.");

@@ -1,5 +1,7 @@
 package org.trixel.cli.federation;
 
+import com.google.common.base.Strings;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -7,9 +9,12 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import org.trixel.cli.command.AnsweringCommand;
 import org.trixel.cli.command.ClientCommand;
+import org.trixel.client.TrixelClient;
 import org.trixel.cluster.Deployment;
+import org.trixel.cluster.Removal;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
+import org.trixel.protocol.security.ClientTokens;
 import org.trixel.protocol.v1.NodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -142,15 +147,49 @@ public final class MemberCommand {
             name = "remove",
             description = {
                 "Removes drained nodes for good, once all data is proven safe without them.",
-                "They stop, and their disks may be erased."
+                "They stop, and their disks may be erased. It returns when every other node has revoked their keys."
             })
     static final class Remove extends ChangingCommand {
         @Parameters(paramLabel = "NAME", arity = "1..*", description = NAMES)
         List<String> names;
 
+        @Option(
+                names = "--folder",
+                paramLabel = "F",
+                description = "What `configure` wrote (default: " + Removal.FOLDER_VARIABLE + ").")
+        Optional<Path> folder = Optional.empty();
+
+        record Removed(List<String> nodes, boolean complete) {}
+
         @Override
         public void run() {
-            answer(request("Removing", (client, _) -> client.members().remove(names)), "removed.");
+            // The variable comes with the operator's token, which may have been copied to another machine.
+            Optional<Removal> removal = folder.or(
+                            () -> Optional.ofNullable(Strings.emptyToNull(System.getenv(Removal.FOLDER_VARIABLE)))
+                                    .map(Path::of)
+                                    .filter(Files::isDirectory))
+                    .map(Removal::new);
+            Removed removed = request(
+                    "Removing", (client, _) -> removal.isEmpty() ? leave(client) : revoke(client, removal.get()));
+            terminal().answer(removed, () -> String.join(", ", removed.nodes()) + ": removed.");
+            if (!removed.complete()) {
+                terminal()
+                        .note("The removal is not complete, since only the authority can revoke a key. Repeat the"
+                                + " command with --folder, where the folder from 'trixel configure' is.");
+            }
+        }
+
+        private Removed leave(TrixelClient client) {
+            return new Removed(
+                    client.members().remove(names).stream()
+                            .map(NodeStatus::getName)
+                            .toList(),
+                    false);
+        }
+
+        private Removed revoke(TrixelClient client, Removal removal) {
+            removal.checkIsOf(ClientTokens.fromEnvironment(System.getenv()).token());
+            return new Removed(removal.run(client, names, timeout()), true);
         }
     }
 }

@@ -3,6 +3,7 @@ package org.trixel.catalog.raft.workarounds;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLSession;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -26,7 +27,7 @@ import org.trixel.protocol.security.TlsContexts;
  *
  * <p>A voter that lags may not know the member that now leads, or the only one that can be elected. So a name that it
  * has never heard of is refused only while the catalog has a leader that it does know. Such a certificate is one that
- * may join in any case. A node that is known to have left is always refused.
+ * may join in any case. A node that is known to have left, by the replica or by a revocation, is always refused.
  */
 public final class CallerGuard implements ServerInterceptor {
     private static final Set<String> VOTERS_CALLS = Set.of(
@@ -39,12 +40,17 @@ public final class CallerGuard implements ServerInterceptor {
     private static final Duration LEADER_SILENCE = Duration.ofSeconds(2);
 
     private final Supplier<Federation> federation;
+    private final Predicate<String> isRevoked;
     private final Supplier<Optional<RaftServer.Division>> division;
     private volatile long knownLeaderHeardNanos = System.nanoTime() - LEADER_SILENCE.toNanos();
 
     /** @param division empty unless Ratis runs */
-    public CallerGuard(Supplier<Federation> federation, Supplier<Optional<RaftServer.Division>> division) {
+    public CallerGuard(
+            Supplier<Federation> federation,
+            Predicate<String> isRevoked,
+            Supplier<Optional<RaftServer.Division>> division) {
         this.federation = federation;
+        this.isRevoked = isRevoked;
         this.division = division;
     }
 
@@ -97,7 +103,8 @@ public final class CallerGuard implements ServerInterceptor {
 
     private boolean mayBeMember(String caller) {
         Federation known = federation.get();
-        return known.find(caller).map(member -> !known.hasLeft(member)).orElseGet(() -> !hasKnownLeader());
+        return !isRevoked.test(caller)
+                && known.find(caller).map(member -> !known.hasLeft(member)).orElseGet(() -> !hasKnownLeader());
     }
 
     private boolean hasKnownLeader() {
