@@ -149,8 +149,7 @@ public final class Removal {
     private Collection<String> give(NodeConfig node) {
         try {
             Revocations copy = Revocations.beside(node.credentials());
-            if (cluster.filter(local -> !local.isRunning(local.node(node.name())))
-                    .isPresent()) {
+            if (cluster.isPresent() && isStopped(cluster.get(), node.name())) {
                 // It is the very file that the node will read.
                 return copy.namesOnDisk();
             }

@@ -1,0 +1,102 @@
+package org.trixel.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.trixel.catalog.TestFederation.TIMEOUT;
+
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.peer.CatalogNodeContext;
+import org.trixel.catalog.peer.NodeIdentity;
+import org.trixel.catalog.state.tables.StateFormat;
+import org.trixel.catalog.v1.Bootstrap;
+import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.DescribePeerRequest;
+import org.trixel.catalog.v1.Description;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.security.TlsContexts;
+
+/** A federation that was founded in the oldest format. */
+class UpgradeTest {
+    @Test
+    void theFormatRisesOnlyOnceEveryMemberCanRunIt(@TempDir Path root) throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            foundInOldestFormat(nodes);
+            RatisCatalog catalog = nodes.catalog("a1");
+            String early = catalog.view().snapshotId(nodes.ingest("a1", 0));
+
+            Description asItWas = nodes.describe("c1");
+            nodes.stop("c1");
+            assertThatThrownBy(() -> catalog.finalizeUpgrade(TIMEOUT)).hasMessageContainingAll("are down", "c1");
+            Server older = answerAs(
+                    nodes,
+                    "c1",
+                    asItWas.toBuilder()
+                            .clearStart()
+                            .clearRelease()
+                            .clearNewestFormat()
+                            .build());
+            try {
+                assertThatThrownBy(() -> catalog.finalizeUpgrade(TIMEOUT))
+                        .hasMessageContainingAll("run an older", "c1");
+            } finally {
+                older.shutdownNow().awaitTermination();
+            }
+            assertThatThrownBy(() -> catalog.requireFormat(StateFormat.NEWEST, "Flying", TIMEOUT))
+                    .hasMessageContainingAll("Flying needs", "trixel upgrade finalize");
+
+            nodes.start("c1");
+            nodes.awaitReady(nodes.names());
+            assertThat(catalog.finalizeUpgrade(TIMEOUT).getFormat()).isEqualTo(StateFormat.NEWEST);
+            nodes.catalog("b1").requireFormat(StateFormat.NEWEST, "Flying", TIMEOUT);
+            String late = catalog.view().snapshotId(nodes.ingest("a1", 1));
+
+            nodes.stop("c1");
+            assertThat(catalog.finalizeUpgrade(TIMEOUT).getFormat()).isEqualTo(StateFormat.NEWEST);
+            nodes.wipe("c1");
+            nodes.start("c1");
+            nodes.awaitReady(nodes.names());
+            assertThat(nodes.catalog("c1").resolveSnapshot(early, TIMEOUT)).isEqualTo(1);
+            assertThat(nodes.catalog("c1").resolveSnapshot(late, TIMEOUT)).isEqualTo(2);
+        }
+    }
+
+    private static void foundInOldestFormat(TestFederation nodes) throws Exception {
+        Bootstrap.Builder bootstrap = Bootstrap.newBuilder()
+                .setId(UUID.randomUUID().toString())
+                .setFormat(StateFormat.OLDEST)
+                .addAllFederation(CatalogNodeContext.textOf(nodes.federation));
+        List<NodeIdentity> identities = new ArrayList<>();
+        for (Member member : nodes.federation.members()) {
+            identities.add(new NodeIdentity(Files.createDirectories(nodes.folder(member.name())), member));
+            bootstrap.addSeats(identities.getLast().seat().id());
+        }
+        identities.forEach(identity -> identity.join(bootstrap.build()));
+        nodes.found();
+    }
+
+    private static Server answerAs(TestFederation nodes, String name, Description answer) throws IOException {
+        Member member = nodes.federation.member(name);
+        return NettyServerBuilder.forAddress(
+                        new InetSocketAddress(member.host(), member.port()), TlsContexts.forServer(nodes.certify(name)))
+                .addService(new CatalogPeerGrpc.CatalogPeerImplBase() {
+                    @Override
+                    public void describe(DescribePeerRequest request, StreamObserver<Description> reply) {
+                        reply.onNext(answer);
+                        reply.onCompleted();
+                    }
+                })
+                .build()
+                .start();
+    }
+}

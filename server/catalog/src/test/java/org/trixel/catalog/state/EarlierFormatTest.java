@@ -1,0 +1,59 @@
+package org.trixel.catalog.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.Samples;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.RocksStore;
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.v1.Entry;
+
+/**
+ * Until an upgrade is final, this release must do with each entry exactly what the earlier one does. The resource has every
+ * row, log included, that the code of commit 517434b7 stored for the fuzzer's valid commands of all kinds, and for repeats
+ * of them. It never changes.
+ */
+class EarlierFormatTest {
+    private static final HexFormat HEX = HexFormat.of();
+
+    @Test
+    void aLogOfFormatSixGivesTheSameRowsAsItDidThen(@TempDir Path folder) throws IOException {
+        List<String> then;
+        try (InputStream text = new GZIPInputStream(
+                Resources.getResource("state-format-6.hex.gz").openStream())) {
+            then = new String(text.readAllBytes(), UTF_8).lines().toList();
+        }
+        List<String> now = new ArrayList<>();
+        KeyValueStore store = new RocksStore(folder.resolve("state"));
+        try (CatalogReplica replica = new CatalogReplica(store, Samples.federation(5, 5, 5), 10_000, () -> {})) {
+            replica.setFoundingFormat(() -> 6);
+            for (String row : then) {
+                if (row.startsWith(hexOf(CatalogTable.RECENT_ENTRIES.key))) {
+                    replica.apply(Entry.parseFrom(HEX.parseHex(row.substring(row.indexOf(' ') + 1))));
+                }
+            }
+            store.scan(
+                    StoreKey.of((byte) 0),
+                    StoreKey.of(Byte.MAX_VALUE),
+                    (key, value) -> now.add(hexOf(key) + " " + HEX.formatHex(value)));
+        }
+
+        assertThat(now).isNotEmpty().containsExactlyElementsOf(then);
+    }
+
+    private static String hexOf(StoreKey key) {
+        return HEX.formatHex(key.toByteString().toByteArray());
+    }
+}
