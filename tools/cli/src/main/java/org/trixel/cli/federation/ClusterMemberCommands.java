@@ -10,6 +10,7 @@ import org.trixel.cli.terminal.ProgressLine;
 import org.trixel.client.TrixelClient;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
+import org.trixel.cluster.Removal;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.MemberSettings;
