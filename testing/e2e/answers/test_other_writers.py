@@ -1,4 +1,4 @@
-"""Files as particular programs write them: scenes in UTM, and netCDF-C's Zarr stores."""
+"""Files as particular programs write them: scenes in UTM, ragged stations, and netCDF-C's Zarr stores."""
 
 import netCDF4
 import numpy as np
@@ -73,3 +73,38 @@ def test_the_zarr_stores_of_netcdf_c_are_read(mirror, tmp_path):
     outputs = each_of(kinds, lambda kind: answer(mirror, tmp_path / f"{kind}.zarr", {"x": "mean(@.v)"}))
     assert [xr.load_dataset(output).x.item() for output in outputs] == [2] * len(kinds)
     assert "height = 2 m" in mirror.cluster.call("inspect", tmp_path / "f4.zarr").stdout
+
+
+def gauges(path, form, counts=(3, 0, 1, 2)):
+    """Four stations, a degree apart. The last observation is not yet written, and belongs to none."""
+    flows, days = [1, 2, 3, 15, 100, 300, 9999], [0, 1, 2, 1, 0, 2, 0]
+    with netCDF4.Dataset(path, "w") as file:
+        file.setncatts({"Conventions": "CF-1.8", "featureType": "timeSeries"})
+        put(file, "id", "i4", "station", [11, 12, 13, 14], {"cf_role": "timeseries_id"})
+        put(file, "lat", "f4", "station", [45.5, 45.1, 45.25, 45.75], NORTH)
+        put(file, "lon", "i2", "station", [7.5, 8.5, 9.5, 10.5], EAST | {"scale_factor": 0.5})
+        put(file, "alt", "f4", "station", [300, 200, 100, 5], {"units": "m", "standard_name": "altitude", "axis": "Z"})
+        to_stations, to_observations = {"instance_dimension": "station"}, {"sample_dimension": "obs"}
+        if form == "contiguous":
+            put(file, "row_size", "i4", "station", counts, to_observations)
+        elif form == "indexed":
+            flows = [300, 1, 15, 2, 100, 3, 9999]
+            put(file, "owner", "i4", "obs", [3, 0, 2, 0, 3, 0, -1], to_stations, fill_value=-1)
+        else:
+            file.featureType, days = "timeSeriesProfile", [0, 1, 1, 2]
+            put(file, "row_size", "i4", "profile", [2, 1, 1, 2], to_observations)
+            put(file, "owner", "i4", "profile", [0, 0, 2, 3], to_stations)
+        put(file, "time", "f8", "profile" if form == "nested" else "obs", days, DAYS)
+        put(file, "flow", "f4", "obs", flows, {"units": "m3 s-1", "coordinates": "time lat lon alt id"})
+    return path
+
+
+def test_ragged_observations_lie_at_their_own_stations(mirror, tmp_path):
+    def check(form):
+        by_station = {"region": {"south": 45, "north": 46, "west": 7, "east": 11}, "group": {"degrees": 1}}
+        return answer(mirror, gauges(tmp_path / f"{form}.nc", form), {"x": "mean(@.flow)"}, by_station)
+
+    for form in "contiguous", "indexed", "nested":
+        np.testing.assert_array_equal(xr.load_dataset(check(form)).x, [[2, np.nan, 15, 200]])
+    too_many = gauges(tmp_path / "wrong.nc", "contiguous", counts=[3, 3, 3, 3])
+    assert "row_size does not count" in mirror.cluster.call("inspect", too_many, json=True).failed()

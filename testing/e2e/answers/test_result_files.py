@@ -70,6 +70,13 @@ def test_a_result_is_ingested_and_joins_back(mirror, suffix):
     assert opened(mirror.check(JOB | {"join": join, "compute": {"same": "sum(hourly.v == day.x)"}})).same == 16
 
 
+def test_a_series_of_results_that_began_without_bounds_goes_on(mirror, tmp_path):
+    first = write_grid(tmp_path / "first.nc", [45.5, 46.5], [1.5, 2.5], [-24], {"x": np.ones((1, 2, 2))})
+    mirror.load("series", first)
+    job = JOB | {"region": {"south": 45, "north": 47, "west": 1, "east": 3}, "group": {"degrees": 1, "time": "day"}}
+    assert mirror.cluster.json("ingest", "series", mirror.run(job)["output"])["cells"] == 8
+
+
 @pytest.mark.parametrize("suffix", [".nc", ".zarr"])
 def test_a_result_by_regions_has_their_files_checksum(mirror, tmp_path, suffix):
     path = tmp_path / "regions.geojson"

@@ -27,6 +27,7 @@ def test_a_job_that_scanned_no_cell_says_what_its_dataset_covers(mirror):
         (warning,) = warnings(mirror, **elsewhere)
         assert "scanned no cell" in warning
         assert "'alps' covers 2016-01-01T00:00:00Z to 2016-01-02T00:00:00Z" in warning
+        assert "latitudes 45.0 to 46.0 and longitudes 7.0 to 8.0" in warning
 
 
 def test_a_join_that_mostly_fails_says_what_its_partner_covers(mirror):

@@ -70,8 +70,8 @@ public final class CfFile {
         }
         CoordinateHints hints = CoordinateHints.of(draft.settled());
         PackingChoice packing = PackingChoice.of(draft.settled());
-        var directory = new ArrayDirectory(
-                ProjectedPositions.addTo(ProductAttributes.restate(file, packing, cache), hints, cache));
+        List<FileArray> arrays = RaggedArrays.unfold(ProductAttributes.restate(file, packing, cache), variables, cache);
+        var directory = new ArrayDirectory(ProjectedPositions.addTo(arrays, hints, cache));
         var finder = new CoordinateFinder(directory, hints, packing);
         selection = variables.isEmpty()
                 ? VariableSelection.ofAllUsable(directory, finder)
@@ -87,6 +87,12 @@ public final class CfFile {
         FileIngestUnits dated = coverage.isPresent()
                 ? FileIngestUnits.of(coverage.get())
                 : FileIngestUnits.of(frame, granule, directory, cache);
+        if (global.text("source").equals("Trixel")
+                && dataset.filter(schema -> schema.timing() == Schema.Timing.INSTANTS)
+                        .isPresent()) {
+            // A series of results may have begun with one that had no bounds.
+            dated = dated.withoutBounds();
+        }
         if (frame.time().isPresent() && hints.time().isEmpty()) {
             new RivalTimes(directory, frame, frame.time().get(), cache).checkNone(chosen, global);
         }

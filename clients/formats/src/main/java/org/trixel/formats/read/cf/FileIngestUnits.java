@@ -69,6 +69,16 @@ record FileIngestUnits(Schema.Timing timing, List<IngestUnit> units) {
                         .toList());
     }
 
+    FileIngestUnits withoutBounds() {
+        return timing != Schema.Timing.BOUNDED
+                ? this
+                : new FileIngestUnits(
+                        Schema.Timing.INSTANTS,
+                        units.stream()
+                                .<IngestUnit>map(unit -> IngestUnit.Step.at(((IngestUnit.Step) unit).time()))
+                                .toList());
+    }
+
     boolean isGranule() {
         return units.getFirst() instanceof IngestUnit.Granule;
     }

@@ -131,7 +131,7 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
             throw new UnreadableFile("%s", reason);
         }
         if (array.attributes().has("sample_dimension") || array.attributes().has("instance_dimension")) {
-            throw new UnreadableFile("it indexes a ragged array. Give each observation its own position and time");
+            throw new UnreadableFile("it only indexes a ragged array");
         }
         if (Set.copyOf(array.dimensions()).size() < array.dimensions().size()) {
             throw new UnreadableFile("it has one dimension twice");

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -15,7 +16,9 @@ import org.trixel.job.Job;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.TimeEligibility;
+import org.trixel.model.dataset.CentreBox;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.Calendar;
 import org.trixel.node.query.plan.JobPlan;
@@ -132,6 +135,18 @@ final class CoverageWarnings implements Consumer<ResultFrame> {
                 .filter(_ -> !dataset.schema().isTimeless())
                 .map(range -> "%s to %s".formatted(calendar.format(range.start()), calendar.format(range.end() - 1)))
                 .orElse("all times");
-        return "Dataset '%s' covers %s.".formatted(dataset.name(), times);
+        Optional<CentreBox> box = dataset.schema().geometry() instanceof RectilinearGrid grid
+                ? Optional.of(CentreBox.of(grid))
+                : dataset.metadata().box();
+        return "Dataset '%s' covers %s%s."
+                .formatted(
+                        dataset.name(),
+                        times,
+                        box.map(CoverageWarnings::describe).orElse(""));
+    }
+
+    private static String describe(CentreBox box) {
+        return ", with centres at latitudes %s to %s and longitudes %s to %s"
+                .formatted(box.south() / 1e6, box.north() / 1e6, box.west() / 1e6, box.east() / 1e6);
     }
 }
