@@ -12,7 +12,12 @@ means of 271, 274 and 280 K came out as missing, 271 and 274. The rule is now th
 | **Decide at each step, from its stored bounds** | Nothing new is stored, so it holds for every existing dataset | A chunk of means must look at one more instant, which may be in the next bucket |
 
 The third was chosen, as `StampRule`. The next bucket's tile is asked only for steps that are stamped at its first instant, so for
-means that are stamped otherwise it costs a header and loads no partners.
+means that are stamped otherwise it costs a header and loads no partners. Daily maps of 96 days of a half-degree grid, on one node
+of a busy machine, took a median of 1.55 s without `cell_methods`, 1.54 s as means at noon and 1.55 s as means at their end (nine runs
+each in turn, ranging from 1.2 to 2.6 s). So any cost is below that noise.
+
+The first version forgot rolling upgrades, in which old and new nodes would have grouped one job's steps differently. A job's record
+now says whether the rule applies, and it does once the upgrade is finalized.
 
 ## What was harder than expected
 
