@@ -66,6 +66,10 @@ def test_a_join_by_bounds_meets_the_day_that_a_step_ends(mirror, tmp_path, curvi
     name, edges = f"halves_{curvilinear}", np.arange(0, 20 * 24 + 1, 12)
     own_days = np.minimum(edges[:-1] // 24, 16)
     mirror.load(name, steps(tmp_path / "a.nc", edges, edges[1:], own_days, curvilinear=curvilinear, v=MEAN))
+    if curvilinear:
+        # Now tiles begin at every midnight too.
+        split = mirror.cluster.json("split", "--at=5,5", "--time", "2016-01-01", "2016-01-17", levels=1, parts=4)
+        assert split["split"]
     job = {
         "from": name,
         "time": ["2016-01-01", "2016-01-21"],

@@ -11,6 +11,11 @@ from trixel_reference import Refused
 MILLISECONDS = "milliseconds since 2016-01-01"
 
 
+@pytest.fixture(scope="module")
+def cluster_options():
+    return {"sites": 1, "nodes_per_site": 1}
+
+
 def total(mirror, name, variable):
     job = {"from": name, "time": ["2016-01-01", "2017-01-01"], "compute": {"x": f"sum({name}.{variable})"}}
     return mirror.check(job)["expected"].values["x"]

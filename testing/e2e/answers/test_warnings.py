@@ -10,6 +10,11 @@ from harness.files import write_grid, write_swath
 JOB = {"from": "alps", "time": ["2016-01-01", "2016-01-20"], "compute": {"n": "count(lat)"}}
 
 
+@pytest.fixture(scope="module")
+def cluster_options():
+    return {"sites": 1, "nodes_per_site": 2}
+
+
 @pytest.fixture(scope="module", autouse=True)
 def datasets(mirror):
     ones = {"v": np.ones((2, 2, 2))}
