@@ -41,8 +41,8 @@ def test_every_link_leads_to_a_file_and_a_heading():
 
 
 def test_every_class_that_a_guide_names_exists():
-    """The journal keeps the names of its time, and the page on datasets names the attributes of files."""
-    guides = [page for page in GUIDES if page.name != "datasets.md"]
+    """The journal keeps the names of its time, and the page on files names the attributes of files."""
+    guides = [page for page in GUIDES if page.name != "files.md"]
     camel_case = r"`(?:[a-z]+[/.])*((?:[A-Z][a-z0-9]+){2,})[`.#]"
     named = [(page, name) for page in guides for name in re.findall(camel_case, prose_of(page))]
     words = words_in_the_code()
