@@ -1,9 +1,12 @@
 """Steps with long time bounds are stored apart from short ones. A join must see each of both kinds once."""
 
 import numpy as np
+import pytest
 
 from harness.files import write_grid, write_swath
 from harness.mirror import each_of
+
+pytestmark = pytest.mark.usefixtures("one_jvm")
 
 DAYS = [  # time, start and end
     (0.5, 0, 1),

@@ -7,6 +7,8 @@ from harness.files import write_grid, write_swath
 from harness.random_jobs import MATCHES, assert_telling, random_jobs
 from harness.world import World
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 ALWAYS = ["2015-12-01", "2016-04-01"]
 
 

@@ -8,6 +8,8 @@ from harness.mirror import Mirror
 from harness.random_jobs import assert_telling, random_jobs
 from harness.world import World
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 SHAPES = [
     {"sites": 1, "nodes_per_site": 1, "tile_level": 0, "bucket": "365d"},
     {"sites": 3, "nodes_per_site": 2, "tile_level": 3, "bucket": "1d", "round_trip_ms": [4, 8, 12]},

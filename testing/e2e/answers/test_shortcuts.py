@@ -11,6 +11,8 @@ from harness.files import write_grid
 from harness.landscape import Landscape, instant
 from harness.mirror import Mirror
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 # Left alone, a node would use plain loops for far longer than these tests take.
 NODE_OPTIONS = "-Dtrixel.vectors=always -Dtrixel.cellsBeforeCompiling=1"
 
