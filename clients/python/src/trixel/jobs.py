@@ -12,7 +12,7 @@ from typing import Any
 import xarray as xr
 
 from trixel.catalog import Catalog, PinnedCoverage
-from trixel.errors import CoverageWarning, older_release
+from trixel.errors import CoverageWarning, bad_argument, older_release
 from trixel.progress import ProgressBar
 from trixel.query import compiler
 from trixel.query.model import Query
