@@ -30,7 +30,8 @@ class HonestCommands(Commands):
                 self.archive.create(command["dataset"], self.folder / command["like"])
                 return {}
             case "ingest":
-                return self.archive.ingest(command["dataset"], *(self.folder / file for file in command["files"]))
+                files = (self.folder / file for file in command["files"])
+                return self.archive.ingest(command["dataset"], *files, replace=True)
             case "delete":
                 return self.archive.delete(command["dataset"], **command["what"])
             case "status":
