@@ -71,6 +71,28 @@ def test_every_format_holds_the_new_dimensions(mirror, world, suffix):
         assert mirror.check(without_steps, suffix)["expected"].values["x"].size == 0
 
 
+@pytest.mark.parametrize("suffix", [".nc", ".zarr", ".csv"])
+def test_a_curvilinear_grid_groups_and_joins_by_index(mirror, tmp_path, random, suffix):
+    """Some cells share a position, and one has none."""
+    y, x = np.mgrid[:70, :90]
+    lat, lon = -30 + y + 3 * np.sin(x / 9), 150.0 + x + y / 3
+    lat[9, 9], lon[9, 9], lat[20, 20] = lat[9, 10], lon[9, 10], np.nan
+    sea, depth = (f"{name}_{suffix[1:]}" for name in ("sea", "depth"))
+    mirror.load(sea, write_grid(tmp_path / "s.nc", lat, lon, [0, 1, 200], {"h": random.normal(size=(3, 70, 90))}))
+    mirror.load(depth, write_grid(tmp_path / "d.nc", lat, lon, None, {"h": random.random((70, 90))}), timeless=True)
+    job = {
+        "from": sea,
+        "join": {"d": {"dataset": depth, "match": "cell"}, "same": {"dataset": sea, "match": "cell", "within": "1h"}},
+        "region": {"south": -10, "north": 90, "west": 170, "east": -150},
+        "group": {"grid": depth, "time": "month"},
+        "compute": {"v": f"mean({sea}.h * d.h + same.h)"},
+    }
+    output = mirror.check(job | {"time": ALWAYS}, suffix)["output"]
+    mirror.check(job | {"time": ["2001-01-01", "2001-02-01"]}, suffix)
+    if suffix != ".csv":
+        assert xr.load_dataset(output).v.lat.dims == ("y", "x")
+
+
 def test_steps_are_those_of_the_snapshot(mirror, tmp_path):
     def write(hours):
         return write_grid(tmp_path / f"{hours[0]}.nc", [0, 1], [0, 1], hours, {"x": np.ones((len(hours), 2, 2))})
@@ -86,9 +108,14 @@ def test_steps_are_those_of_the_snapshot(mirror, tmp_path):
 
 def test_a_mean_that_is_stamped_at_its_end_has_the_time_fields_of_its_period(mirror, tmp_path):
     edges = np.array([-31, 0, 31, 60, 91]) * 24
-    x = Stored(np.ones((4, 2, 2)), {"cell_methods": "time: mean"})
+    x = Stored(np.ones((1, 2, 2)), {"cell_methods": "time: mean"})
     bounds = np.stack([edges[:-1], edges[1:]], axis=1)
-    mirror.load("ends", write_grid(tmp_path / "ends.nc", [0, 1], [0, 1], edges[1:], {"x": x}, bounds=bounds))
+    files = [
+        write_grid(tmp_path / f"{end}.nc", [0, 1], [0, 1], [end], {"x": x}, bounds=[[start, end]])
+        for start, end in bounds
+    ]
+    mirror.load("ends", files[0])
+    mirror.ingest("ends", *files[1:])
     job = {"from": "ends", "time": ["2016-01-01", "2016-03-01"], "group": {"time": "step"}}
     result = xr.load_dataset(mirror.check(job | {"compute": {"m": "max(month * ends.x)"}})["output"])
     assert list(result.m) == [1, 2] and list(result.time.dt.month) == [2, 3]
@@ -100,6 +127,11 @@ def test_results_of_many_chunks_count_each_cell_once(mirror, world):
     job["compute"] = {"x": "mean(model.rate)"}
     groups = [{"grid": fine, "by": by} for by in ({"plev": "each"}, {"f": {"of": "land.flag", "values": "0..2"}})]
     groups.append({"time": "year", "by": {"f": {"of": "floor(model.packed * 1000)", "values": "1..400000"}}})
+    groups += [
+        {"grid": fine, "regrid": method, "by": {"plev": {"of": "plev + 0 * lat", "values": [200, 500]}}}
+        for method in ("bilinear", "conservative")
+    ]
+    job["time"] = ["2016-01-01", "2016-01-01T01:00"]
     mirror.check_all(job | {"group": group} for group in groups)
 
 
@@ -128,6 +160,12 @@ def test_what_makes_no_sense_is_refused(mirror, world):
         ({"for_each": {"k": "even.plev"}}, "no further dimension"),
         (of_model | {"select": {"model": {"plev": "model.flag"}}}, "cannot choose"),
         (of_model | {"select": {"model": {"plev": 7}}}, "no value 7"),
+        ({"group": {"degrees": 5, "regrid": "nearest"}}, "needs a target"),
+        ({"group": {"grid": "land", "regrid": "nearest", "keep": "lat"}}, "rows and columns"),
+        ({"group": {"grid": "land", "regrid": "nearest"}, "where": "weight > 0"}, "only aggregates"),
+        ({"compute": {"x": "sum(weight)"}}, "regrid"),
+        ({"from": "orbit", "group": {"grid": "land", "regrid": "nearest"}, "compute": {"x": "sum(1)"}}, "rectilinear"),
+        ({"group": {"grid": "mosaic"}}, "very positions"),
         ({"group": {"keep": "lat"}}, "rows and columns"),
         ({"group": {"grid": "orbit"}}, "orbit"),
         ({"group": {"grid": "even", "degrees": 1}}, "Keep one"),

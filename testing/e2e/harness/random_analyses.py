@@ -104,7 +104,23 @@ class AnalysisDrawing(_Drawing):
             "group": self._group() | self._by(loops, expressions),
             "compute": compute | {f"e{n}": expressions.entry() for n in range(4)},
         }
+        job = self._regridded(job, expressions) if self.random.random() < 0.4 else job
         return {key: value for key, value in job.items() if value}
+
+    def _regridded(self, job: dict, expressions: _Expressions) -> dict:
+        group = {key: value for key, value in job["group"].items() if key in ("time", "by")}
+        group["regrid"] = self.pick(["nearest", "bilinear", "conservative"])
+        if self.random.random() < 0.7:
+            group["grid"] = self._grid()
+        else:
+            places = [{"type": "Point", "coordinates": list(self._point())[::-1]} for _ in range(12)]
+            group["regions"] = {
+                "type": "FeatureCollection",
+                "features": [{"type": "Feature", "geometry": each} for each in places],
+            }
+        expressions.names = [*expressions.names, "weight"]
+        compute = {"w": "sum(weight)", "m": f"mean({expressions.variable()}, weight)", "e0": expressions.entry()}
+        return job | {"group": group, "compute": job["compute"] | compute}
 
     def _loops(self, layered: list[str]) -> dict:
         levels = [f"{alias}.plev" for alias in layered] * 3 + [[500, 850], [200, 7]] * len(layered)

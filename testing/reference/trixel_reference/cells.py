@@ -59,6 +59,7 @@ class Schema:
     variables: dict[str, Description]
     grid: Grid | None = None  # if rectilinear
     positions: Positions | None = None  # unless a swath
+    placed: np.ndarray | None = field(default=None, compare=False)  # if curvilinear, the file's cells that were kept
 
     @property
     def timeless(self):

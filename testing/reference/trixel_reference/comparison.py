@@ -28,6 +28,8 @@ def compare(result_file, expected, *, sample=False):
         found = {name: _entry(variables, name, expected) for name in expected.values}
         shape = next(iter(found.values())).shape
         coordinates = [_coordinate(variables, *each, expected) for each in zip(expected.dimensions, shape, strict=True)]
+        for name, degrees in (expected.positions or {}).items():
+            _same_bits(name, variables[name].load(), degrees)
     wanted = dict(expected.values)
     for axis, (name, theirs) in enumerate(zip(expected.dimensions, coordinates, strict=True)):
         ours = _keys(name, expected.dimensions[name])

@@ -139,6 +139,7 @@ class _Layout:
         schema = Schema("rectilinear" if grid else "curvilinear", calendar, self._descriptions(), grid, positions)
         sums = [v for v in self.data if is_sum(v) and not schema.variables[v.name].is_running_total]
         length = usual_length(units, calendar) if units[0].bounds and sums else None
+        schema.placed = placed.reshape(self.sizes[self.cell_dimensions[0]] if self.cell_dimensions else 1, -1)
         return Contents(schema, units, int((~placed).sum()) * len(units), length)
 
     def _says_it_is_a_swath(self):

@@ -7,7 +7,7 @@ from functools import cache
 import numpy as np
 
 from ..numerics.aggregates import aggregate
-from .expressions import evaluate
+from .expressions import WEIGHT, evaluate
 from .functions import is_true
 from .groups import Steps
 from .matching import Drivers, Partners, values_at
@@ -32,7 +32,8 @@ def execute(job, snapshot):
     entries = {name: evaluate(entry, totals.get) + 0.0 for name, entry in job.entries.items()}
     values = {name: entry[:-1].reshape(shape) for name, entry in entries.items()}
     empty = {name: entry[-1] for name, entry in entries.items()}
-    return Result(dimensions, values, empty, job.driver.schema.calendar, snapshot, scan.cells_scanned, scan.unmatched)
+    counts, positions = (scan.cells_scanned, scan.unmatched), getattr(job.space_groups, "positions", None)
+    return Result(dimensions, values, empty, job.driver.schema.calendar, snapshot, *counts, positions)
 
 
 def _driving_cells(job, unit, shift):
@@ -93,12 +94,17 @@ class _Scan:
             places = by.assign(of_cells(by.of))
             is_kept, outer = is_kept & (places >= 0), outer * len(by.labels) + places
         kept = np.flatnonzero(is_kept)
-        members, groups = job.space_groups.assign(drivers.positions[kept])
+        by_index = getattr(job.space_groups, "by_index", False)
+        members, groups, *weights = job.space_groups.assign((drivers.cells if by_index else drivers.positions)[kept])
         kept = kept[members]
         self.space_groups.append(groups)
         self.outer_groups.append(outer[kept])
+
+        def of_members(variable):
+            return weights[0] if variable == WEIGHT else np.broadcast_to(lookup(variable), size)[kept]
+
         for argument, collected in self.arguments.items():
-            collected.append(of_cells(argument)[kept])
+            collected.append(np.broadcast_to(evaluate(argument, of_members), len(kept)))
 
     def groups(self):
         """Returns the result's dimensions, and each kept cell's row-major index in them."""

@@ -24,6 +24,9 @@ class Variable:
     name: str
 
 
+WEIGHT = Variable(None, "weight")
+
+
 @dataclass(frozen=True)
 class Call:
     function: Callable

@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 
+from ..cells import Schema
 from ..errors import require
 from ..geometry.grid import NOWHERE, Grid
 from ..geometry.sphere import POLE, TURN, Positions, microdegrees, wrap
@@ -12,11 +13,14 @@ from .fields import mapping, number, whole
 from .region import Region
 
 
-def parse_grid(document: Any, region: Region, find_dataset: Callable) -> "GridCells":
+def parse_grid(document: Any, driver: Schema, region: Region, find_dataset: Callable) -> "GridCells | OwnCells":
     if not isinstance(document, dict):
-        grid = find_dataset(str(document)).schema.grid
-        require(grid, f"{document!r} is not rectilinear")
-        return GridCells(grid, region)
+        schema = find_dataset(str(document)).schema
+        if schema.grid:
+            return GridCells(schema.grid, region)
+        are_alike = schema.geometry == driver.geometry == "curvilinear" and schema.positions == driver.positions
+        require(are_alike, f"{document!r} is neither rectilinear nor the driver's own grid")
+        return OwnCells(schema)
     mapping(document, "grid", required=("lat", "lon"), optional=())
     latitudes, longitudes = _centres(document["lat"]), _centres(document["lon"])
     require(np.abs(latitudes).max() <= POLE, "latitudes lie in [-90, 90]")
@@ -52,6 +56,22 @@ class GridCells:
 
     def assign(self, positions: Positions) -> tuple[np.ndarray, np.ndarray]:
         return np.arange(len(positions)), self.group_of_cell[self.grid.locate(positions)]
+
+
+class OwnCells:
+    """Each cell of a curvilinear driver alone."""
+
+    by_index = True
+
+    def __init__(self, schema: Schema):
+        self.places = np.flatnonzero(schema.placed)
+        self.dimensions = {name: np.arange(size) for name, size in zip("yx", schema.placed.shape, strict=True)}
+        self.positions = {name: np.full(schema.placed.shape, np.nan) for name in ("lat", "lon")}
+        self.positions["lat"].flat[self.places] = schema.positions.latitude / 1e6
+        self.positions["lon"].flat[self.places] = schema.positions.longitude / 1e6
+
+    def assign(self, cells: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        return np.arange(len(cells)), self.places[cells]
 
 
 class Kept:

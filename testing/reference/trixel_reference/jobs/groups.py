@@ -11,6 +11,7 @@ from ..geometry.polygons import contains, read_regions
 from ..geometry.sphere import HALF_TURN, POLE, TURN, microdegrees
 from .fields import mapping, number, whole
 from .grid_groups import Kept, parse_grid
+from .regridding import parse_regrid
 
 _PERIODS = ("hour", "day", "month", "season", "year")
 _CYCLES = {"hour_of_day": range(24), "day_of_year": range(1, 367), "month_of_year": range(1, 13)}
@@ -18,10 +19,12 @@ _CYCLES = {"hour_of_day": range(24), "day_of_year": range(1, 367), "month_of_yea
 
 def parse_groups(document, time, driver, region, folder, find_dataset):
     """Returns the groupings in time and in space."""
-    mapping(document, "group", optional=("time", "degrees", "trixel", "regions", "grid", "keep", "by"))
-    require(len(document.keys() - {"time", "keep", "by"}) <= 1, "there can be only one grouping in space")
-    if "grid" in document:
-        in_space = parse_grid(document["grid"], region, find_dataset)
+    mapping(document, "group", optional=("time", "degrees", "trixel", "regions", "grid", "keep", "by", "regrid"))
+    require(len(document.keys() - {"time", "keep", "by", "regrid"}) <= 1, "there can be only one grouping in space")
+    if "regrid" in document:
+        in_space = parse_regrid(document, driver, region, folder, find_dataset)
+    elif "grid" in document:
+        in_space = parse_grid(document["grid"], driver, region, find_dataset)
     else:
         in_space = _in_space(document, region, folder)
     in_time = _in_time(document.get("time"), time, driver)
@@ -121,6 +124,7 @@ class Cycle:
 
 
 # In space a cell may be in no group or in several, so `assign` returns pairs: cells, and their groups.
+# One that has `by_index` takes the cells' numbers in place of their positions. Under `regrid`, weights follow.
 
 
 class Everywhere:

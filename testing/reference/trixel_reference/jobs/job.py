@@ -8,7 +8,7 @@ import yaml
 
 from ..calendars import parse_instant
 from ..errors import Refused, require
-from .expressions import Aggregate, Variable, evaluate, leaves, parse_expression
+from .expressions import WEIGHT, Aggregate, Variable, evaluate, leaves, parse_expression
 from .fields import mapping, number
 from .groups import parse_groups
 from .join import Join, parse_join, wants_exchange
@@ -54,12 +54,14 @@ def parse_job(source, find_dataset):
     by = parse_by(document.get("group", {}).get("by", {}), loops, schemas, calendar)
     where = parse_expression(document.get("where", "1"), calendar)
     entries = {name: parse_expression(text, calendar) for name, text in mapping(document["compute"], "compute").items()}
-    dimensions = [*in_time.dimensions, *by, *in_space.dimensions]
+    dimensions = [*in_time.dimensions, *by, *in_space.dimensions, *getattr(in_space, "positions", ())]
     require(len(set(dimensions)) == len(dimensions), "a 'by' is named like another dimension")
     aggregates = _checked_aggregates(entries, dimensions)
     per_cell = [where, *(each.of for each in by.values()), *(x for each in aggregates for x in each.arguments)]
     names = {"lat", "lon", *loops, *(TIME_FIELDS if calendar else ())}
     select = _parse_select(mapping(document.get("select", {}), "select", optional=schemas), schemas, names, calendar)
+    require(not any(WEIGHT in leaves(each) for each in per_cell[: 1 + len(by)]), "only aggregates can use 'weight'")
+    names |= {"weight"} if "regrid" in document.get("group", {}) else set()
     levels = _resolve_variables(per_cell, schemas, select, names, loops)
     driving = getattr(in_space, "driving", None) or region
     shifts = shifts_of(driver, [variable.name for variable in levels if variable.alias == alias])

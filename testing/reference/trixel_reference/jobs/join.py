@@ -65,7 +65,9 @@ def _parse_time(join, document, driver):
 def _parse_space(join, document, driver):
     grid = join.dataset.schema.grid
     if join.match == "cell":
-        require(grid, "'cell' needs a rectilinear partner")
+        partner = join.dataset.schema
+        are_alike = partner.geometry == driver.geometry == "curvilinear" and partner.positions == driver.positions
+        require(grid or are_alike, "'cell' needs a rectilinear partner, or the driver's very positions")
     elif join.match == "trixel":
         join.level = whole(document["level"], "level", 0, 20)
     elif join.match in ("nearest", "radius"):

@@ -106,7 +106,7 @@ def _near_in_space(join, drivers, unit):
         return Pairs(unit, *_equal_pairs(*ids))
     grid = join.dataset.schema.grid
     if join.match == "cell":
-        cells = grid.locate(drivers.positions)
+        cells = grid.locate(drivers.positions) if grid else drivers.cells
     else:
         cells = np.concatenate([grid.shifted(drivers.cells, *shift) for shift in join.shifts])
     return Pairs(unit, np.arange(len(cells)) % len(drivers.cells), cells)[cells != NOWHERE]

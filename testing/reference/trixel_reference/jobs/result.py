@@ -14,3 +14,4 @@ class Result:
     snapshot: int
     cells_scanned: int
     unmatched: dict[str, int]
+    positions: dict[str, np.ndarray] | None = None  # the 2-D lat and lon of a curvilinear result

@@ -27,7 +27,7 @@ import org.trixel.compute.task.TooManyGroups;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
-import org.trixel.job.group.GroupLattice;
+import org.trixel.job.group.RowsAndColumns;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
@@ -169,7 +169,7 @@ public final class ChunkMerge {
      */
     public List<Chunk> bands(int minSpaceGroups) {
         long count = Math.min(MAX_BANDS, chunk.spaceCount() / minSpaceGroups);
-        if (count < 2 || !needsOnePass() || !(chunk.grouping().space() instanceof GroupLattice)) {
+        if (count < 2 || !needsOnePass() || !(chunk.grouping().space() instanceof RowsAndColumns)) {
             return List.of();
         }
         LongUnaryOperator edge = band -> chunk.firstSpace() + chunk.spaceCount() * band / count;

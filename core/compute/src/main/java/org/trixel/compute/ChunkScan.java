@@ -4,6 +4,7 @@ import java.util.function.BiFunction;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.grid.GridScanner;
 import org.trixel.compute.plain.PlainScanner;
+import org.trixel.compute.plain.RegridScanner;
 import org.trixel.compute.point.PointScanner;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
@@ -13,6 +14,7 @@ import org.trixel.compute.task.TileMemory;
 import org.trixel.compute.task.TooManyGroups;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
+import org.trixel.job.group.Regridding;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
@@ -49,6 +51,9 @@ public final class ChunkScan {
     }
 
     private static TileScanner fastestScanner(Job job, ScanState state) {
+        if (job.spaceGroups() instanceof Regridding regridding) {
+            return new RegridScanner(job, state, regridding);
+        }
         if (GridScanner.canScan(job)) {
             return new GridScanner(job, state);
         }
@@ -74,7 +79,7 @@ public final class ChunkScan {
 
     /** Whether a scan is quicker if it is given the tiles of one trixel one after the other. */
     public static boolean reusesLayouts(Job job) {
-        return GridScanner.canScan(job);
+        return GridScanner.canScan(job) || job.spaceGroups() instanceof Regridding;
     }
 
     /** How many groups it has met since the last {@link #drain}. */

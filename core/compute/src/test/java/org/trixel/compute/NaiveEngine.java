@@ -18,6 +18,7 @@ import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.TimeField;
 import org.trixel.job.group.GroupLattice;
+import org.trixel.job.group.Regridding;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.join.Join;
 import org.trixel.mesh.Htm;
@@ -99,6 +100,8 @@ final class NaiveEngine {
 
     private void forEachGroup(int latitude, int longitude, LongConsumer group) {
         switch (job.spaceGroups()) {
+            case SpaceGroups.CurvilinearCells _, Regridding _ ->
+                throw new AssertionError("Only the reference has these");
             case SpaceGroups.Whole _ -> group.accept(0);
             case GroupLattice lattice -> group.accept(lattice.groupOf(latitude, longitude));
             case SpaceGroups.Trixels(int level) -> group.accept(Htm.idOf(latitude, longitude, level));

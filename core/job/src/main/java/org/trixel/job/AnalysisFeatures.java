@@ -1,6 +1,7 @@
 package org.trixel.job;
 
 import java.util.stream.Stream;
+import org.trixel.job.join.Join;
 import org.trixel.job.text.JobField;
 
 /** Recognises the parts of the job language that came with the catalog's format 7. Older nodes refuse to bind them. */
@@ -15,6 +16,7 @@ final class AnalysisFeatures {
                         .optional()
                         .filter(time -> time.text().matches("step|season|\\d.*"))
                         .isPresent()
+                || job.joins().stream().anyMatch(Join::isIndexToIndex)
                 || job.formulas().usesAnalyses();
     }
 }

@@ -50,7 +50,11 @@ final class JobBinder {
         Dataset driver = dataset(spec.get("from").text());
         Map<String, Dataset> aliases = aliases(driver);
         SetReader sets = new SetReader(aliases);
-        NameResolver names = new NameResolver(aliases, spec.get("select"), Loops.read(spec.get("for_each"), sets));
+        NameResolver names = new NameResolver(
+                aliases,
+                spec.get("select"),
+                Loops.read(spec.get("for_each"), sets),
+                spec.get("group").get("regrid").isPresent());
         ValueGroups by =
                 new ValueGroupReader(names, sets).read(spec.get("group").get("by"));
         JobFormulas formulas = FormulaReader.read(spec.get("where"), by.keys(), spec.get("compute"), names);

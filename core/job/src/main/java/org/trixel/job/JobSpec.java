@@ -42,7 +42,7 @@ public final class JobSpec {
                         "reuse");
         root.get("from").required("Name the driving dataset, as in 'from: rain'.");
         root.get("compute").required("Say what to compute, as in 'compute: {total: sum(rain.rate)}'.");
-        root.get("group").withKeys("degrees", "trixel", "regions", "label", "time", "grid", "keep", "by");
+        root.get("group").withKeys("degrees", "trixel", "regions", "label", "time", "grid", "keep", "by", "regrid");
         return new JobSpec(text, root);
     }
 

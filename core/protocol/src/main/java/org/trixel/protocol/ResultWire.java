@@ -122,6 +122,11 @@ public final class ResultWire {
                 message.getRegionsBuilder().addAllNames(regions.names()).setSha256(regions.sha256());
             case ResultAxis.Values values ->
                 message.getValuesBuilder().setName(values.name()).addAllLabels(Doubles.asList(values.labels()));
+            case ResultAxis.Curvilinear cells ->
+                message.getCurvilinearBuilder()
+                        .setLength(cells.length())
+                        .addAllLatitudes(Ints.asList(cells.latitudes()))
+                        .addAllLongitudes(Ints.asList(cells.longitudes()));
             case ResultAxis.Trixels trixels -> message.setTrixelLevel(trixels.level());
         }
     }
@@ -158,6 +163,11 @@ public final class ResultWire {
                 new ResultAxis.Regions(
                         List.copyOf(axis.getRegions().getNamesList()),
                         axis.getRegions().getSha256());
+            case CURVILINEAR ->
+                new ResultAxis.Curvilinear(
+                        axis.getCurvilinear().getLength(),
+                        Ints.toArray(axis.getCurvilinear().getLatitudesList()),
+                        Ints.toArray(axis.getCurvilinear().getLongitudesList()));
             case TRIXEL_LEVEL -> new ResultAxis.Trixels(axis.getTrixelLevel());
             case KIND_NOT_SET -> throw new IllegalArgumentException("The result has an axis of an unknown kind");
         };

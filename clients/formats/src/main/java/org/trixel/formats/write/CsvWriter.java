@@ -33,6 +33,7 @@ final class CsvWriter implements TableWriter {
     private final OutputStream file;
     private final List<ResultLayout.Entry> entries;
     private final int[] shape;
+    private final List<ResultTable.Positions> positions;
     private final List<IntFunction<String>> labels = new ArrayList<>();
     private long written;
 
@@ -40,6 +41,7 @@ final class CsvWriter implements TableWriter {
         this.file = file;
         this.entries = table.entries();
         this.shape = table.shape();
+        this.positions = table.positions();
     }
 
     static CsvWriter open(Path path, ResultTable table) throws IOException {
@@ -92,6 +94,7 @@ final class CsvWriter implements TableWriter {
             header.add(ResultDimension.REGION_NAME);
             labels.set(labels.size() - 1, region -> region + "," + quoted(names.get(region)));
         });
+        positions.forEach(each -> header.add(each.name()));
         entries.forEach(entry -> header.add(entry.name()));
         file.write((String.join(",", header) + "\n").getBytes(StandardCharsets.UTF_8));
     }
@@ -107,6 +110,11 @@ final class CsvWriter implements TableWriter {
             }
             for (int dimension = 0; dimension < shape.length; dimension++) {
                 text.append(labels.get(dimension).apply(position[dimension])).append(',');
+            }
+            for (ResultTable.Positions each : positions) {
+                int last = shape.length - 1;
+                text.append(each.degrees().applyAsDouble(position[last - 1] * shape[last] + position[last]))
+                        .append(',');
             }
             for (int entry = 0; entry < values.length; entry++) {
                 if (entries.get(entry).isCount()) {

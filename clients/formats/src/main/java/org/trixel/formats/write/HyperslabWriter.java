@@ -59,7 +59,8 @@ final class HyperslabWriter {
         writeArray(new int[] {dimension.length(), 2}, dimension.bounds().orElseThrow()::at, target);
     }
 
-    private static void writeArray(int[] shape, IntToDoubleFunction values, Target target) throws IOException {
+    /** Likewise for any array, whose values are numbered in row-major order. */
+    static void writeArray(int[] shape, IntToDoubleFunction values, Target target) throws IOException {
         HyperslabWriter slabs = new HyperslabWriter(shape, 1, target);
         for (long first = 0; first < size(shape); first += MAX_SLAB) {
             int end = (int) Math.min(first + MAX_SLAB, size(shape));

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 import org.trixel.model.result.ResultDimension;
 import org.trixel.model.result.ResultLayout;
@@ -64,6 +65,11 @@ final class NetcdfSkeleton {
         }
         Map<ResultDimension, Variable> bounds = defineBounds(table, dimensions);
         Optional<Variable> crs = table.crsName().map(name -> define(name, DataType.INT, List.of(), ResultTable.CRS));
+        Map<Variable, IntToDoubleFunction> positions = new LinkedHashMap<>();
+        table.positions()
+                .forEach(each -> positions.put(
+                        define(each.name(), DataType.DOUBLE, ResultTable.lastTwo(dimensions), each.attributes()),
+                        each.degrees()));
         Optional<Array> names = table.regionNames().map(NetcdfSkeleton::characters);
         Optional<Variable> namesVariable = names.map(array -> defineNames(table, dimensions.getLast(), array));
         for (ResultLayout.Entry entry : table.entries()) {
@@ -83,6 +89,12 @@ final class NetcdfSkeleton {
             for (Map.Entry<ResultDimension, Variable> each : bounds.entrySet()) {
                 HyperslabWriter.writeBounds(
                         each.getKey(), (origin, extent, values) -> write(each.getValue(), origin, extent, values[0]));
+            }
+            for (Map.Entry<Variable, IntToDoubleFunction> each : positions.entrySet()) {
+                HyperslabWriter.writeArray(
+                        each.getKey().getShape(),
+                        each.getValue(),
+                        (origin, extent, values) -> write(each.getKey(), origin, extent, values[0]));
             }
             if (crs.isPresent()) {
                 write(crs.get(), new int[0], Array.factory(DataType.INT, new int[0]));

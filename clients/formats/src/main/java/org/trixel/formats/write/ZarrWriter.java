@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.Zstd;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import dev.zarr.zarrjava.ZarrException;
 import dev.zarr.zarrjava.core.Attributes;
 import dev.zarr.zarrjava.store.FilesystemStore;
@@ -143,6 +144,18 @@ final class ZarrWriter implements TableWriter {
                 Array bounds = define(table.boundsName(dimension), type, names, shape, 1, Map.of());
                 HyperslabWriter.writeBounds(dimension, (origin, _, values) -> write(bounds, origin, values[0]));
             }
+        }
+        for (ResultTable.Positions each : table.positions()) {
+            List<ResultDimension> along = ResultTable.lastTwo(table.dimensions());
+            int[] shape = along.stream().mapToInt(ResultDimension::length).toArray();
+            Array array = define(
+                    each.name(),
+                    DataType.FLOAT64,
+                    Lists.transform(along, ResultDimension::name),
+                    shape,
+                    1,
+                    each.attributes());
+            HyperslabWriter.writeArray(shape, each.degrees(), (origin, _, values) -> write(array, origin, values[0]));
         }
         if (table.crsName().isPresent()) {
             define(table.crsName().get(), DataType.INT64, List.of(), new int[0], 1, ResultTable.CRS);

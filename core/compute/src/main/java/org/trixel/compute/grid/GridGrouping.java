@@ -10,6 +10,7 @@ import org.trixel.compute.scan.LocalGroups;
 import org.trixel.compute.scan.PatchGrouping;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.GroupLattice;
+import org.trixel.job.group.Regridding;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.piece.GridPatch;
 
@@ -30,6 +31,8 @@ record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, lon
             case GroupLattice groups ->
                 byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), groups.columns());
             case SpaceGroups.Whole _ -> byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), 1);
+            case SpaceGroups.CurvilinearCells _, Regridding _ ->
+                throw new IllegalArgumentException("GridScanner declines these groups");
             case SpaceGroups.Trixels _, SpaceGroups.Regions _ ->
                 cellByCell(chunk, footprint.rows(), rows.latitudes(), columns.longitudes());
         };

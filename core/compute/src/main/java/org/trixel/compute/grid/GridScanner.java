@@ -71,6 +71,7 @@ public final class GridScanner implements TileScanner {
     public static boolean canScan(Job job) {
         return job.driver().schema().geometry() instanceof RectilinearGrid
                 && job.joins().stream().allMatch(join -> supports(join.match()))
+                && job.spaceGroups().followFromCentres()
                 && job.grouping().by().areUniform()
                 && job.formulas().selections().stream()
                         .flatMap(selection -> selection.coordinates().stream())

@@ -7,7 +7,7 @@ public interface PartnerReader {
 
     /**
      * Writes a layer's value for the partner of {@code cells[i]} at {@code values[i]}, with NaN for missing. The cells
-     * ascend, and are among those that it was last moved to.
+     * ascend, may repeat, and are among those that it was last moved to.
      */
     void read(int layer, int[] cells, int count, double[] values);
 }

@@ -1,9 +1,15 @@
 package org.trixel.compute.plain;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.match.PartnerReader;
 import org.trixel.compute.scan.CellCentres;
@@ -11,6 +17,7 @@ import org.trixel.compute.scan.DriverLayers;
 import org.trixel.compute.scan.PositionalValues;
 import org.trixel.compute.scan.VisitCursor;
 import org.trixel.compute.state.CellCounts;
+import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.LayerSelection;
@@ -20,7 +27,7 @@ import org.trixel.piece.Patch;
 import org.trixel.piece.PointPatch;
 
 /**
- * The cursor of a {@link PlainScanner}: the current patch, step and visit. It fills a program's inputs for any list of
+ * The cursor of the general path: the current patch, step and visit. It fills a program's inputs for any list of
  * that patch's cells, whatever those depend on.
  */
 final class CellInputs {
@@ -39,6 +46,8 @@ final class CellInputs {
     private final int[] somePlaces = new int[Patch.MAX_CELLS];
     private final int[] someCells = new int[Patch.MAX_CELLS];
     private final double[] someValues = new double[Patch.MAX_CELLS];
+    private final List<Function<TileInput, Function<Patch, PartnerReader>>> joins;
+    private Supplier<List<Function<Patch, PartnerReader>>> matchers = List::of;
     private List<PartnerReader> partners = List.of();
 
     @SuppressWarnings("NullAway.Init") // Set by enter().
@@ -49,8 +58,14 @@ final class CellInputs {
 
     private int step;
 
+    /** Only while a program is run for memberships. */
+    private double @Nullable [] weights;
+
     CellInputs(Job job, VisitCursor visit) {
         this.visit = visit;
+        joins = job.joins().stream()
+                .map(join -> JoinMatchers.readersOf(job, join))
+                .toList();
         selections = job.formulas().selections();
         cellsHaveOwnTimes = job.driver().schema().geometry() instanceof Geometry.Swath;
         for (int selection = 0; selection < selections.size(); selection++) {
@@ -70,10 +85,21 @@ final class CellInputs {
         return cellsHaveOwnTimes && VisitCursor.readsTime(formula);
     }
 
-    void enter(Patch patch, CellCentres centres, List<PartnerReader> partners) {
+    void enter(TileInput tile) {
+        matchers = Suppliers.memoize(
+                () -> joins.stream().map(join -> join.apply(tile)).toList());
+    }
+
+    /** Lets go of the partners' caches, since a scan may wait long for its next tile. */
+    void leaveTile() {
+        matchers = List::of;
+        partners = List.of();
+    }
+
+    void enter(Patch patch, Supplier<CellCentres> centres) {
         this.patch = patch;
-        this.partners = partners;
-        positional = new PositionalValues(positionalPrograms, () -> centres);
+        partners = matchers.get().stream().map(matcher -> matcher.apply(patch)).toList();
+        positional = new PositionalValues(positionalPrograms, centres);
         layers.enter(patch);
     }
 
@@ -96,8 +122,17 @@ final class CellInputs {
         program.run(count);
     }
 
+    /** As {@link #evaluate}, under {@code regrid}, where a cell comes once for each of its groups, with its weight there. */
+    void evaluateMembers(ExpressionProgram program, int[] cells, double[] weights, int count) {
+        this.weights = weights;
+        evaluate(program, cells, count);
+        this.weights = null;
+    }
+
     private void fill(ExpressionProgram.Input input, int[] cells, int count, double[] values) {
-        if (input.expression() instanceof Expression.Value value) {
+        if (input.expression() instanceof Expression.Weight) {
+            System.arraycopy(requireNonNull(weights), 0, values, 0, count);
+        } else if (input.expression() instanceof Expression.Value value) {
             read(value, cells, count, values);
         } else if (!input.isUniform()) {
             DriverLayers.pick(positional.of(input.expression()), cells, count, values);
@@ -159,6 +194,8 @@ final class CellInputs {
     private void read(int join, int layer, int[] cells, int count, double[] values) {
         if (layer == LayerSelection.NO_LAYER) {
             Arrays.fill(values, 0, count, Double.NaN);
+        } else if (join == Expression.Value.DRIVER && weights != null) {
+            layers.readAny(layer, step, cells, count, values);
         } else if (join == Expression.Value.DRIVER) {
             layers.read(layer, step, cells, count, values);
         } else {

@@ -3,6 +3,7 @@ package org.trixel.compute.plain;
 import java.util.List;
 import java.util.function.Function;
 import org.trixel.compute.cell.CellMatcher;
+import org.trixel.compute.cell.IndexMatcher;
 import org.trixel.compute.match.JoinMatcher;
 import org.trixel.compute.match.PartnerReader;
 import org.trixel.compute.match.grid.GridMatcher;
@@ -33,6 +34,9 @@ public final class JoinMatchers {
 
     /** Makes a join's readers, for any tile of a scan and then for any of its patches. */
     public static Function<TileInput, Function<Patch, PartnerReader>> readersOf(Job job, Join join) {
+        if (join.isIndexToIndex()) {
+            return tile -> new IndexMatcher(join, tile)::readerOf;
+        }
         if (join.match() instanceof Match.Cell) {
             return tile -> new CellMatcher(job, join, tile)::readerOf;
         }

@@ -35,7 +35,7 @@ interface PartnerLinker {
 
     static boolean canLink(Job job, Join join) {
         return switch (join.match()) {
-            case Match.Cell _ -> true;
+            case Match.Cell _ -> !join.isIndexToIndex();
             case Match.Nearest _ ->
                 job.driver().schema().geometry() instanceof Geometry.Swath
                         && join.dataset().schema().geometry() instanceof Geometry.Swath;

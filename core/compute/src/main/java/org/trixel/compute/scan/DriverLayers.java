@@ -22,11 +22,14 @@ public final class DriverLayers {
     private Patch patch;
 
     private long openBytes;
+    private int decodedLayer;
+    private int decodedStep;
 
     public void enter(Patch patch) {
         this.patch = patch;
         opened.clear();
         openBytes = 0;
+        decodedLayer = -1;
     }
 
     Layer layer(int layer) {
@@ -42,14 +45,23 @@ public final class DriverLayers {
         return values;
     }
 
-    /** Writes the value of {@code cells[i]} at {@code values[i]}. */
+    /** Writes the value of {@code cells[i]} at {@code values[i]}. The cells ascend, and none repeats. */
     public void read(int layer, int step, int[] cells, int count, double[] values) {
         if (count == patch.cellCount()) {
             layer(layer).decode(step, values);
         } else {
-            layer(layer).decode(step, decoded);
-            pick(decoded, cells, count, values);
+            readAny(layer, step, cells, count, values);
         }
+    }
+
+    /** Likewise, for any list of cells. */
+    public void readAny(int layer, int step, int[] cells, int count, double[] values) {
+        if (layer != decodedLayer || step != decodedStep) {
+            layer(layer).decode(step, decoded);
+            decodedLayer = layer;
+            decodedStep = step;
+        }
+        pick(decoded, cells, count, values);
     }
 
     public static void pick(double[] column, int[] indexes, int count, double[] values) {

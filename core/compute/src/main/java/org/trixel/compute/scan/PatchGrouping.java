@@ -6,6 +6,7 @@ import java.util.List;
 import org.trixel.compute.state.LongIndex;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.GroupLattice;
+import org.trixel.job.group.Regridding;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.HtmLocator;
@@ -43,6 +44,16 @@ public final class PatchGrouping {
 
     /** As for the patch's centres alone, but the extent of scattered points lets it look up each group only once. */
     public static PatchGrouping of(Chunk chunk, CellCentres centres, Patch patch) {
+        if (chunk.grouping().space() instanceof SpaceGroups.CurvilinearCells) {
+            Box region = chunk.grouping().region();
+            long[] groups = new long[centres.count()];
+            Arrays.setAll(
+                    groups,
+                    cell -> region.contains(centres.latitudes()[cell], centres.longitudes()[cell])
+                            ? ((PointPatch) patch).indexInFile(cell)
+                            : OUTSIDE);
+            return of(chunk, groups);
+        }
         if (patch instanceof PointPatch && chunk.grouping().space() instanceof SpaceGroups.Degrees degrees) {
             DegreeBoxes boxes = new DegreeBoxes(degrees.microdegrees(), patch.extent());
             if (boxes.count() <= Patch.MAX_CELLS) {
@@ -97,6 +108,8 @@ public final class PatchGrouping {
         return switch (chunk.grouping().space()) {
             case SpaceGroups.Whole _ -> of(chunk, centres, (_, _) -> 0);
             case GroupLattice lattice -> of(chunk, centres, lattice::groupOf);
+            case SpaceGroups.CurvilinearCells _, Regridding _ ->
+                throw new IllegalArgumentException("These groups do not follow from centres alone");
             case SpaceGroups.Trixels(int level) -> of(chunk, centres, new HtmLocator(level)::idOf);
             case SpaceGroups.Regions regions -> ofRegions(regions, centres, of(chunk, centres, (_, _) -> 0).cells);
         };

@@ -64,6 +64,9 @@ public sealed interface Expression {
 
     record Longitude() implements Input {}
 
+    /** Under {@code regrid}, the cell's weight in the group that it is being added to. */
+    record Weight() implements Input {}
+
     /** An input that does not depend on where a cell is, or on what it holds. */
     sealed interface Uniform extends Input {}
 

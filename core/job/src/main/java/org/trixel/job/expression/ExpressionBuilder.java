@@ -71,7 +71,11 @@ final class ExpressionBuilder {
 
     Expression perVisit() {
         isPerCell = true;
-        return bounded(build(FormulaSyntax.parse(field)));
+        Expression formula = bounded(build(FormulaSyntax.parse(field)));
+        if (formula.contains(Expression.Weight.class::isInstance)) {
+            throw field.refusal("a cell has a 'weight' for each of its groups, so only aggregates can use that.");
+        }
+        return formula;
     }
 
     Expression entry() {

@@ -30,6 +30,7 @@ public final class NameResolver {
     private final List<String> aliases;
     private final JobField select;
     private final Loops loops;
+    private final boolean hasWeights;
     private final IdentityHashMap<JobField, Expression> formulas = new IdentityHashMap<>();
     private final Map<Variable.Dimension, LevelIndex> indexes = new HashMap<>();
     private final Map<List<String>, Expression.Value> resolved = new HashMap<>();
@@ -37,7 +38,8 @@ public final class NameResolver {
     private boolean usesAnalyses;
 
     /** @param datasets by alias: the driver first, then the joins in order */
-    public NameResolver(Map<String, Dataset> datasets, JobField select, Loops loops) {
+    public NameResolver(Map<String, Dataset> datasets, JobField select, Loops loops, boolean hasWeights) {
+        this.hasWeights = hasWeights;
         this.datasets = datasets;
         this.aliases = List.copyOf(datasets.keySet());
         this.select = select.withKeys(aliases.toArray(String[]::new));
@@ -75,6 +77,13 @@ public final class NameResolver {
         return switch (name) {
             case "lat" -> new Expression.Latitude();
             case "lon" -> new Expression.Longitude();
+            case "weight" -> {
+                if (!hasWeights) {
+                    throw place.refusal(
+                            "'weight' needs 'regrid' in the job's 'group'. For area weights use cos(radians(lat)).");
+                }
+                yield new Expression.Weight();
+            }
             default ->
                 loops.variable(name)
                         .orElseThrow(() -> place.refusal(

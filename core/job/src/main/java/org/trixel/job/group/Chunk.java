@@ -159,15 +159,15 @@ public record Chunk(
 
     /** Holds all its cells, and perhaps others, even outside the job's region: their groups decide. */
     public Box box() {
-        if (!(grouping.space() instanceof GroupLattice lattice)) {
+        if (!(grouping.space() instanceof RowsAndColumns map)) {
             return grouping.region();
         }
-        int columns = lattice.columns();
+        int columns = map.columns();
         int firstRow = (int) (firstSpace / columns);
         int lastRow = (int) ((endSpace - 1) / columns);
         int firstColumn = firstRow == lastRow ? (int) (firstSpace % columns) : 0;
         int endColumn = firstRow == lastRow ? (int) ((endSpace - 1) % columns) + 1 : columns;
-        return lattice.bound(firstRow, lastRow + 1, firstColumn, endColumn);
+        return map.bound(firstRow, lastRow + 1, firstColumn, endColumn);
     }
 
     /** False only if the tile owns none of this chunk's cells. */

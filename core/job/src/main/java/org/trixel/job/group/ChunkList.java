@@ -85,8 +85,9 @@ final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
     /** Empty unless space can be cut into rows. */
     private static OptionalInt rowLength(SpaceGroups space) {
         return switch (space) {
-            case GroupLattice lattice -> OptionalInt.of(lattice.columns());
-            case SpaceGroups.Whole _, SpaceGroups.Trixels _, SpaceGroups.Regions _ -> OptionalInt.empty();
+            case RowsAndColumns map -> OptionalInt.of(map.columns());
+            case SpaceGroups.CurvilinearCells cells -> OptionalInt.of(cells.columns());
+            case SpaceGroups.Whole _, Stations _, SpaceGroups.Trixels _, SpaceGroups.Regions _ -> OptionalInt.empty();
         };
     }
 

@@ -52,6 +52,16 @@ public final class GridCells implements GroupLattice {
         return (firstColumn + column) % grid.columns();
     }
 
+    RegridMethod.Target row(int row) {
+        int inGrid = firstRow + row;
+        return new RegridMethod.Target(grid.latitude(inGrid), extents.southEdge(inGrid), extents.southEdge(inGrid + 1));
+    }
+
+    RegridMethod.Target column(int column) {
+        int inGrid = gridColumn(column);
+        return new RegridMethod.Target(grid.longitude(inGrid), extents.westEdge(inGrid), extents.westEdge(inGrid + 1));
+    }
+
     @Override
     public int rows() {
         return rows;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.trixel.job.expression.Aggregate;
@@ -50,7 +51,11 @@ public final class GroupReader {
         TimeRange range = driver.schema().isTimeless() ? TimeRange.ALWAYS : range(time);
         TimeGroups periods = TimeGroupReader.read(group.get("time"), driver, range);
         SpaceGroups space = spaceGroups(box, regionsGeoJson);
-        Box driving = space instanceof GridCells cells ? cells.bound(0, cells.rows(), 0, cells.columns()) : box;
+        Box driving = switch (space) {
+            case GridCells cells -> cells.bound(0, cells.rows(), 0, cells.columns());
+            case Regridding regridding -> regridding.bound();
+            default -> box;
+        };
         return new Grouping(periods, by, merged(space), driving, groupsPerChunk(formulas), stamps);
     }
 
@@ -101,6 +106,10 @@ public final class GroupReader {
         if (label.isPresent() && !keys.contains("regions")) {
             throw label.refusal("this names a property of regions, and the job has none. Remove it.");
         }
+        JobField regrid = group.get("regrid");
+        if (regrid.isPresent() && !keys.contains("grid") && !keys.contains("regions")) {
+            throw regrid.refusal("this needs a target. Add 'grid', or 'regions' with a file of Points.");
+        }
         if (keys.isEmpty()) {
             return new SpaceGroups.Whole();
         }
@@ -110,25 +119,56 @@ public final class GroupReader {
         JobField field = group.get(keys.getFirst());
         return switch (keys.getFirst()) {
             case "degrees" -> new SpaceGroups.Degrees(microdegrees(field), region);
-            case "grid" -> gridCells(field, region);
+            case "grid" -> regrid.isPresent() ? regridded(gridCells(field, region)) : gridCells(field, region);
             case "trixel" -> new SpaceGroups.Trixels(field.wholeNumber(0, Trixel.MAX_LEVEL));
-            default -> {
-                RegionFile file = RegionFile.read(
-                        field.text(), regionsGeoJson, label.optional().map(JobField::text));
-                String geoJson = RegionFile.isInline(field.text()) ? field.text() : regionsGeoJson;
-                yield new SpaceGroups.Regions(
-                        file.names(),
-                        file.index(),
-                        Hashing.sha256().hashString(geoJson, UTF_8).toString());
-            }
+            default -> regions(field.text(), regionsGeoJson, label.optional().map(JobField::text), region);
         };
+    }
+
+    private SpaceGroups regions(String regions, String fileContent, Optional<String> label, Box region) {
+        String geoJson = RegionFile.isInline(regions) ? regions : fileContent;
+        String sha256 = Hashing.sha256().hashString(geoJson, UTF_8).toString();
+        if (group.get("regrid").isPresent()) {
+            RegridMethod method = method("nearest", "bilinear");
+            return new Stations(
+                    regriddedDriver(), RegionFile.readPoints(regions, fileContent, label), sha256, region, method);
+        }
+        RegionFile file = RegionFile.read(regions, fileContent, label);
+        return new SpaceGroups.Regions(file.names(), file.index(), sha256);
+    }
+
+    private SpaceGroups regridded(SpaceGroups target) {
+        if (!(target instanceof GridCells cells)) {
+            throw group.get("regrid").refusal("the target must be a rectilinear grid. Name or describe one.");
+        }
+        return new RegriddedCells(regriddedDriver(), cells, method("nearest", "bilinear", "conservative"));
+    }
+
+    private RegridMethod method(String... choices) {
+        return RegridMethod.valueOf(group.get("regrid").oneOf(choices).toUpperCase(Locale.ROOT));
+    }
+
+    private RectilinearGrid regriddedDriver() {
+        if (!(driver.schema().geometry() instanceof RectilinearGrid grid)) {
+            throw group.get("regrid")
+                    .refusal(
+                            "'%s' is no rectilinear grid. Without 'regrid', each cell goes to the cell of 'grid' that holds it.",
+                            driver.name());
+        }
+        return grid;
     }
 
     private SpaceGroups gridCells(JobField field, Box region) {
         Geometry geometry =
                 gridDataset.map(dataset -> dataset.schema().geometry()).orElseGet(() -> NewGridReader.read(field));
+        if (geometry instanceof Geometry.CurvilinearGrid cells
+                && cells.equals(driver.schema().geometry())) {
+            return new SpaceGroups.CurvilinearCells(cells.rows(), cells.columns());
+        }
         if (!(geometry instanceof RectilinearGrid grid)) {
-            throw field.refusal("'%s' is no rectilinear grid. Name one, or use 'degrees'.", field.text());
+            throw field.refusal(
+                    "'%s' is neither a rectilinear grid nor one with the very positions of '%s'. Name one that is, or use 'degrees'.",
+                    field.text(), driver.name());
         }
         GridCells cells = new GridCells(grid, region);
         if (cells.count() == 0) {
@@ -143,7 +183,8 @@ public final class GroupReader {
             return space;
         }
         if (!(space instanceof GroupLattice lattice)) {
-            throw keep.refusal("this needs groups in rows and columns. Add 'degrees', or a rectilinear 'grid'.");
+            throw keep.refusal(
+                    "this needs groups in rows and columns. Add 'degrees', or a rectilinear 'grid' without 'regrid'.");
         }
         return new MergedLattice(lattice, keep.oneOf("lat", "lon").equals("lat"));
     }

@@ -47,7 +47,7 @@ public record Grouping(
 
     /** Roughly, in the heap. */
     public long bytesHeld() {
-        return space.bytesHeld() + (time instanceof StepPeriods ? 2L * Long.BYTES * time.count() : 0);
+        return space.bytesHeld() + (time instanceof StepPeriods ? 3L * Long.BYTES * time.count() : 0);
     }
 
     public Grouping withTime(TimeGroups periods) {

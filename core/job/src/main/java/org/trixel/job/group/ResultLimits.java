@@ -8,7 +8,20 @@ final class ResultLimits {
     private static final int MAX_AXIS = 1 << 22;
     private static final long MAX_GROUPS = 1L << 38;
 
+    /** Their latitudes and longitudes travel in one message. */
+    private static final int MAX_POSITIONS = 4_000_000;
+
     private ResultLimits() {}
+
+    static void checkPositions(long cells) {
+        if (cells > MAX_POSITIONS) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The result would be a curvilinear grid of %,d cells, and the limit is %,d. Group by 'degrees', or by a rectilinear 'grid'.",
+                    cells,
+                    MAX_POSITIONS);
+        }
+    }
 
     static int checkAxis(String name, long length) {
         if (length > MAX_AXIS) {

@@ -10,7 +10,13 @@ import org.trixel.model.result.ResultAxis;
  * Numbers a job's groups in space, from {@link #first} up to, but not including, {@link #end}: from 0 in the order of
  * the result's axes, except that a trixel's number is its id. Positions are in microdegrees. Immutable.
  */
-public sealed interface SpaceGroups permits SpaceGroups.Whole, GroupLattice, SpaceGroups.Trixels, SpaceGroups.Regions {
+public sealed interface SpaceGroups
+        permits SpaceGroups.Whole,
+                RowsAndColumns,
+                Regridding,
+                SpaceGroups.CurvilinearCells,
+                SpaceGroups.Trixels,
+                SpaceGroups.Regions {
     default long first() {
         return 0;
     }
@@ -25,6 +31,14 @@ public sealed interface SpaceGroups permits SpaceGroups.Whole, GroupLattice, Spa
 
     /** The names that its dimensions and their coordinates have in the result. */
     List<String> coordinates();
+
+    /** Whether a driving cell's centre is all that decides its groups, in which it has no weight. */
+    default boolean followFromCentres() {
+        return switch (this) {
+            case Whole _, GroupLattice _, Trixels _, Regions _ -> true;
+            case CurvilinearCells _, Regridding _ -> false;
+        };
+    }
 
     /** How many values its axes have between them. */
     default long axisValues() {
@@ -95,6 +109,35 @@ public sealed interface SpaceGroups permits SpaceGroups.Whole, GroupLattice, Spa
             return List.of(
                     new ResultAxis.Latitude(latitudes.centres(), microdegrees()),
                     new ResultAxis.Longitude(longitudes.centres(), microdegrees()));
+        }
+    }
+
+    /** Each cell of the driver's curvilinear grid, numbered by its place in the file. */
+    record CurvilinearCells(int rows, int columns) implements SpaceGroups {
+        public CurvilinearCells {
+            ResultLimits.checkPositions((long) rows * columns);
+        }
+
+        @Override
+        public long end() {
+            return (long) rows * columns;
+        }
+
+        @Override
+        public long axisValues() {
+            return end();
+        }
+
+        @Override
+        public List<String> coordinates() {
+            return List.of("y", "x", "lat", "lon");
+        }
+
+        /** The positions are stored with the cells, so the caller must add them. */
+        @Override
+        public List<ResultAxis> axes() {
+            return List.of(
+                    new ResultAxis.Cycle("y", 0, rows), new ResultAxis.Curvilinear(columns, new int[0], new int[0]));
         }
     }
 

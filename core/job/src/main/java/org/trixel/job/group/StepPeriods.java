@@ -13,8 +13,9 @@ import org.trixel.model.time.TimeRange;
  * the times that a {@link StampRule} makes of them.
  *
  * @param stamps ascending
+ * @param bounds the start and the end of each step in turn
  */
-public record StepPeriods(long[] stamps, Calendar calendar, TimeRange range) implements TimeGroups {
+public record StepPeriods(long[] stamps, long[] bounds, Calendar calendar, TimeRange range) implements TimeGroups {
     public StepPeriods {
         checkCount(stamps.length);
     }

@@ -3,6 +3,7 @@ package org.trixel.job.join;
 import com.google.common.base.Suppliers;
 import java.util.function.Supplier;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -39,6 +40,11 @@ public final class Join {
 
     public Match match() {
         return match;
+    }
+
+    /** Whether it matches by {@code cell} between two curvilinear grids, which have the very same positions. */
+    public boolean isIndexToIndex() {
+        return match instanceof Match.Cell && dataset.schema().geometry() instanceof Geometry.CurvilinearGrid;
     }
 
     public TimeEligibility eligibility() {

@@ -7,6 +7,7 @@ import org.trixel.job.text.JobField;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.Durations;
@@ -43,7 +44,7 @@ public final class JoinReader {
         return switch (kind) {
             case "cell" -> {
                 allow();
-                checkPartnerIsRectilinear();
+                checkPartnerHasCells();
                 yield new Match.Cell();
             }
             case "nearest" -> {
@@ -149,10 +150,13 @@ public final class JoinReader {
         }
     }
 
-    private void checkPartnerIsRectilinear() {
-        if (!(partner.schema().geometry() instanceof RectilinearGrid)) {
+    private void checkPartnerHasCells() {
+        Geometry geometry = partner.schema().geometry();
+        boolean isDriversGrid = geometry instanceof Geometry.CurvilinearGrid
+                && geometry.equals(driver.schema().geometry());
+        if (!(geometry instanceof RectilinearGrid) && !isDriversGrid) {
             throw field.refusal(
-                    "'match: cell' needs a rectilinear grid, and '%s' is not one. Use 'match: nearest' with 'km'.",
+                    "'match: cell' needs a rectilinear grid, or one with the driver's very positions, and '%s' is neither. Use 'match: nearest' with 'km'.",
                     partner.name());
         }
     }

@@ -19,6 +19,13 @@ import org.trixel.model.error.TrixelException;
 public record RegionFile(List<String> names, RegionIndex index) {
     public static final int MAX_TEXT = 32 << 20;
 
+    /** The features of a file of Points, in microdegrees, with longitudes wrapped. */
+    public record Points(List<String> names, int[] latitudes, int[] longitudes) {}
+
+    private interface ShapeReader<T> {
+        T read(List<GeoJson> features, List<String> names) throws IOException;
+    }
+
     /** Whether the value of a job's {@code regions} is GeoJSON, and not the name of a file. */
     public static boolean isInline(String regions) {
         return regions.strip().startsWith("{") && regions.strip().endsWith("}");
@@ -35,6 +42,16 @@ public record RegionFile(List<String> names, RegionIndex index) {
      * @param label the property that labels the features
      */
     public static RegionFile read(String regions, String fileContent, Optional<String> label) {
+        return read(regions, fileContent, label, "polygons", RegionFile::polygons);
+    }
+
+    /** As {@link #read}, for a file of only Points. */
+    public static Points readPoints(String regions, String fileContent, Optional<String> label) {
+        return read(regions, fileContent, label, "Points", RegionFile::points);
+    }
+
+    private static <T> T read(
+            String regions, String fileContent, Optional<String> label, String shapes, ShapeReader<T> reader) {
         String geoJson = isInline(regions) ? regions : fileContent;
         String subject = isInline(regions) ? "The job's GeoJSON" : "The regions file '%s'".formatted(regions);
         if (geoJson.length() > MAX_TEXT) {
@@ -46,19 +63,20 @@ public record RegionFile(List<String> names, RegionIndex index) {
                     MAX_TEXT);
         }
         try {
-            return of(GeoJson.read(geoJson, label.orElse("name")), label);
+            return of(GeoJson.read(geoJson, label.orElse("name")), label, reader);
         } catch (IOException e) {
             throw new TrixelException(
                             ErrorCode.BAD_JOB,
-                            "%s cannot be used: %s. Give a GeoJSON FeatureCollection of polygons, "
+                            "%s cannot be used: %s. Give a GeoJSON FeatureCollection of %s, "
                                     + "in degrees of longitude and latitude.",
                             subject,
-                            e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage())
+                            e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage(),
+                            shapes)
                     .causedBy(e);
         }
     }
 
-    private static RegionFile of(GeoJson root, Optional<String> label) throws IOException {
+    private static <T> T of(GeoJson root, Optional<String> label, ShapeReader<T> reader) throws IOException {
         List<GeoJson> features = root.type().equals("FeatureCollection") ? root.children() : List.of(root);
         if (features.isEmpty()) {
             throw new IOException("it has no features");
@@ -67,13 +85,34 @@ public record RegionFile(List<String> names, RegionIndex index) {
                 && features.stream().allMatch(feature -> feature.name().isEmpty())) {
             throw new IOException("no feature has the property '%s', which 'label' names".formatted(label.get()));
         }
+
+        List<String> names = features.stream()
+                .map(feature -> feature.name().isEmpty() ? feature.id() : feature.name())
+                .toList();
+        return reader.read(features, names);
+    }
+
+    private static Points points(List<GeoJson> features, List<String> names) throws IOException {
+        Points points = new Points(names, new int[names.size()], new int[names.size()]);
+        for (int region = 0; region < features.size(); region++) {
+            GeoJson feature = features.get(region);
+            GeoJson shape = feature.children().size() == 1 ? feature.children().getFirst() : feature;
+            if (!shape.type().equals("Point")
+                    || !(shape.coordinates() instanceof double[] position)
+                    || Math.abs(position[1]) > 90) {
+                throw new IOException("feature %d is no Point on the globe, as 'regrid' needs".formatted(region));
+            }
+            points.latitudes[region] = Microdegrees.round(position[1]);
+            points.longitudes[region] = Microdegrees.longitude(position[0]);
+        }
+        return points;
+    }
+
+    private static RegionFile polygons(List<GeoJson> features, List<String> names) throws IOException {
         List<Polygon> polygons = new ArrayList<>();
         for (int region = 0; region < features.size(); region++) {
             collect(features.get(region), region, polygons);
         }
-        List<String> names = features.stream()
-                .map(feature -> feature.name().isEmpty() ? feature.id() : feature.name())
-                .toList();
         return new RegionFile(names, new RegionIndex(polygons));
     }
 
@@ -85,6 +124,10 @@ public record RegionFile(List<String> names, RegionIndex index) {
                 }
             }
             case "Polygon" -> polygons.add(polygon(object.coordinates(), region));
+            case "Point" ->
+                throw new IOException(
+                        "feature %d has the type 'Point', which has no area (for values at points, add 'regrid: nearest' or 'regrid: bilinear')"
+                                .formatted(region));
             case "MultiPolygon" -> {
                 for (Object part : items(object.coordinates(), region)) {
                     polygons.add(polygon(part, region));

@@ -110,6 +110,16 @@ public final class GridExtents {
                         evenIntervals.origin() - west / 2 + box.west(), evenIntervals.size(), evenIntervals.first()));
     }
 
+    /** In half microdegrees, and cut at the poles. The edge of the row after the last is the grid's northern one. */
+    public int southEdge(int row) {
+        return Math.clamp(rowEdges[row], -HALF_TURN, HALF_TURN);
+    }
+
+    /** In half microdegrees, rising from the first column's. That of the column after the last is the grid's eastern edge. */
+    public int westEdge(int column) {
+        return columnEdges[column];
+    }
+
     /** Whether the grid closes round the globe, so that its first column is east of its last. */
     public boolean wraps() {
         return wraps;

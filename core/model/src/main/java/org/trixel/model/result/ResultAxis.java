@@ -21,7 +21,7 @@ public sealed interface ResultAxis {
         }
     }
 
-    /** {@code hour_of_day}, {@code day_of_year} or {@code month_of_year}: whole numbers from {@code first} on. */
+    /** {@code hour_of_day}, {@code day_of_year}, {@code month_of_year} or {@code y}: whole numbers from {@code first} on. */
     record Cycle(String name, int first, int length) implements ResultAxis {}
 
     /** @param width of each row, in microdegrees, but the pole cuts the last short; 0 if they have no common one */
@@ -36,6 +36,15 @@ public sealed interface ResultAxis {
      * @param sha256 of the regions' file, in hexadecimal
      */
     record Regions(List<String> names, String sha256) implements ResultAxis {}
+
+    /**
+     * The columns of a curvilinear grid, {@code x}, with the positions of all its cells. The axis before it has the rows.
+     *
+     * @param latitudes in microdegrees, row by row; {@link #NOWHERE} for a cell that is not stored
+     */
+    record Curvilinear(int length, int[] latitudes, int[] longitudes) implements ResultAxis {
+        public static final int NOWHERE = Integer.MIN_VALUE;
+    }
 
     /** Groups by value, each with its label: a member of a set, or the lower edge of a bin. */
     record Values(String name, double[] labels) implements ResultAxis {}

@@ -70,6 +70,7 @@ public record ResultDimension(
                         "longitude",
                         "degrees_east",
                         bands(longitude.degrees(), longitude.width(), west -> west < 180 ? 180 : 540));
+            case ResultAxis.Curvilinear cells -> whole("x", cells.length(), Type.INT, i -> i, "x");
             case ResultAxis.Regions regions ->
                 whole(REGION, regions.names().size(), Type.INT, i -> i, "index of the feature in the regions file");
             case ResultAxis.Trixels _ ->

@@ -20,6 +20,10 @@ public record ResultLayout(
         return new ResultLayout(axes, entries, jobText, snapshot, fullName);
     }
 
+    public ResultLayout withAxes(List<ResultAxis> others) {
+        return new ResultLayout(others, entries, jobText, snapshot, snapshotId);
+    }
+
     /**
      * One line of the job's {@code compute}.
      *

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,6 +29,30 @@ public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions)
 
     private static final Set<String> DURATIONS =
             Set.of("days", "hours", "minutes", "seconds", "milliseconds", "microseconds", "nanoseconds");
+
+    /** An auxiliary coordinate along the last two dimensions, with its values in row-major order. */
+    public record Positions(String name, Map<String, Object> attributes, IntToDoubleFunction degrees) {
+        static Positions of(String name, String standardName, String units, int[] microdegrees) {
+            return new Positions(
+                    name,
+                    ImmutableMap.of("standard_name", standardName, "units", units),
+                    i -> microdegrees[i] == ResultAxis.Curvilinear.NOWHERE ? Double.NaN : microdegrees[i] / 1e6);
+        }
+    }
+
+    /** The latitudes and longitudes of a curvilinear result; none for any other. */
+    public List<Positions> positions() {
+        return !layout.axes().isEmpty() && layout.axes().getLast() instanceof ResultAxis.Curvilinear cells
+                ? List.of(
+                        Positions.of("lat", "latitude", "degrees_north", cells.latitudes()),
+                        Positions.of("lon", "longitude", "degrees_east", cells.longitudes()))
+                : List.of();
+    }
+
+    /** Those of a list by dimension that {@link Positions} lie along. */
+    public static <T> List<T> lastTwo(List<T> byDimension) {
+        return byDimension.subList(byDimension.size() - 2, byDimension.size());
+    }
 
     public List<ResultLayout.Entry> entries() {
         return layout.entries();
@@ -51,7 +76,7 @@ public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions)
     public Optional<String> crsName() {
         boolean isMap = Stream.of(ResultAxis.Latitude.class, ResultAxis.Longitude.class)
                 .allMatch(kind -> layout.axes().stream().anyMatch(kind::isInstance));
-        return isMap ? Optional.of(unusedName("crs")) : Optional.empty();
+        return isMap || !positions().isEmpty() ? Optional.of(unusedName("crs")) : Optional.empty();
     }
 
     private boolean isTaken(String name) {
@@ -107,6 +132,9 @@ public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions)
             attributes.put("units", DURATIONS.contains(units) ? units.substring(0, units.length() - 1) : units);
         }
         crsName().ifPresent(name -> attributes.put("grid_mapping", name));
+        if (!positions().isEmpty()) {
+            attributes.put("coordinates", "lat lon");
+        }
         return attributes;
     }
 

@@ -2,6 +2,7 @@ package org.trixel.catalog.view;
 
 import java.util.List;
 import java.util.OptionalLong;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
@@ -80,8 +81,11 @@ public interface StoredBatch {
     /** The times, among these, of its steps that are visible at a snapshot. It reads the whole record again. */
     List<Long> stepsIn(TimeRange times, long snapshot);
 
-    /** Whether it has a step at this time whose bounds lie before it. It reads the whole record again. */
-    boolean hasStepEndingAt(long time);
+    /**
+     * As {@link #stepsIn}, with the steps' bounds, for a dataset that has them. The catalog keeps only the span of a step's
+     * time and bounds, so bounds that do not hold the time reach to it here, and a last millisecond after it is lost.
+     */
+    List<IngestUnit.Step> boundedStepsIn(TimeRange times, long snapshot);
 
     /** Its units that are visible at a snapshot. It reads the whole record again. */
     List<Unit> unitsAt(long snapshot);

@@ -11,6 +11,7 @@ import org.trixel.catalog.state.tables.TileRuns;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
@@ -184,13 +185,16 @@ public final class LoadedBatch implements StoredBatch {
     }
 
     @Override
-    public boolean hasStepEndingAt(long time) {
+    public List<IngestUnit.Step> boundedStepsIn(TimeRange wanted, long snapshot) {
         BatchRecord record = view.record(serial, id.number());
-        int place = record.getStepsList().indexOf(time);
-        TimeRange span = place < 0 || record.getUnitExtentsCount() == 0
-                ? TimeRange.ALWAYS
-                : extentOf(record, place).times();
-        return span.start() < time && span.end() == time + 1;
+        return IntStream.range(0, record.getStepsCount())
+                .filter(place -> wanted.contains(record.getSteps(place)) && isVisible(units[place], snapshot))
+                .mapToObj(place -> {
+                    long time = record.getSteps(place);
+                    TimeRange span = extentOf(record, place).times();
+                    return new IngestUnit.Step(time, span.end() == time + 1 ? new TimeRange(span.start(), time) : span);
+                })
+                .toList();
     }
 
     @Override

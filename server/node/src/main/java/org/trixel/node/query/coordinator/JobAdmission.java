@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -153,6 +154,15 @@ public final class JobAdmission {
         return plan;
     }
 
+    /** The plan of a small job that works for a confirmed one, on its datasets and at its snapshot. */
+    JobPlan helperOf(JobPlan plan, String text) {
+        return plans.ofReference(plan.record().toBuilder()
+                .setText(text)
+                .clearRegions()
+                .clearDetached()
+                .build());
+    }
+
     long planningSteps() {
         return memory.steps();
     }
@@ -179,14 +189,20 @@ public final class JobAdmission {
     }
 
     /** Encodes the result's axes and entries. The caller must have called {@link #holdFetch}. */
-    LayoutProto layout(JobPlan plan, FetchRequest request) {
+    LayoutProto layout(JobPlan plan, FetchRequest request, UnaryOperator<ResultLayout> completion) {
         return memory.step(plan.record().getUser(), () -> {
-            ResultLayout layout = plan.job().layout(plan.snapshot()).withSnapshotId(plan.snapshotId());
+            ResultLayout layout = completion.apply(plan.job().layout(plan.snapshot()).withSnapshotId(plan.snapshotId()));
             LayoutProto message = ResultWire.encode(layout);
-            return request.getWantsHeader()
-                    ? message.toBuilder().setHeader(HeaderWire.encode(layout)).build()
-                    : message;
+            return request.getWantsHeader() ? withHeader(message, layout) : message;
         });
+}
+
+/** The header has a curvilinear grid's positions too, and one message could not hold them twice. */
+private static LayoutProto withHeader(LayoutProto message, ResultLayout layout) {
+    LayoutProto.Builder whole = message.toBuilder().setHeader(HeaderWire.encode(layout));
+    whole.getAxesBuilderList().stream().filter(LayoutProto.Axis.Builder::hasCurvilinear)
+            .forEach(axis -> axis.getCurvilinearBuilder().clearLatitudes().clearLongitudes());
+    return whole.build();
     }
 
     Chunking chunking(JobPlan plan) {

@@ -3,14 +3,17 @@ package org.trixel.node.query.coordinator;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.job.group.SpaceGroups;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
+import org.trixel.model.result.ResultLayout;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.rpc.JobTrafficCounter;
@@ -21,6 +24,7 @@ import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.MemoryPool;
+import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.MergeRequest;
@@ -158,7 +162,7 @@ public final class JobCoordinator {
                             plan,
                             request.getDoneChunksCount() + request.getOnly().getIndicesCount())) {
                 if (!request.getOmitLayout()) {
-                    sendLayout(plan, request, replies);
+                    sendLayout(plan, request, withPositions(plan, request, traffic, replies), replies);
                 }
                 signs.follow(share(plan)::steps);
                 if (!early.finish(plan.record())) {
@@ -170,8 +174,32 @@ public final class JobCoordinator {
         }
     }
 
-    private void sendLayout(JobPlan plan, FetchRequest request, Consumer<ResultFrame> replies) {
-        ResultFrame.Builder frame = ResultFrame.newBuilder().setLayout(admission.layout(plan, request));
+    /** Finds the {@link GridPositions} of a curvilinear result, and returns what adds them to its layout. */
+    private UnaryOperator<ResultLayout> withPositions(
+            JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
+        if (!(plan.job().spaceGroups() instanceof SpaceGroups.CurvilinearCells cells)) {
+            return UnaryOperator.identity();
+        }
+        GridPositions positions = new GridPositions(cells);
+        FetchRequest whole = FetchRequest.newBuilder()
+                .setTimeoutMillis(request.getTimeoutMillis())
+                .build();
+        GridPositions.jobFor(plan)
+                .ifPresent(text -> deliver(admission.helperOf(plan, text), whole, traffic, frame -> {
+                    if (frame.hasBlock()) {
+                        positions.add(ResultWire.decode(frame.getBlock()));
+                    } else {
+                        replies.accept(ResultFrame.newBuilder()
+                                .setProgress(frame.getProgress().toBuilder().clearFraction())
+                                .build());
+                    }
+                }));
+        return positions::addTo;
+    }
+
+    private void sendLayout(
+            JobPlan plan, FetchRequest request, UnaryOperator<ResultLayout> completion, Consumer<ResultFrame> replies) {
+        ResultFrame.Builder frame = ResultFrame.newBuilder().setLayout(admission.layout(plan, request, completion));
         if (request.hasOnly()) {
             frame.setChunking(admission.chunking(plan));
         }

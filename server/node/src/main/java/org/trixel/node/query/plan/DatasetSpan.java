@@ -12,8 +12,15 @@ import org.trixel.model.time.TimeRange;
  * the loading of all its batches.
  */
 sealed interface DatasetSpan {
+    TimeRange times();
+
     /** One bucket, which its statistics describe without its batches. */
-    record Summarised(BucketStatistics bucketStatistics) implements DatasetSpan {}
+    record Summarised(BucketStatistics bucketStatistics) implements DatasetSpan {
+        @Override
+        public TimeRange times() {
+            return bucketStatistics.bucket();
+        }
+    }
 
     /**
      * Times without bucket statistics, and with about a page of batches. Those are loaded only when they are reached.

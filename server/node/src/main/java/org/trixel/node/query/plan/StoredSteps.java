@@ -1,75 +1,94 @@
 package org.trixel.node.query.plan;
 
-import java.util.Arrays;
-import java.util.function.BiPredicate;
-import java.util.stream.LongStream;
-import org.trixel.catalog.view.BucketStatistics;
-import org.trixel.catalog.view.StoredBatch;
+import com.google.common.collect.Streams;
+import com.google.common.primitives.ImmutableLongArray;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.trixel.job.Job;
 import org.trixel.job.group.StepPeriods;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 
-/** Lists the steps that a grid has at a snapshot, from the catalog alone. */
-final class StoredSteps {
+/** Lists the steps that a grid has at a snapshot, from the catalog alone, for a job that groups by {@code step}. */
+public final class StoredSteps {
+    /** Three times, in arrays that grow and are then copied. */
+    private static final long BYTES_PER_STEP = 3 * 3 * Long.BYTES;
+
     private StoredSteps() {}
 
     static StepPeriods of(JobPlan plan) {
         Job job = plan.job();
-        long[] stamps = stampsOf(plan, job.driver(), job.time(), (batch, stamp) -> isInRange(job, batch, stamp));
-        return new StepPeriods(
-                stamps, job.driver().schema().calendar(), job.timeGroups().range());
-    }
-
-    /** Ascending, and each once. */
-    static long[] stampsOf(JobPlan plan, Dataset dataset, TimeRange range) {
-        return stampsOf(plan, dataset, range, (_, stamp) -> range.contains(stamp));
-    }
-
-    private static long[] stampsOf(
-            JobPlan plan, Dataset dataset, TimeRange range, BiPredicate<StoredBatch, Long> isWanted) {
-        LongStream.Builder stamps = LongStream.builder();
+        Dataset driver = job.driver();
+        ImmutableLongArray.Builder stamps = ImmutableLongArray.builder();
+        ImmutableLongArray.Builder bounds = ImmutableLongArray.builder();
         long count = 0;
-        for (DatasetSpan span : plan.spans(dataset, range)) {
-            long[] found = stampsIn(
-                    plan,
-                    dataset,
-                    isWanted,
-                    switch (span) {
-                        case DatasetSpan.Summarised(BucketStatistics statistics) -> statistics.bucket();
-                        case DatasetSpan.Listed(TimeRange times) -> times;
-                    });
-            count += found.length;
+        for (DatasetSpan span : plan.spans(driver, job.time())) {
+            Collection<IngestUnit.Step> found = stepsIn(plan, span.times());
+            count += found.size();
             StepPeriods.checkCount(count);
             MemoryAccount.current().release(MemoryUse.BATCHES);
-            MemoryAccount.current().add(MemoryUse.TILES, 3L * Long.BYTES * found.length);
-            Arrays.stream(found).forEach(stamps);
+            MemoryAccount.current().add(MemoryUse.TILES, BYTES_PER_STEP * found.size());
+            for (IngestUnit.Step step : found) {
+                stamps.add(step.time());
+                bounds.add(step.bounds().start()).add(step.bounds().end());
+            }
         }
-        return stamps.build().toArray();
+        return new StepPeriods(
+                stamps.build().toArray(),
+                bounds.build().toArray(),
+                driver.schema().calendar(),
+                job.timeGroups().range());
     }
 
-    /** Only at the ends of the job's range can a step's bounds decide that. */
-    private static boolean isInRange(Job job, StoredBatch batch, long stamp) {
-        TimeRange range = job.timeGroups().range();
-        boolean isStampedAtEnd = (stamp == range.start() || stamp == range.end()) && batch.hasStepEndingAt(stamp);
-        IngestUnit step = new IngestUnit.Step(stamp, new TimeRange(isStampedAtEnd ? stamp - 1 : stamp, stamp));
-        return job.grouping().stamps().at(step, stamp, time -> range.contains(time) ? 1 : 0) == 1;
+    /** The stamp of one step that a dataset has at these times, and at the plan's snapshot. */
+    public static Optional<Long> anyOf(JobPlan plan, Dataset dataset, TimeRange times) {
+        return Streams.stream(plan.spans(dataset, times))
+                .flatMap(span -> plan.batches(dataset, span.times()).stream())
+                .flatMap(batch -> batch.stepsIn(times, plan.snapshot()).stream())
+                .findFirst();
     }
 
-    private static long[] stampsIn(
-            JobPlan plan, Dataset dataset, BiPredicate<StoredBatch, Long> isWanted, TimeRange times) {
+    private static Collection<IngestUnit.Step> stepsIn(JobPlan plan, TimeRange times) {
+        return stepsIn(plan, plan.job().driver(), times, step -> isInRange(plan.job(), step));
+}
+
+private static Collection<IngestUnit.Step> stepsIn(JobPlan plan, Dataset dataset, TimeRange times, Predicate<IngestUnit.Step> isWanted) {
         return plan.batches(dataset, times).stream()
                 .flatMap(batch -> {
                     YieldPoint.offer();
-                    return batch.stepsIn(times, plan.snapshot()).stream().filter(stamp -> isWanted.test(batch, stamp));
+                    return batch.boundedStepsIn(times, plan.snapshot()).stream();
                 })
-                .mapToLong(Long::longValue)
-                .sorted()
-                .distinct()
-                .toArray();
+                .map(step -> dataset.schema().timing() == Schema.Timing.BOUNDED ? step : IngestUnit.Step.at(step.time()))
+                .filter(isWanted)
+                // A large step lies in several batches.
+                .collect(Collectors.toMap(IngestUnit.Step::time, step -> step, (step, _) -> step, TreeMap::new))
+                .values();
+    }
+
+    /** Ascending, and each once. */
+static long[] stampsOf(JobPlan plan, Dataset dataset, TimeRange range) {
+    ImmutableLongArray.Builder stamps = ImmutableLongArray.builder();
+    for (DatasetSpan span : plan.spans(dataset, range)) {
+        Collection<IngestUnit.Step> found = stepsIn(plan, dataset, span.times(), _ -> true);
+        MemoryAccount.current().release(MemoryUse.BATCHES);
+        MemoryAccount.current().add(MemoryUse.TILES, BYTES_PER_STEP / 3 * found.size());
+        found.forEach(step -> stamps.add(step.time()));
+    }
+    return stamps.build().toArray();
+}
+
+private static boolean isInRange(Job job, IngestUnit.Step step) {
+        return job.grouping()
+                        .stamps()
+                        .at(step, step.time(), time -> job.timeGroups().range().contains(time) ? 1 : 0)
+                == 1;
     }
 }
