@@ -11,7 +11,7 @@ from .files.layout import Hints, read_contents
 from .files.series import may_replace, require_length
 from .geometry.sphere import millimetres
 from .jobs.execution import execute
-from .jobs.job import parse_job
+from .jobs.stages import parse_with_stages
 
 
 @dataclass
@@ -104,7 +104,7 @@ class Archive:
         """The job is a mapping, YAML or JSON text, or the `Path` of a file."""
         snapshot = self.version if snapshot is None else snapshot
         require(0 <= snapshot <= self.version, f"there is no version {snapshot}")
-        return execute(parse_job(job, self.dataset), snapshot)
+        return execute(parse_with_stages(job, self.dataset), snapshot)
 
     def dataset(self, name):
         require(name in self.datasets, f"there is no dataset {name!r}")

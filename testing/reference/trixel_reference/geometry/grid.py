@@ -25,6 +25,14 @@ class Grid:
         self.row_edges = self._doubled_row_edges()
         self.height, self.width = len(self.rows), len(self.columns)
 
+    @classmethod
+    def with_edges(cls, rows, columns, row_edges, column_edges):
+        grid = cls.__new__(cls)
+        grid.rows, grid.columns, grid.row_edges, grid.column_edges = rows, columns, row_edges, column_edges
+        grid.closed = bool(column_edges[-1] - column_edges[0] == 2 * TURN)
+        grid.height, grid.width = len(rows), len(columns)
+        return grid
+
     def __eq__(self, other):
         return bool(other) and np.array_equal(self.rows, other.rows) and np.array_equal(self.columns, other.columns)
 

@@ -15,9 +15,12 @@ from .region import Region
 
 def parse_grid(document: Any, driver: Schema, region: Region, find_dataset: Callable) -> "GridCells | OwnCells":
     if not isinstance(document, dict):
-        schema = find_dataset(str(document)).schema
-        if schema.grid:
-            return GridCells(schema.grid, region)
+        dataset = find_dataset(str(document))
+        if (schema := dataset.schema).grid:
+            cells = GridCells(schema.grid, region)
+            kept = dataset.job.space_groups.dimensions if hasattr(dataset, "job") else cells.dimensions
+            cells.dimensions = {name: values for name, values in cells.dimensions.items() if name in kept}
+            return cells
         are_alike = schema.geometry == driver.geometry == "curvilinear" and schema.positions == driver.positions
         require(are_alike, f"{document!r} is neither rectilinear nor the driver's own grid")
         return OwnCells(schema)
@@ -51,6 +54,13 @@ class GridCells:
         self.group_of_cell = np.full(len(centres) + 1, NOWHERE)
         self.group_of_cell[self.picked] = np.arange(len(picked))
 
+    def extents(self, name: str) -> tuple[np.ndarray, ...]:
+        """The centres along an axis, in the result's order, and their doubled lower and upper edges."""
+        grid = self.grid
+        lines = np.array(list(dict.fromkeys(self.picked // grid.width if name == "lat" else self.picked % grid.width)))
+        centres, edges = (grid.rows, grid.row_edges) if name == "lat" else (grid.columns, grid.column_edges)
+        return centres[lines], edges[lines], edges[lines + 1]
+
     def contains(self, positions: Positions) -> np.ndarray:
         return self.group_of_cell[self.grid.locate(positions)] != NOWHERE
 
@@ -76,13 +86,14 @@ class OwnCells:
 
 class Kept:
     def __init__(self, groups: Any, name: str):
-        require(list(groups.dimensions) == ["lat", "lon"], "'keep' needs a rectilinear grid, or degrees")
+        require(hasattr(groups, "extents"), "'keep' needs a rectilinear grid, or degrees")
         require(name in ("lat", "lon"), "'keep' is lat or lon")
         self.groups, self.name = groups, name
         self.driving = getattr(groups, "driving", None)
-        self.dimensions = {name: groups.dimensions[name]}
+        self.dimensions = {each: values for each, values in groups.dimensions.items() if each == name}
+        self.extents = groups.extents
 
     def assign(self, positions: Positions) -> tuple[np.ndarray, np.ndarray]:
         cells, groups = self.groups.assign(positions)
-        rows, columns = np.divmod(groups, len(self.groups.dimensions["lon"]))
+        rows, columns = np.divmod(groups, len(self.groups.dimensions.get("lon", [0])))
         return cells, rows if self.name == "lat" else columns

@@ -65,6 +65,7 @@ class Periods:
     def __init__(self, name, calendar, start, end):
         self.name, self.calendar = name, calendar
         self.first = self._number(start)
+        self.last_end = int(self._start(self._number(end - 1) + 1))
         self.dimensions = {"time": self._start(np.arange(self.first, self._number(end - 1) + 1))}
 
     def assign(self, times):
@@ -91,6 +92,7 @@ class Periods:
 class EvenPeriods:
     def __init__(self, length, start, end):
         self.dimensions = {"time": np.arange(start, end, length)}
+        self.last_end = int(self.dimensions["time"][-1]) + length
 
     def assign(self, times):
         return np.searchsorted(self.dimensions["time"], times, side="right") - 1
@@ -152,6 +154,11 @@ class Degrees:
         row = self._row(np.minimum(positions.latitude, POLE - 1)) - self.rows[0]
         column = (self._column(positions.longitude) - self.columns[:1].sum()) % self.round_the_globe
         return np.arange(len(positions)), row * len(self.columns) + column
+
+    def extents(self, name):
+        require(HALF_TURN % self.size == 0 and self.size % 2 == 0, "these degrees cannot make a stage")
+        centres = microdegrees(self.dimensions[name]).astype(np.int64)
+        return centres, 2 * centres - self.size, 2 * centres + self.size
 
     def _row(self, latitude):
         return (latitude + POLE) // self.size

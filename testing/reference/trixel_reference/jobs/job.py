@@ -38,14 +38,16 @@ class Job:
     shifts: tuple[int, ...]  # milliseconds by which its variables take a step that is stamped at its end to be earlier
 
 
-def parse_job(source, find_dataset):
-    document = mapping(_load(source), "the job", required=("from", "compute"), optional=_OPTIONAL_KEYS)
+def parse_job(source, find_dataset, folder=Path()):
+    """Of a job without `with`. Its regions file is sought in the folder."""
+    document = mapping(load(source), "the job", required=("from", "compute"), optional=_OPTIONAL_KEYS)
     alias = str(document["from"])
     driver = find_dataset(alias)
     joins = _parse_joins(document, driver, find_dataset)
-    time = _parse_time(document.get("time"), driver.schema.calendar)
+    of_stage = None if "time" in document else getattr(driver, "default_time", None)
+    time = of_stage or _parse_time(document.get("time"), driver.schema.calendar)
     region = parse_region(document.get("region", {}))
-    folder = source.parent if isinstance(source, Path) else Path()
+
     calendar = driver.schema.calendar
     require(str(document.get("reuse", True)).lower() in ("true", "false"), "reuse must be true or false")
     schemas = {alias: driver.schema} | {name: join.dataset.schema for name, join in joins.items()}
@@ -82,7 +84,7 @@ class _PlainLoader(yaml.BaseLoader):
         return node
 
 
-def _load(source):
+def load(source):
     if isinstance(source, dict):
         return source
     try:

@@ -30,7 +30,9 @@ def parse_regrid(group: dict, driver: Schema, region: Region, folder: Path, find
     require(isinstance(target, GridCells), "'regrid' needs a rectilinear grid")
     rows = _row_shares(method, grid, target.grid.rows, target.grid.row_edges)
     columns = _column_shares(method, grid, target.grid.columns, target.grid.column_edges)
-    return Weighted(grid, target.dimensions, scipy.sparse.kron(rows, columns, format="csr")[target.picked])
+    groups = Weighted(grid, target.dimensions, scipy.sparse.kron(rows, columns, format="csr")[target.picked])
+    groups.extents = target.extents
+    return groups
 
 
 class Weighted:

@@ -10,7 +10,14 @@ final class AnalysisFeatures {
 
     static boolean areUsedBy(Job job, JobSpec spec) {
         JobField group = spec.get("group");
-        return Stream.of(spec.get("for_each"), spec.get("reuse"), group.get("grid"), group.get("keep"), group.get("by"))
+        return Stream.of(
+                                spec.get("with"),
+                                group.get("regrid"),
+                                spec.get("for_each"),
+                                spec.get("reuse"),
+                                group.get("grid"),
+                                group.get("keep"),
+                                group.get("by"))
                         .anyMatch(JobField::isPresent)
                 || group.get("time")
                         .optional()

@@ -29,8 +29,13 @@ final class EntryDescriber {
         if (bare != null && bare.argument() instanceof Expression.Value value && !countsPartners(value)) {
             Optional<String> statistic = statisticInSameUnits(bare);
             if (statistic.isPresent()) {
-                Variable variable = variableOf(value);
-                return new ResultLayout.Entry(entry.name(), entry.text(), variable.units(), false, whenEmpty);
+                Dataset dataset = datasetOf(value);
+                Variable variable = dataset.schema()
+                        .variablesOf(job.formulas().anyLayerOf(value))
+                        .getFirst();
+                String ofVariable = dataset.metadata().longName(variable.name());
+                String longName = ofVariable.isBlank() ? entry.text() : statistic.get() + " of " + ofVariable;
+                return new ResultLayout.Entry(entry.name(), entry.text(), longName, variable.units(), false, whenEmpty);
             }
         }
         return new ResultLayout.Entry(entry.name(), entry.text(), "", bare instanceof Aggregate.Count, whenEmpty);
@@ -66,19 +71,5 @@ final class EntryDescriber {
         return value.join() == Expression.Value.DRIVER
                 ? job.driver()
                 : job.joins().get(value.join()).dataset();
-    }
-
-    private Variable variableOf(Expression.Value value) {
-        int layer = value.isSelectedPerVisit()
-                ? job.formulas().selections().get(value.selection()).firstLayer()
-                : value.layer();
-        int end = 0;
-        for (Variable variable : datasetOf(value).schema().variables()) {
-            end += variable.layerCount();
-            if (layer < end) {
-                return variable;
-            }
-        }
-        throw new IllegalArgumentException("No variable has layer " + layer);
     }
 }

@@ -2,7 +2,10 @@ package org.trixel.job;
 
 import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -44,6 +47,7 @@ public final class Job {
     private final Dataset driver;
     private final List<Join> joins;
     private final Optional<Dataset> gridDataset;
+    private final Map<String, Stage> inputs;
     private final Set<String> exchangingAliases;
     private final JobFormulas formulas;
     private final Grouping grouping;
@@ -57,10 +61,12 @@ public final class Job {
             Dataset driver,
             List<Join> joins,
             Optional<Dataset> gridDataset,
+            Map<String, Stage> inputs,
             Set<String> exchangingAliases,
             JobFormulas formulas,
             Grouping grouping) {
         this.spec = spec;
+        this.inputs = inputs;
         this.gridDataset = gridDataset;
         this.driver = driver;
         this.joins = List.copyOf(joins);
@@ -82,17 +88,46 @@ public final class Job {
      */
     public static Job bind(
             JobSpec spec, @Nullable String regionsGeoJson, Function<String, Optional<Dataset>> datasets) {
-        return new JobBinder(spec, datasets).bind(Objects.requireNonNullElse(regionsGeoJson, ""));
+        return new StageBinder(spec, Objects.requireNonNullElse(regionsGeoJson, ""), datasets).bind();
     }
 
     /** The same job with other periods, as when those are the steps of a snapshot. */
     public Job withPeriods(TimeGroups periods) {
-        return new Job(spec, driver, joins, gridDataset, exchangingAliases, formulas, grouping.withTime(periods));
+        return new Job(
+                spec, driver, joins, gridDataset, inputs, exchangingAliases, formulas, grouping.withTime(periods));
     }
 
-    /** Every dataset that it names, some perhaps twice. */
+    /** Every stored dataset that it or its stages name, some perhaps twice. */
     public Stream<Dataset> datasets() {
-        return Streams.concat(Stream.of(driver), joins.stream().map(Join::dataset), gridDataset.stream());
+        return withStages()
+                .flatMap(job -> Streams.concat(
+                                Stream.of(job.driver), job.joins.stream().map(Join::dataset), job.gridDataset.stream())
+                        .filter(dataset -> job.stageOf(dataset).isEmpty()));
+    }
+
+    /** The stage that one of the datasets which it names stands for, unless that is stored. */
+    public Optional<Stage> stageOf(Dataset dataset) {
+        return Optional.ofNullable(inputs.get(dataset.name()));
+    }
+
+    /** The stages that it names, and those that they name. Each comes after all that it names. */
+    public Collection<Stage> stages() {
+        Map<String, Stage> found = new LinkedHashMap<>();
+        collectStages(found);
+        return found.values();
+    }
+
+    private void collectStages(Map<String, Stage> found) {
+        inputs.forEach((name, stage) -> {
+            if (!found.containsKey(name)) {
+                stage.job().collectStages(found);
+                found.put(name, stage);
+            }
+        });
+    }
+
+    private Stream<Job> withStages() {
+        return Stream.concat(Stream.of(this), stages().stream().map(Stage::job));
     }
 
     /** Whether it uses anything that nodes of the catalog's format 6 cannot read. */
@@ -124,6 +159,10 @@ public final class Job {
 
     /** Refuses a job that looks further than its partners' halos, unless it says {@code halo: exchange}. */
     public void checkHalos() {
+        withStages().forEach(Job::checkOwnHalos);
+    }
+
+    private void checkOwnHalos() {
         for (Join join : joins) {
             Halo declared = join.dataset().halo();
             if (!exchangesHalo(join) && !declared.covers(join.reach())) {
@@ -190,6 +229,10 @@ public final class Job {
 
     /** Roughly, in the heap, without its datasets. */
     public long bytesHeld() {
+        return bytesHeld + stages().stream().mapToLong(Stage::bytesHeld).sum();
+    }
+
+    long ownBytesHeld() {
         return bytesHeld;
     }
 

@@ -41,8 +41,14 @@ final class JobBinder {
     private final JobSpec spec;
     private final Function<String, Optional<Dataset>> datasets;
 
-    JobBinder(JobSpec spec, Function<String, Optional<Dataset>> datasets) {
+    private final Function<String, Optional<Stage>> stages;
+
+    /** The stages that it has named. */
+    private final Map<String, Stage> inputs = new LinkedHashMap<>();
+
+    JobBinder(JobSpec spec, Function<String, Optional<Stage>> stages, Function<String, Optional<Dataset>> datasets) {
         this.spec = spec;
+        this.stages = stages;
         this.datasets = datasets;
     }
 
@@ -74,12 +80,17 @@ final class JobBinder {
                 .optional()
                 .filter(JobField::isSingleValue)
                 .map(name -> dataset(name.text()));
-        Grouping grouping = new GroupReader(spec.get("group"), driver, grid)
+        Grouping grouping = new GroupReader(
+                        spec.get("group"),
+                        driver,
+                        grid,
+                        dataset -> Optional.ofNullable(inputs.get(dataset.name()))
+                                .map(stage -> stage.job().grouping()))
                 .read(spec.get("time"), spec.get("region"), regionsGeoJson, by, formulas, stamps);
         checkNamesInResult(grouping);
         // No job keeps summaries of cells for others, so there is nothing to turn off.
         spec.get("reuse").optional().ifPresent(reuse -> reuse.oneOf("true", "false", "True", "False"));
-        return new Job(spec, driver, joins, grid, exchangingAliases(), formulas, grouping);
+        return new Job(spec, driver, joins, grid, inputs, exchangingAliases(), formulas, grouping);
     }
 
     private void checkNamesInResult(Grouping grouping) {
@@ -138,7 +149,10 @@ final class JobBinder {
     }
 
     private Dataset dataset(String name) {
-        return datasets.apply(name)
+        Optional<Stage> stage = stages.apply(name);
+        stage.ifPresent(found -> inputs.put(name, found));
+        return stage.map(Stage::dataset)
+                .or(() -> datasets.apply(name))
                 .orElseThrow(() -> new TrixelException(
                         ErrorCode.UNKNOWN_DATASET,
                         "There is no dataset '%s'. See what exists with 'trixel dataset list', or make it with "

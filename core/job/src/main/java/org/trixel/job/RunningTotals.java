@@ -235,6 +235,9 @@ public final class RunningTotals {
     }
 
     private Variable variableOf(Value value) {
-        return datasetOf(value).schema().variablesOf(value.layer()).getFirst();
+        return datasetOf(value)
+                .schema()
+                .variablesOf(job.formulas().anyLayerOf(value))
+                .getFirst();
     }
 }

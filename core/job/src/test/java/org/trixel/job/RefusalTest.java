@@ -97,7 +97,7 @@ class RefusalTest {
             from: daily; select: {daily: {plev: 85000.001}}                    | no value 85000.001
             from: daily; select: {daily: {level: 1}}                           | Use only plev, sigma
             from: odd; select: {odd: {z: 5}}                                   | several levels with the value 5
-            from: odd; select: {odd: {z: NaN}}                                 | expected a number
+            from: odd; select: {odd: {z: NaN}}                                 | is unknown
             select: {rain: {plev: 1}}                                          | no further dimensions
             select: {other: {plev: 1}}                                         | Use only rain
             """)

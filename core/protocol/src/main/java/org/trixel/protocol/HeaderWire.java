@@ -46,10 +46,13 @@ public final class HeaderWire {
         List<String> names =
                 table.dimensions().stream().map(ResultDimension::name).toList();
         for (ResultTable.Positions each : table.positions()) {
-    addCoordinate(variable(each.name(), ResultTable.lastTwo(names), each.attributes()), ResultDimension.Type.DOUBLE,
-        (int) ResultTable.groupCount(ResultTable.lastTwo(table.dimensions())), each.degrees());
-}
-for (ResultLayout.Entry entry : table.entries()) {
+            addCoordinate(
+                    variable(each.name(), ResultTable.lastTwo(names), each.attributes()),
+                    ResultDimension.Type.DOUBLE,
+                    (int) ResultTable.groupCount(ResultTable.lastTwo(table.dimensions())),
+                    each.degrees());
+        }
+        for (ResultLayout.Entry entry : table.entries()) {
             Map<String, Object> attributes = table.attributes(entry);
             table.regionNames().ifPresent(_ -> attributes.put("coordinates", ResultDimension.REGION_NAME));
             header.addEntries(variable(entry.name(), names, attributes));

@@ -36,6 +36,7 @@ public final class ResultWire {
             message.addEntriesBuilder()
                     .setName(entry.name())
                     .setExpression(entry.expression())
+                    .setLongName(entry.longName().equals(entry.expression()) ? "" : entry.longName())
                     .setUnits(entry.units())
                     .setIsCount(entry.isCount())
                     .setWhenEmpty(entry.whenEmpty());
@@ -48,6 +49,7 @@ public final class ResultWire {
                 .map(entry -> new ResultLayout.Entry(
                         entry.getName(),
                         entry.getExpression(),
+                        entry.getLongName().isEmpty() ? entry.getExpression() : entry.getLongName(),
                         entry.getUnits(),
                         entry.getIsCount(),
                         entry.getWhenEmpty()))

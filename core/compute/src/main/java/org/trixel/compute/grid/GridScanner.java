@@ -1,16 +1,13 @@
 package org.trixel.compute.grid;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PatchFootprint;
@@ -131,19 +128,9 @@ public final class GridScanner implements TileScanner {
         if (job.formulas().selections().isEmpty()) {
             return true;
         }
-        Set<long[]> seen = Sets.newIdentityHashSet();
-        return patches.stream()
-                .filter(patch -> seen.add(((GridPatch) patch).stepTimes()))
-                .allMatch(patch -> IntStream.range(0, patch.stepCount())
-                        .allMatch(step -> periods.periodOf(patch, step) == PeriodFinder.OUTSIDE
-                                || findsAllLayersAt(patch, step)));
-    }
-
-    private boolean findsAllLayersAt(Patch patch, int step) {
-        YieldPoint.offer();
-        visit.moveToTimeOf(patch, step, 0);
-        return IntStream.range(0, visit.visits())
-                .allMatch(number -> !visit.moveToVisit(number) || visit.findsAllLayers());
+        boolean[] findsAll = {true};
+        visit.forEachVisitAndStep(patches, () -> findsAll[0] &= visit.findsAllLayers());
+        return findsAll[0];
     }
 
     private GridLayout layOut(PatchFootprint footprint) {

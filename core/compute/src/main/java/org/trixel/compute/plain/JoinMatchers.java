@@ -53,6 +53,7 @@ public final class JoinMatchers {
             case Match.Cell _ -> throw new IllegalArgumentException("A cell match needs no search");
             case Match.InTrixel(int level, var _) ->
                 level < input.tile().trixel().level()
+                                && job.stageOf(join.dataset()).isEmpty()
                         ? new TrixelSummary(join, input.summariesOf(join))
                         : bySearch(job, join, input);
             case Match.Nearest _, Match.Radius _, Match.Window _, Match.Offset _ -> bySearch(job, join, input);
@@ -87,7 +88,7 @@ public final class JoinMatchers {
     }
 
     /** A trixel's longest edge is under 1.6 times its shortest, which is a quarter turn halved at each level. */
-    private static long reachMillimetres(Join join) {
+    public static long reachMillimetres(Join join) {
         return switch (join.match()) {
             case Match.InTrixel(int level, var _) -> Distance.MAX_MILLIMETRES >> level;
             case Match.Cell _, Match.Nearest _, Match.Radius _, Match.Window _, Match.Offset _ ->

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
+import org.trixel.compute.state.LongIndex;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.LayerSelection;
@@ -14,6 +15,7 @@ import org.trixel.job.group.Chunk;
 import org.trixel.job.group.ValueAxis;
 import org.trixel.job.group.ValueGroups;
 import org.trixel.model.time.Calendar;
+import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 
 /**
@@ -61,6 +63,26 @@ public final class VisitCursor {
         this.patch = patch;
         this.step = step;
         this.cell = cell;
+    }
+
+    /** Moves to each visit that may be the chunk's, at each of the chunk's steps that some patches of a grid have. */
+    public void forEachVisitAndStep(List<Patch> patches, Runnable action) {
+        PeriodFinder periods = new PeriodFinder(chunk);
+        LongIndex seen = new LongIndex();
+        for (Patch each : patches) {
+            for (int at = 0; at < each.stepCount(); at++) {
+                boolean isNew = seen.size() == seen.add(each.time(at, 0));
+                if (isNew && periods.periodOf(each, at) != PeriodFinder.OUTSIDE) {
+                    YieldPoint.offer();
+                    moveToTimeOf(each, at, 0);
+                    for (int number = 0; number < visits(); number++) {
+                        if (moveToVisit(number)) {
+                            action.run();
+                        }
+                    }
+                }
+            }
+        }
     }
 
     public double valueOf(Expression uniform) {

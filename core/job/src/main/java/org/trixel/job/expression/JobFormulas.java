@@ -35,6 +35,11 @@ public record JobFormulas(
         return layers.stream().toArray();
     }
 
+    /** One of the layers of the variable that a value is read from. */
+    public int anyLayerOf(Expression.Value value) {
+        return value.isSelectedPerVisit() ? selections.get(value.selection()).firstLayer() : value.layer();
+    }
+
     /** What one visit reads from one join, or from the driver. */
     public Set<Expression.Value> valuesOf(int join) {
         Set<Expression.Value> values = new HashSet<>();

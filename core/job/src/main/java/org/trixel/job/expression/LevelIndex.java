@@ -3,6 +3,8 @@ package org.trixel.job.expression;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
 
 /** Finds the level of a further dimension that a {@code select} names by its coordinate. Immutable. */
 public final class LevelIndex {
@@ -10,9 +12,12 @@ public final class LevelIndex {
     /** Several levels have the coordinate. */
     static final int REPEATED = -2;
 
+    private static final long BYTES_PER_LEVEL = 160;
+
     private final Map<Double, Integer> levels = new HashMap<>();
 
     LevelIndex(List<Double> coordinates) {
+        MemoryAccount.current().add(MemoryUse.LAYERS, BYTES_PER_LEVEL * coordinates.size());
         Map<Double, Integer> byDecimal = new HashMap<>();
         for (int level = 0; level < coordinates.size(); level++) {
             double coordinate = coordinates.get(level) + 0.0;

@@ -122,6 +122,15 @@ public record Chunk(
         return sliceOf(key) * grouping.space().count() + firstSpace + key % spaceCount();
     }
 
+    /** The inverse of {@link #groupOf}. */
+    public long keyOfGroup(long group) {
+        long slice = group / grouping.space().count();
+        return keyOf(
+                (int) (slice / grouping.by().count()),
+                (int) (slice % grouping.by().count()),
+                group % grouping.space().count());
+    }
+
     /** The keys of a dense chunk come in runs of this many, whose groups follow each other in the result. */
     public long runLength() {
         if (spaceCount() < grouping.space().count()) {

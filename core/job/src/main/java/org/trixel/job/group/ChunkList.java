@@ -17,7 +17,7 @@ import org.trixel.model.tile.Tiling;
  * <p>Categories such as levels have layers of their own, so they are cut before space is. Those that depend on the
  * cells' values would have every cell read again for each cut, so they are cut last.
  */
-final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
+public final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
     private final Grouping grouping;
     private final int periodsPerChunk;
     /** How many periods the first chunk lacks, because the job starts between two cuts. */
@@ -80,6 +80,23 @@ final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
                 firstCategory + Math.min(categoriesPerChunk, grouping.by().count() - firstCategory),
                 part,
                 Math.min(part + partLength, endOfStretch));
+    }
+
+    /** The chunk that holds a group has this index plus the group's {@link #indexInSpace}. */
+    public int firstIndexOf(int period, int category) {
+        return (period + periodsSkipped) / periodsPerChunk * chunksPerPeriod
+                + category / categoriesPerChunk * chunksInSpace;
+    }
+
+    public int indexInSpace(long spaceGroup) {
+        return (int) (spaceGroup / stretchLength * partsPerStretch + spaceGroup % stretchLength / partLength);
+    }
+
+    /** Those of the chunks that hold any of a range of periods. */
+    public IntStream indexesOf(int firstPeriod, int endPeriod) {
+        return firstPeriod >= endPeriod
+                ? IntStream.empty()
+                : IntStream.range(firstIndexOf(firstPeriod, 0), firstIndexOf(endPeriod - 1, 0) + chunksPerPeriod);
     }
 
     /** Empty unless space can be cut into rows. */

@@ -2,6 +2,7 @@ package org.trixel.job.group;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
@@ -20,6 +21,7 @@ public final class GridCells implements GroupLattice {
 
     private final RectilinearGrid grid;
     private final GridExtents extents;
+    private final List<String> coordinates;
     private final int west;
     private final int firstRow;
     private final int rows;
@@ -28,7 +30,9 @@ public final class GridCells implements GroupLattice {
 
     private final int columns;
 
-    GridCells(RectilinearGrid grid, Box region) {
+    /** @param coordinates those of {@code lat} and {@code lon} that the result has, since a stage may lack either */
+    GridCells(RectilinearGrid grid, List<String> coordinates, Box region) {
+        this.coordinates = coordinates;
         this.grid = grid;
         extents = GridExtents.of(grid);
         west = region.west();
@@ -50,6 +54,19 @@ public final class GridCells implements GroupLattice {
 
     private int gridColumn(int column) {
         return (firstColumn + column) % grid.columns();
+    }
+
+    /** The column from which all follow each other without a gap, in the grid's own order if it has them all. */
+    OptionalInt columnAfterGap() {
+        if (columns == grid.columns()) {
+            return OptionalInt.of((columns - firstColumn) % columns);
+        }
+        return extents.wraps() || firstColumn + columns <= grid.columns() ? OptionalInt.of(0) : OptionalInt.empty();
+    }
+
+    @Override
+    public List<String> coordinates() {
+        return coordinates;
     }
 
     RegridMethod.Target row(int row) {
@@ -108,6 +125,6 @@ public final class GridCells implements GroupLattice {
         double[] longitudes = new double[columns];
         Arrays.setAll(latitudes, row -> Microdegrees.toDegrees(grid.latitude(firstRow + row)));
         Arrays.setAll(longitudes, column -> Microdegrees.toDegrees(west + fromWest(gridColumn(column))));
-        return List.of(new ResultAxis.Latitude(latitudes, 0), new ResultAxis.Longitude(longitudes, 0));
+        return named(List.of(new ResultAxis.Latitude(latitudes, 0), new ResultAxis.Longitude(longitudes, 0)));
     }
 }

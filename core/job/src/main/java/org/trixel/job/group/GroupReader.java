@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.trixel.job.expression.Aggregate;
 import org.trixel.job.expression.JobFormulas;
@@ -32,12 +33,21 @@ public final class GroupReader {
     private final JobField group;
     private final Dataset driver;
     private final Optional<Dataset> gridDataset;
+    private final Function<Dataset, Optional<Grouping>> ofStage;
 
-    /** @param gridDataset the one that {@code grid} names, if it names one */
-    public GroupReader(JobField group, Dataset driver, Optional<Dataset> gridDataset) {
+    /**
+     * @param gridDataset the one that {@code grid} names, if it names one
+     * @param ofStage gives a dataset's own grouping, if it is a stage
+     */
+    public GroupReader(
+            JobField group,
+            Dataset driver,
+            Optional<Dataset> gridDataset,
+            Function<Dataset, Optional<Grouping>> ofStage) {
         this.group = group;
         this.driver = driver;
         this.gridDataset = gridDataset;
+        this.ofStage = ofStage;
     }
 
     public Grouping read(
@@ -60,6 +70,11 @@ public final class GroupReader {
     }
 
     private TimeRange range(JobField time) {
+        Optional<Grouping> stage = ofStage.apply(driver);
+        if (stage.isPresent() && !time.isPresent()) {
+            TimeRange range = stage.get().time().range();
+            return new TimeRange(stage.get().time().stretchAround(range.start()).start(), range.end());
+        }
         String advice = "Give the start and the end, which is excluded, as in 'time: [2015-01-01, 2016-01-01]'.";
         List<JobField> ends = time.required(advice).items();
         if (ends.size() != 2) {
@@ -170,7 +185,13 @@ public final class GroupReader {
                     "'%s' is neither a rectilinear grid nor one with the very positions of '%s'. Name one that is, or use 'degrees'.",
                     field.text(), driver.name());
         }
-        GridCells cells = new GridCells(grid, region);
+        List<String> coordinates = Stream.of("lat", "lon")
+                .filter(name -> gridDataset
+                        .flatMap(ofStage)
+                        .map(stage -> stage.space().coordinates().contains(name))
+                        .orElse(true))
+                .toList();
+        GridCells cells = new GridCells(grid, coordinates, region);
         if (cells.count() == 0) {
             throw field.refusal("the job's region holds the centre of no cell of this grid. Widen the region.");
         }

@@ -54,7 +54,7 @@ public record Grouping(
         return new Grouping(periods, by, space, region, groupsPerChunk, stamps);
     }
 
-    public List<Chunk> chunks(Tiling tiling) {
+    public ChunkList chunks(Tiling tiling) {
         return new ChunkList(this, tiling);
     }
 }

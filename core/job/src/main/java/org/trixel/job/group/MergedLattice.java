@@ -45,11 +45,13 @@ public record MergedLattice(GroupLattice whole, boolean keepsRows) implements Gr
 
     @Override
     public List<String> coordinates() {
-        return List.of(keepsRows ? "lat" : "lon");
+        return whole.coordinates().stream()
+                .filter((keepsRows ? "lat" : "lon")::equals)
+                .toList();
     }
 
     @Override
     public List<ResultAxis> axes() {
-        return List.of(whole.axes().get(keepsRows ? 0 : 1));
+        return named(whole.axes());
     }
 }

@@ -46,6 +46,15 @@ public final class RegriddedCells implements RowsAndColumns, Regridding {
         }
     }
 
+    GridCells target() {
+        return target;
+    }
+
+    @Override
+    public List<String> coordinates() {
+        return target.coordinates();
+    }
+
     @Override
     public int rows() {
         return target.rows();

@@ -2,6 +2,7 @@ package org.trixel.job.group;
 
 import java.util.List;
 import org.trixel.mesh.Box;
+import org.trixel.model.result.ResultAxis;
 
 /**
  * Groups in space that form a map. Its rows run northward and its columns eastward, and a group's number is
@@ -28,5 +29,12 @@ public sealed interface RowsAndColumns extends SpaceGroups permits GroupLattice,
     @Override
     default List<String> coordinates() {
         return List.of("lat", "lon");
+    }
+
+    /** Those of some axes of latitude and longitude that are among its {@link #coordinates}. */
+    default List<ResultAxis> named(List<ResultAxis> axes) {
+        return axes.stream()
+                .filter(axis -> coordinates().contains(axis instanceof ResultAxis.Latitude ? "lat" : "lon"))
+                .toList();
     }
 }

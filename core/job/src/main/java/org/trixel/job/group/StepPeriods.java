@@ -14,8 +14,10 @@ import org.trixel.model.time.TimeRange;
  *
  * @param stamps ascending
  * @param bounds the start and the end of each step in turn
+ * @param longestSpan in milliseconds, of any step with its bounds
  */
-public record StepPeriods(long[] stamps, long[] bounds, Calendar calendar, TimeRange range) implements TimeGroups {
+public record StepPeriods(long[] stamps, long[] bounds, long longestSpan, Calendar calendar, TimeRange range)
+        implements TimeGroups {
     public StepPeriods {
         checkCount(stamps.length);
     }

@@ -35,7 +35,7 @@ final class TimeGroupReader {
                     throw time.refusal(
                             "'%s' is a swath, which has no steps. Group by a period, such as hour.", driver.name());
                 }
-                yield new StepPeriods(new long[0], new long[0], calendar, range);
+                yield new StepPeriods(new long[0], new long[0], 0, calendar, range);
             }
             case String length
             when LENGTH.matcher(length).matches() ->

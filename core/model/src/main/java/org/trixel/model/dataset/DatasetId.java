@@ -42,7 +42,7 @@ public record DatasetId(String name, int generation) {
     }
 
     /** Whether the text matches {@code [A-Za-z_]\w{0,127}}. Ids are made too often to afford a regular expression. */
-    static boolean isName(String text) {
+    public static boolean isName(String text) {
         for (int i = 0; i < text.length(); i++) {
             char c = text.charAt(i);
             if (!(Ascii.isLowerCase(c) || Ascii.isUpperCase(c) || c == '_' || (i > 0 && c >= '0' && c <= '9'))) {

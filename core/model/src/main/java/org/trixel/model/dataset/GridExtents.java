@@ -33,29 +33,51 @@ public final class GridExtents {
     private final boolean wraps;
     private final long maxRadiusMillimetres;
 
-    GridExtents(RectilinearGrid grid) {
-        int first = grid.longitude(0);
-        latitudes = IntStream.range(0, grid.rows()).map(grid::latitude).toArray();
-        longitudes = IntStream.range(0, grid.columns())
-                .map(column -> first + Microdegrees.eastward(first, grid.longitude(column)))
-                .toArray();
-        rowEdges = edges(latitudes);
+    GridExtents(RectilinearGrid grid, int[] southEdges, int[] westEdges) {
+        latitudes = latitudesOf(grid);
+        longitudes = risingLongitudesOf(grid);
+        rowEdges = southEdges.clone();
+        if (rowEdges[latitudes.length] == HALF_TURN) {
+            // A northern edge is excluded, but the pole is not.
+            rowEdges[latitudes.length]++;
+        }
+        columnEdges = westEdges.clone();
+        wraps = columnEdges[longitudes.length] - columnEdges[0] == 2 * FULL_TURN;
+        rowIntervals = new IntervalLookup(rowEdges);
+        columnIntervals = new IntervalLookup(columnEdges);
+        maxRadiusMillimetres = findMaxRadius();
+    }
+
+    /** The extents that follow from a grid's centres. */
+    static GridExtents around(RectilinearGrid grid) {
+        int[] latitudes = latitudesOf(grid);
+        int[] rowEdges = edges(latitudes);
         if (rowEdges[0] + HALF_TURN < firstStep(latitudes)) {
             rowEdges[0] = -HALF_TURN;
         }
         if (HALF_TURN - rowEdges[latitudes.length] < lastStep(latitudes)) {
-            rowEdges[latitudes.length] = HALF_TURN + 1;
+            rowEdges[latitudes.length] = HALF_TURN;
         }
-        columnEdges = edges(longitudes);
-        int seam = first + FULL_TURN - longitudes[longitudes.length - 1];
-        wraps = 2L * seam <= 3L * Math.max(firstStep(longitudes), lastStep(longitudes));
-        if (wraps) {
-            columnEdges[0] = 2 * first - seam;
+
+        int[] longitudes = risingLongitudesOf(grid);
+        int[] columnEdges = edges(longitudes);
+        int seam = longitudes[0] + FULL_TURN - longitudes[longitudes.length - 1];
+        if (2L * seam <= 3L * Math.max(firstStep(longitudes), lastStep(longitudes))) {
+            columnEdges[0] = 2 * longitudes[0] - seam;
             columnEdges[longitudes.length] = columnEdges[0] + 2 * FULL_TURN;
         }
-        rowIntervals = new IntervalLookup(rowEdges);
-        columnIntervals = new IntervalLookup(columnEdges);
-        maxRadiusMillimetres = findMaxRadius();
+        return new GridExtents(grid, rowEdges, columnEdges);
+    }
+
+    private static int[] latitudesOf(RectilinearGrid grid) {
+        return IntStream.range(0, grid.rows()).map(grid::latitude).toArray();
+    }
+
+    private static int[] risingLongitudesOf(RectilinearGrid grid) {
+        int first = grid.longitude(0);
+        return IntStream.range(0, grid.columns())
+                .map(column -> first + Microdegrees.eastward(first, grid.longitude(column)))
+                .toArray();
     }
 
     /** Computed once for each grid object. */

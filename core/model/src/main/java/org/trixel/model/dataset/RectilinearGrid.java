@@ -17,12 +17,25 @@ import org.trixel.mesh.Microdegrees;
 public final class RectilinearGrid implements Geometry {
     private final int[] latitudes;
     private final int[] longitudes;
-    private final Supplier<GridExtents> extents = Suppliers.memoize(() -> new GridExtents(this));
+    private final Supplier<GridExtents> extents;
 
     /** The axes must already be in this class's order. */
     public RectilinearGrid(int[] latitudes, int[] longitudes) {
         this.latitudes = latitudes.clone();
         this.longitudes = longitudes.clone();
+        extents = Suppliers.memoize(() -> GridExtents.around(this));
+    }
+
+    /**
+     * A grid whose extents are given, as a stage's are. It may have a single row or column, and its seam is before its
+     * first column. It is never stored.
+     *
+     * @param southEdges as {@link GridExtents#southEdge} gives them, and likewise the west edges
+     */
+    public RectilinearGrid(int[] latitudes, int[] longitudes, int[] southEdges, int[] westEdges) {
+        this.latitudes = latitudes.clone();
+        this.longitudes = longitudes.clone();
+        extents = Suppliers.memoize(() -> new GridExtents(this, southEdges, westEdges));
     }
 
     public int rows() {

@@ -27,9 +27,15 @@ public record ResultLayout(
     /**
      * One line of the job's {@code compute}.
      *
+     * @param longName for people: the expression, unless it follows from the dataset's
      * @param units empty unless they follow from the dataset's
      * @param isCount whether it is a bare {@code count}, whose values are whole and never missing
      * @param whenEmpty its value for a group without cells: NaN, unless it is made of counts alone
      */
-    public record Entry(String name, String expression, String units, boolean isCount, double whenEmpty) {}
+    public record Entry(
+            String name, String expression, String longName, String units, boolean isCount, double whenEmpty) {
+        public Entry(String name, String expression, String units, boolean isCount, double whenEmpty) {
+            this(name, expression, expression, units, isCount, whenEmpty);
+        }
+    }
 }

@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,9 +25,6 @@ public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions)
                     GEOGCS["WGS 84",DATUM["WGS_1984",SPHEROID["WGS 84",6378137,298.257223563]],PRIMEM["Greenwich",0],\
                     UNIT["degree",0.0174532925199433],AXIS["Latitude",NORTH],AXIS["Longitude",EAST],\
                     AUTHORITY["EPSG","4326"]]""");
-
-    private static final Set<String> DURATIONS =
-            Set.of("days", "hours", "minutes", "seconds", "milliseconds", "microseconds", "nanoseconds");
 
     /** An auxiliary coordinate along the last two dimensions, with its values in row-major order. */
     public record Positions(String name, Map<String, Object> attributes, IntToDoubleFunction degrees) {
@@ -123,13 +119,13 @@ public record ResultTable(ResultLayout layout, List<ResultDimension> dimensions)
         return attributes;
     }
 
-    /** Readers turn numbers with some units into dates or durations, which would lose bits. So those are avoided. */
+    /** Readers turn numbers with the units of a date into dates, which would lose bits. So those units are left out. */
     public Map<String, Object> attributes(ResultLayout.Entry entry) {
         Map<String, Object> attributes = new LinkedHashMap<>();
-        attributes.put("long_name", entry.expression());
+        attributes.put("long_name", entry.longName());
         String units = entry.isCount() ? "1" : entry.units();
         if (!units.isEmpty() && !units.contains("since")) {
-            attributes.put("units", DURATIONS.contains(units) ? units.substring(0, units.length() - 1) : units);
+            attributes.put("units", units);
         }
         crsName().ifPresent(name -> attributes.put("grid_mapping", name));
         if (!positions().isEmpty()) {

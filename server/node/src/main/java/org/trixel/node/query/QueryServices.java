@@ -43,7 +43,7 @@ public final class QueryServices implements AutoCloseable {
                 catalog, data.datasets(), catalog.view().federation().tiling(), planMemory);
         coordinator = new CoordinatorRole(network, catalog, cpu, memory, plans, planMemory, limits);
         merger = new MergerRole(network, catalog, cpu, memory, plans, limits, results);
-        holder = new HolderRole(network, catalog, cpu, memory, plans, heap, data, scanLoad);
+        holder = new HolderRole(network, catalog, cpu, memory, plans, heap, data, scanLoad, results.stages());
     }
 
     public void route(RpcRoutes routes, CrashGuard guard) {

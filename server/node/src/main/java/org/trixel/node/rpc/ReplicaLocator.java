@@ -13,6 +13,21 @@ public interface ReplicaLocator<T> {
     /** Asked only when no holder at this site is left. */
     Collection<Member> handoffNodes(T item);
 
+    /** For items that each of some nodes can answer for. */
+    static <T> ReplicaLocator<T> anyOf(List<Member> nodes) {
+        return new ReplicaLocator<>() {
+            @Override
+            public List<Member> holders(T item) {
+                return nodes;
+            }
+
+            @Override
+            public Collection<Member> handoffNodes(T item) {
+                return List.of();
+            }
+        };
+    }
+
     /** Leaves out all other nodes. */
     default ReplicaLocator<T> only(Predicate<Member> kept) {
         ReplicaLocator<T> all = this;

@@ -65,7 +65,11 @@ final class CheckWindow {
                             degrees.length,
                             i -> box.containsLongitude(Microdegrees.longitude(degrees[i])),
                             i -> eastOfEdge(degrees[i]));
-                case ResultAxis.Cycle _, ResultAxis.Curvilinear _, ResultAxis.Values _, ResultAxis.Regions _, ResultAxis.Trixels _ ->
+                case ResultAxis.Cycle _,
+                        ResultAxis.Curvilinear _,
+                        ResultAxis.Values _,
+                        ResultAxis.Regions _,
+                        ResultAxis.Trixels _ ->
                     throw new IllegalStateException("No job of the benchmark has the axis " + axis);
             }
         }

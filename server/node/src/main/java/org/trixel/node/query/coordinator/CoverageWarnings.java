@@ -123,6 +123,9 @@ final class CoverageWarnings implements Consumer<ResultFrame> {
     }
 
     private String coverage(Dataset dataset) {
+        if (job.stageOf(dataset).isPresent()) {
+            return "'%s' is a stage, with its own 'time' and 'region'.".formatted(dataset.name());
+        }
         if (catalog.datasetById(dataset.id()).isEmpty()) {
             return "'%s' is not a stored dataset.".formatted(dataset.name());
         }

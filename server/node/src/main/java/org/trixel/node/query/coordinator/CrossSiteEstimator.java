@@ -1,13 +1,17 @@
 package org.trixel.node.query.coordinator;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,6 +23,8 @@ import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
@@ -58,6 +64,9 @@ final class CrossSiteEstimator {
 
     /** What {@link #bytesOf} would give at worst. It lists no tiles. */
     double mostBytesOf(JobPlan plan) {
+        if (!plan.inputs().isEmpty()) {
+            return Math.max((double) plan.estimate().resultBytes(), scatteredBytes(plan, 1));
+        }
         CostEstimate estimate = plan.estimate();
         double nodes = catalog.view().federation().members().size();
         double trixels = 8L << 2 * plan.tiling().level();
@@ -73,6 +82,9 @@ final class CrossSiteEstimator {
     }
 
     long bytesOf(JobPlan plan) {
+        if (!plan.inputs().isEmpty()) {
+            return bytesWithStages(plan);
+        }
         CostEstimate estimate = plan.estimate();
         List<Tile> sample = sample(plan);
         String here = network.self().site();
@@ -110,6 +122,58 @@ final class CrossSiteEstimator {
                 .toList();
         TaskGroup.tryEach(
                 others, time, node -> network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()));
+    }
+
+    /** A site that has every tile computes all the stages. Otherwise partials cross, and so do the stages' cells. */
+    private long bytesWithStages(JobPlan plan) {
+        List<Tile> sample = storedSample(plan.withInputs());
+        Predicate<String> isWhole = site -> sample.stream().allMatch(tile -> isAt(site, tile));
+        if (isWhole.test(network.self().site())) {
+            return 0;
+        }
+        if (catalog.view().federation().sites().stream().anyMatch(isWhole)) {
+            return plan.estimate().resultBytes();
+        }
+        double remoteShare = shareOf(sample, tile -> !isAt(network.self().site(), tile));
+        return (long) scatteredBytes(plan, remoteShare);
+    }
+
+    private static double scatteredBytes(JobPlan plan, double remoteShare) {
+        return plan.withInputs().stream()
+                .filter(JobPlan::readsStoredCells)
+                .mapToDouble(each -> each.estimate().crossSiteBytes(remoteShare)
+                        + remoteShare
+                                * each.inputs().stream()
+                                        .mapToDouble(input ->
+                                                (double) input.estimate().resultBytes())
+                                        .sum())
+                .sum();
+    }
+
+    /** Refuses a job that would send an unreduced stage's cells between sites, even with every node up. */
+    void checkStaysWithinASite(JobPlan plan, JobPlan unreduced) {
+        List<JobPlan> together = new ArrayList<>(unreduced.withInputs());
+        plan.withInputs().stream()
+                .filter(reader -> reader.inputs().contains(unreduced))
+                .forEach(together::add);
+        Set<String> whole = new HashSet<>(catalog.view().federation().sites());
+        for (Tile tile : storedSample(together)) {
+            whole.retainAll(Lists.transform(catalog.view().tileMap().holders(tile), Member::site));
+        }
+        if (whole.isEmpty()) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "Stage '%s' is unreduced: it has at least half as many groups as it reads cells. Such cells count as raw and may"
+                            + " not cross between sites, but no one site holds all the data. Group the stage more coarsely.",
+                    unreduced.reference().getStage());
+        }
+    }
+
+    private static List<Tile> storedSample(List<JobPlan> plans) {
+        return plans.stream()
+                .filter(JobPlan::readsStoredCells)
+                .flatMap(each -> sample(each).stream())
+                .toList();
     }
 
     /** The nodes that would be asked first for a tile. */

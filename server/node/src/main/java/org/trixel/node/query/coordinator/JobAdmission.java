@@ -9,6 +9,7 @@ import java.util.function.UnaryOperator;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.tile.Tile;
@@ -191,18 +192,20 @@ public final class JobAdmission {
     /** Encodes the result's axes and entries. The caller must have called {@link #holdFetch}. */
     LayoutProto layout(JobPlan plan, FetchRequest request, UnaryOperator<ResultLayout> completion) {
         return memory.step(plan.record().getUser(), () -> {
-            ResultLayout layout = completion.apply(plan.job().layout(plan.snapshot()).withSnapshotId(plan.snapshotId()));
+            ResultLayout layout =
+                    completion.apply(plan.job().layout(plan.snapshot()).withSnapshotId(plan.snapshotId()));
             LayoutProto message = ResultWire.encode(layout);
             return request.getWantsHeader() ? withHeader(message, layout) : message;
         });
-}
+    }
 
-/** The header has a curvilinear grid's positions too, and one message could not hold them twice. */
-private static LayoutProto withHeader(LayoutProto message, ResultLayout layout) {
-    LayoutProto.Builder whole = message.toBuilder().setHeader(HeaderWire.encode(layout));
-    whole.getAxesBuilderList().stream().filter(LayoutProto.Axis.Builder::hasCurvilinear)
-            .forEach(axis -> axis.getCurvilinearBuilder().clearLatitudes().clearLongitudes());
-    return whole.build();
+    /** The header has a curvilinear grid's positions too, and one message could not hold them twice. */
+    private static LayoutProto withHeader(LayoutProto message, ResultLayout layout) {
+        LayoutProto.Builder whole = message.toBuilder().setHeader(HeaderWire.encode(layout));
+        whole.getAxesBuilderList().stream()
+                .filter(LayoutProto.Axis.Builder::hasCurvilinear)
+                .forEach(axis -> axis.getCurvilinearBuilder().clearLatitudes().clearLongitudes());
+        return whole.build();
     }
 
     Chunking chunking(JobPlan plan) {
@@ -218,6 +221,7 @@ private static LayoutProto withHeader(LayoutProto message, ResultLayout layout) 
         try (var _ = plans.hold(checked)) {
             JobPlan plan = plans.draft(checked);
             CostEstimate estimate = plan.estimate();
+            estimateStages(plan);
             return memory.walk(request.getUser(), () -> explain(plan, estimate));
         }
     }
@@ -242,7 +246,7 @@ private static LayoutProto withHeader(LayoutProto message, ResultLayout layout) 
                 .setCrossSiteBytes(crossSiteBytes);
         try {
             limits.checkResult(estimate.resultBytes());
-            JobLimits.checkVisits(plan);
+            checkStagesAndVisits(plan, Runnable::run);
             limits.checkCrossSite(crossSiteBytes);
         } catch (TrixelException e) {
             explanation.setRefusal(e.getMessage());
@@ -263,9 +267,34 @@ private static LayoutProto withHeader(LayoutProto message, ResultLayout layout) 
         checkLimits(plan);
     }
 
+    /** Beforehand, since each estimate takes a turn of its own on a core. */
+    private static void estimateStages(JobPlan plan) {
+        for (JobPlan each : plan.withInputs()) {
+            var _ = each.estimate();
+            var _ = each.isUnreduced();
+        }
+    }
+
+    /** @param onACore runs work that goes over all of a stage's tiles */
+    private void checkStagesAndVisits(JobPlan plan, Consumer<Runnable> onACore) {
+        Federation federation = catalog.view().federation();
+        JobLimits.checkVisits(plan);
+        JobLimits.checkTemporarySpace(plan, federation.members().size());
+        plan.withInputs().stream()
+                .filter(JobPlan::isUnreduced)
+                .forEach(stage -> onACore.accept(() -> crossSite.checkStaysWithinASite(plan, stage)));
+    }
+
     private void checkLimits(JobPlan plan) {
         limits.checkResult(plan.estimate().resultBytes());
-        JobLimits.checkVisits(plan);
+
+        estimateStages(plan);
+        checkStagesAndVisits(
+                plan,
+                walk -> memory.step(plan.record().getUser(), () -> {
+                    walk.run();
+                    return true;
+                }));
         if (mayPassLimit(plan)) {
             limits.checkCrossSite(memory.step(plan.record().getUser(), () -> crossSite.bytesOf(plan)));
         }

@@ -1,5 +1,6 @@
 package org.trixel.node.query.coordinator;
 
+import com.google.common.math.LongMath;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -282,6 +283,8 @@ public final class JobCoordinator {
     }
 
     private static JobShare share(JobPlan plan) {
-        return plan.share(plan.estimate().cells());
+        return plan.share(plan.withInputs().stream()
+                .mapToLong(each -> each.estimate().cells())
+                .reduce(0, LongMath::saturatedAdd));
     }
 }

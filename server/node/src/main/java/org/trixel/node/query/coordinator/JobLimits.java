@@ -1,5 +1,6 @@
 package org.trixel.node.query.coordinator;
 
+import com.google.common.math.LongMath;
 import java.util.List;
 import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
@@ -21,9 +22,25 @@ public record JobLimits(long resultBytes, long crossSiteBytes) {
     /** Loops multiply a job's work without bound, whereas the archive itself bounds that of any other job. */
     private static final long MAX_VISITS = 10_000_000_000_000L;
 
+    private static final long TEMPORARY_BYTES_A_NODE = 1L << 30;
+
+    static void checkTemporarySpace(JobPlan plan, int nodes) {
+        if (plan.stageBytes() > TEMPORARY_BYTES_A_NODE * nodes) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The job's stages would take %,d bytes of temporary space, and the federation's limit is %,d. Give them coarser"
+                            + " groups or fewer entries, or narrow their 'time' or 'region'.",
+                    plan.stageBytes(),
+                    TEMPORARY_BYTES_A_NODE * nodes);
+        }
+    }
+
     static void checkVisits(JobPlan plan) {
-        long visits = plan.estimate().cells();
-        if (plan.job().formulas().loops().visits() > 1 && visits > MAX_VISITS) {
+        long visits = plan.withInputs().stream()
+                .filter(each -> each.job().formulas().loops().visits() > 1)
+                .mapToLong(each -> each.estimate().cells())
+                .reduce(0, LongMath::saturatedAdd);
+        if (visits > MAX_VISITS) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The job would make about %,d visits, and the federation's limit is %,d. Give 'for_each' fewer values,"

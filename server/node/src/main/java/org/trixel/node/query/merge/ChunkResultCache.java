@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.result.JobId;
+import org.trixel.node.query.stage.StageStore;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.JobFrame;
 
@@ -59,6 +60,7 @@ public final class ChunkResultCache {
     private final BooleanSupplier diskHasRoom;
     private final AsyncCache<Key, Chunk> chunks;
     private final long capacityBytes;
+    private final StageStore stages;
     private final Semaphore writers = new Semaphore(MAX_UNFINISHED);
     private final AtomicLong unfinishedBytes = new AtomicLong();
 
@@ -68,6 +70,7 @@ public final class ChunkResultCache {
      */
     public ChunkResultCache(Path folder, BooleanSupplier diskHasRoom) throws IOException {
         this.diskHasRoom = diskHasRoom;
+        stages = new StageStore(folder, diskHasRoom);
         this.folder = Files.createDirectories(folder);
         MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
         capacityBytes = Math.min(MAX_BYTES, Files.getFileStore(folder).getUsableSpace() / DISK_SHARE);
@@ -79,6 +82,11 @@ public final class ChunkResultCache {
                 .executor(Executors.newVirtualThreadPerTaskExecutor())
                 .removalListener((_, chunk, _) -> requireNonNull(chunk).delete())
                 .buildAsync();
+    }
+
+    /** The chunks of stages, which share its folder. */
+    public StageStore stages() {
+        return stages;
     }
 
     /** Waits for the chunk, starting the work unless it is kept or under way. Empty if that failed, for any reason. */

@@ -44,6 +44,7 @@ final class ChunkTask {
     private final JobTrafficCounter traffic;
     private final Consumer<JobFrame.Builder> out;
     private final MergeProgress progress;
+    private final StagePreparation stages;
     private final ChunkDone.Builder counts = ChunkDone.newBuilder();
 
     /** The chunk, or those of its halves that are still to do. */
@@ -51,6 +52,7 @@ final class ChunkTask {
 
     private MergeTurn turn = MergeTurn.FIRST;
     private long sparseValuesDone;
+    private boolean hasDoubtedStages;
 
     /** How far any attempt at the first part has come, and how long tiles have been awaited since. */
     private double furthest;
@@ -64,6 +66,7 @@ final class ChunkTask {
         this.out = out;
         share = order.share();
         progress = new MergeProgress(() -> node.cpu().stepsOf(share), traffic::repliesHeard);
+        stages = new StagePreparation(node, order, traffic, progress);
         parts.add(order.plan().chunks().get(order.index()));
         order.plan().job().joins().forEach(join -> counts.putUnmatched(join.alias(), 0));
     }
@@ -95,7 +98,7 @@ final class ChunkTask {
                 case MergeOutcome.Preempted(MergeTurn next) -> turn = next;
                 case MergeOutcome.LacksTiles lack -> {
                     turn = lack.next();
-                    Optional<MergeOutcome.LacksTiles> left = awaitTiles(lack);
+                    Optional<MergeOutcome.LacksTiles> left = mayHaveLostAStage() ? Optional.empty() : awaitTiles(lack);
                     if (left.isPresent()) {
                         return left;
                     }
@@ -104,8 +107,17 @@ final class ChunkTask {
         }
     }
 
+    /** Scans also leave a tile if a chunk of a stage is gone. The first time, that is worth another attempt at once. */
+    private boolean mayHaveLostAStage() {
+        stages.doubt();
+        boolean isFirst = !hasDoubtedStages;
+        hasDoubtedStages = true;
+        return isFirst && !order.plan().inputs().isEmpty();
+    }
+
     private MergeOutcome attempt() {
         Chunk part = parts.getFirst();
+        stages.prepare(part);
         progress.waitsFor(this::noMemory);
         Counted counted = node.memory().computeWithAccount(share, 0, account -> Counted.of(list(part, account)));
         if (counted.tiles() == 0 && part.isSparse()) {

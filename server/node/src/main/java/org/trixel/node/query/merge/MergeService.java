@@ -25,6 +25,7 @@ public final class MergeService {
     private final JobPlanner plans;
     private final MergerResources node;
     private final AheadChunks aheadChunks;
+    private final StageChunks stageChunks;
 
     /** @param maxAheadStandstill how long a chunk that is computed ahead may go without progress */
     public MergeService(
@@ -38,7 +39,15 @@ public final class MergeService {
             Duration maxAheadStandstill) {
         this.plans = plans;
         node = new MergerResources(
-                network, catalog, limits, cpu, memory, new OutstandingRequests(), new OutstandingRequests());
+                network,
+                catalog,
+                limits,
+                cpu,
+                memory,
+                new OutstandingRequests(),
+                new OutstandingRequests(),
+                new StagePreparation.Known());
+        stageChunks = new StageChunks(results.stages());
         aheadChunks = new AheadChunks(node, plans, results, maxAheadStandstill);
     }
 
@@ -63,6 +72,9 @@ public final class MergeService {
 
     private Optional<MergeOutcome.LacksTiles> send(
             MergeOrder order, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out, ProgressSigns signs) {
+        if (order.plan().stage().isPresent()) {
+            return stageChunks.keep(order, frames -> new ChunkTask(node, order, traffic, frames), signs, out);
+        }
         ChunkTask task = new ChunkTask(node, order, traffic, out);
         Supplier<MergeProgress> progress = () -> aheadChunks.progressOf(order).orElse(task.progress());
         signs.follow(() -> progress.get().steps());

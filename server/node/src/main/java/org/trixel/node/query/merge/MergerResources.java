@@ -15,4 +15,5 @@ record MergerResources(
         CpuScheduler cpu,
         MemoryBudget memory,
         OutstandingRequests smallJobRequests,
-        OutstandingRequests largeJobRequests) {}
+        OutstandingRequests largeJobRequests,
+        StagePreparation.Known keptStages) {}

@@ -37,6 +37,7 @@ final class TileScans {
     private final MergeOrder order;
     private final JobPlan plan;
     private final Chunk chunk;
+    private final boolean scansAtSite;
     private final JobTrafficCounter traffic;
 
     TileScans(MergerResources node, MergeOrder order, Chunk chunk, JobTrafficCounter traffic) {
@@ -45,6 +46,7 @@ final class TileScans {
         this.chunk = chunk;
         this.traffic = traffic;
         plan = order.plan();
+        scansAtSite = order.staysAtSite() || plan.inputs().stream().anyMatch(JobPlan::isUnreduced);
     }
 
     Chunk chunk() {
@@ -91,6 +93,7 @@ final class TileScans {
                 .size();
         return order.share().isSmall()
                 && !plan.record().getDetached()
+                && plan.inputs().isEmpty()
                 && MultiSiteScanPolicy.pays(
                         plan.estimate(),
                         plan.job().driver().schema().geometry() instanceof RectilinearGrid,
@@ -136,8 +139,12 @@ final class TileScans {
     }
 
     private ReplicaLocator<Tile> replicas(Function<Tile, List<StoredBatch>> batchesOf) {
+        if (!plan.readsStoredCells()) {
+            return ReplicaLocator.anyOf(
+                    node.catalog().federation().membersAt(node.network().self().site()));
+        }
         ReplicaLocator<Tile> all = new TileReplicaLocator<>(node.catalog(), tile -> tile, batchesOf);
-        return order.staysAtSite() ? all.only(node.network()::isAtThisSite) : all;
+        return scansAtSite ? all.only(node.network()::isAtThisSite) : all;
     }
 
     private List<StoredBatch> batchesOf(Tile tile) {

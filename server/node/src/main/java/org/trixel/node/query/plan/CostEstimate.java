@@ -1,5 +1,7 @@
 package org.trixel.node.query.plan;
 
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -8,6 +10,7 @@ import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.match.reduce.StepWindows;
 import org.trixel.job.Job;
+import org.trixel.job.Stage;
 import org.trixel.job.group.Grouping;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
@@ -18,6 +21,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
@@ -37,6 +41,9 @@ import org.trixel.model.work.YieldPoint;
 public record CostEstimate(
         long cells, long resultBytes, long haloBytes, long summaryBytes, long stepListBytes, PartialEstimate partials) {
     private static final double SPHERE_SQUARE_KM = 510e6;
+
+    /** An estimate may be off by this factor, if a batch's steps are uneven. */
+    private static final int NEAR = 16;
 
     /** A summary's total of one layer, with its count and its time. */
     private static final int BYTES_PER_TOTAL = 16;
@@ -72,6 +79,31 @@ public record CostEstimate(
                 PartialEstimate.of(plan, cells, filledGroups(plan, cells)));
     }
 
+    /**
+     * Whether the plan that this is the estimate of reads at most so many cells, each counted once for each level. Where
+     * the estimate comes near, the steps of a rectilinear grid are counted exactly.
+     */
+    boolean readsAtMost(JobPlan plan, double limit) {
+        Job job = plan.job();
+        Schema schema = job.driver().schema();
+        int[] layers = job.driverLayers();
+        double levels = Math.max(
+                1,
+                schema.variables().stream()
+                        .mapToLong(variable -> {
+                            int first = schema.firstLayer(variable);
+                            return Arrays.stream(layers)
+                                    .filter(layer -> layer >= first && layer < first + variable.layerCount())
+                                    .count();
+                        })
+                        .max()
+                        .orElse(1));
+        double estimate = levels * cells / job.formulas().loops().visits();
+        return estimate <= NEAR * limit && schema.geometry() instanceof RectilinearGrid grid
+                ? levels * cellsIn(grid, job.region()) * StoredSteps.countOf(plan) <= limit
+                : estimate <= limit;
+    }
+
     /** At most. By trixel, each place of a grid fills one group for each period. */
     private static double filledGroups(JobPlan plan, long cells) {
         Grouping grouping = plan.job().grouping();
@@ -86,6 +118,7 @@ public record CostEstimate(
         Tiling tiling = plan.tiling();
         if (!(join.match() instanceof Match.InTrixel match)
                 || match.level() >= tiling.level()
+                || plan.planOf(join.dataset()).isPresent()
                 || join.dataset().schema().isTimeless()) {
             return 0;
         }
@@ -135,6 +168,12 @@ public record CostEstimate(
             Box region,
             ToLongFunction<StoredBatch> ofBatch,
             ToLongFunction<BucketStatistics> ofBucket) {
+        Optional<Stage> stage = plan.planOf(dataset).flatMap(JobPlan::stage);
+        if (stage.isPresent()) {
+            // Only its cells are ever asked for, since it needs no halo.
+            return (double) stage.get().stepsIn(plan.job().time()).count()
+                    * cellsIn(stage.get().grid().grid(), region);
+        }
         ToDoubleFunction<StoredBatch> inRegion =
                 dataset.schema().geometry() instanceof RectilinearGrid ? _ -> 1 : footprintShare(plan, region);
         double total = 0;

@@ -3,13 +3,18 @@ package org.trixel.node.query.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import com.google.common.math.LongMath;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.BucketStatistics;
@@ -17,7 +22,9 @@ import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.job.Job;
 import org.trixel.job.RunningTotals;
+import org.trixel.job.Stage;
 import org.trixel.job.group.Chunk;
+import org.trixel.job.group.StepPeriods;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Trixel;
@@ -53,12 +60,57 @@ public final class JobPlan {
     private final CatalogView catalog;
     private final Map<String, Halo> reaches;
     private final PlanMemory memory;
+    private final Optional<Stage> stage;
+
+    /** Of all the job's stages, by name. Their plans share it. */
+    private final Map<String, JobPlan> stagePlans;
+
+    private final JobRecord reference;
     private final Semaphore estimating = new Semaphore(1);
     private volatile @Nullable CostEstimate estimate;
+    private volatile @Nullable Boolean isUnreduced;
     private @Nullable JobShare share;
 
     /** The catalog must have reached the record's snapshot. */
     JobPlan(JobRecord record, Job job, Tiling tiling, CatalogView catalog, PlanMemory memory) {
+        this(record, job, tiling, catalog, memory, Optional.empty(), new LinkedHashMap<>());
+    }
+
+    /** The plan of a job with those of its stages, each with the steps that it has at the snapshot, if it groups by them. */
+    static JobPlan whole(JobRecord record, Job job, Tiling tiling, CatalogView catalog, PlanMemory memory) {
+        JobPlan outer = new JobPlan(record, job, tiling, catalog, memory);
+        for (Stage stage : job.stages()) {
+            outer.stagePlans.put(
+                    stage.name(), outer.with(stage.job(), Optional.of(stage)).withSteps());
+        }
+        return outer.withSteps();
+    }
+
+    private JobPlan with(Job other, Optional<Stage> asStage) {
+        return new JobPlan(record, other, tiling, catalog, memory, asStage, stagePlans);
+    }
+
+    private JobPlan withSteps() {
+        if (!(job.timeGroups() instanceof StepPeriods)) {
+            return this;
+        }
+        Job planned = memory.step(record.getUser(), () -> job.withPeriods(StoredSteps.of(this)));
+        return with(planned, stage.map(own -> own.with(planned)));
+    }
+
+    private JobPlan(
+            JobRecord record,
+            Job job,
+            Tiling tiling,
+            CatalogView catalog,
+            PlanMemory memory,
+            Optional<Stage> stage,
+            Map<String, JobPlan> stagePlans) {
+        this.stage = stage;
+        this.stagePlans = stagePlans;
+        reference = stage.map(own ->
+                        referenceTo(record).toBuilder().setStage(own.name()).build())
+                .orElse(referenceTo(record));
         this.record = record;
         this.job = job;
         this.tiling = tiling;
@@ -76,7 +128,80 @@ public final class JobPlan {
      * snapshot.
      */
     public JobRecord reference() {
-        return referenceTo(record);
+        return reference;
+    }
+
+    /** Present if this is the plan of a stage. */
+    public Optional<Stage> stage() {
+        return stage;
+    }
+
+    /** The plan of one of the job's datasets, if that is a stage. */
+    public Optional<JobPlan> planOf(Dataset dataset) {
+        return job.stageOf(dataset).map(input -> planOfStage(input.name()));
+    }
+
+    JobPlan planOfStage(String name) {
+        return requireNonNull(stagePlans.get(name), "The job has no such stage");
+    }
+
+    /** The plans of the stages whose cells its own scans read. */
+    public List<JobPlan> inputs() {
+        return datasetsRead()
+                .flatMap(dataset -> planOf(dataset).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Whether its own scans read a stored dataset, and so must run at the holders of its tiles. */
+    public boolean readsStoredCells() {
+        return datasetsRead().anyMatch(dataset -> job.stageOf(dataset).isEmpty());
+    }
+
+    private Stream<Dataset> datasetsRead() {
+        return Stream.concat(Stream.of(job.driver()), job.joins().stream().map(Join::dataset));
+    }
+
+    /** The size of all the job's stages, even of those that are only named as a {@code grid}. Saturates. */
+    public long stageBytes() {
+        return stagePlans.values().stream()
+                .mapToLong(each -> each.job.resultBytes(Long.MAX_VALUE))
+                .reduce(0, LongMath::saturatedAdd);
+    }
+
+    /** This plan, and those of all the stages that must be computed for it. */
+    public List<JobPlan> withInputs() {
+        List<JobPlan> plans = new ArrayList<>(List.of(this));
+        for (int next = 0; next < plans.size(); next++) {
+            plans.get(next).inputs().stream()
+                    .filter(input -> !plans.contains(input))
+                    .forEach(plans::add);
+        }
+        return plans;
+    }
+
+    /**
+     * Whether it is a stage with at least half as many groups as it has stored cells behind it. Its cells then count as
+     * raw. The first call is as for {@link #estimate}.
+     */
+    public boolean isUnreduced() {
+        Boolean known = isUnreduced;
+        if (known == null) {
+            known = stage.isPresent() && isUnreducedFrom(this);
+            isUnreduced = known;
+        }
+        return known;
+    }
+
+    private boolean isUnreducedFrom(JobPlan source) {
+        Optional<JobPlan> behind = source.planOf(source.job.driver());
+        if (behind.isPresent()) {
+            return isUnreducedFrom(behind.get());
+        }
+        CostEstimate cost = source.estimate();
+        return memory.step(
+                record.getUser(),
+                () -> cost.readsAtMost(source, 2.0 * job.grouping().count()));
     }
 
     /** Whether a peer learns all of the record from a request, and need not find it in the catalog. */
@@ -152,6 +277,9 @@ public final class JobPlan {
 
     /** The batches of a dataset that have cells at these times and a unit that this job sees. */
     public List<StoredBatch> batches(Dataset dataset, TimeRange times) {
+        if (job.stageOf(dataset).isPresent()) {
+            return List.of();
+        }
         return MemoryAccount.currentOrLimitedTo(MAX_UNBUDGETED_BATCH_BYTES)
                 .call(() -> catalog.batches(dataset.id(), times, snapshot()));
     }
@@ -194,6 +322,10 @@ public final class JobPlan {
      */
     public Iterable<Tile> baseTiles(
             Dataset dataset, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
+        Optional<Stage> input = planOf(dataset).flatMap(JobPlan::stage);
+        if (input.isPresent()) {
+            return StageTiles.of(input.get(), tiling, trixels, times, wanted);
+        }
         Iterable<DatasetSpan> spans = trixels.isEmpty() ? List.of() : spans(dataset, times);
         LongFunction<TimeRange> periodOf = dataset.schema().isTimeless() ? _ -> TimeRange.ALWAYS : tiling::bucketOf;
         return Iterables.concat(Iterables.transform(spans, datasetSpan -> switch (datasetSpan) {

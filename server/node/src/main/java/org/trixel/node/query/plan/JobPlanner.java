@@ -17,7 +17,6 @@ import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.job.Job;
 import org.trixel.job.JobSpec;
-import org.trixel.job.group.StepPeriods;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -191,13 +190,7 @@ public final class JobPlanner {
 
     /** A plan that is not kept, for a job that is not confirmed. */
     public JobPlan draft(Checked checked) {
-        JobPlan plan = new JobPlan(checked.record(), checked.job(), tiling, catalog.view(), memory);
-        if (!(checked.job().timeGroups() instanceof StepPeriods)) {
-            return plan;
-        }
-        Job withSteps =
-                memory.step(checked.record().getUser(), () -> checked.job().withPeriods(StoredSteps.of(plan)));
-        return new JobPlan(checked.record(), withSteps, tiling, catalog.view(), memory);
+        return JobPlan.whole(checked.record(), checked.job(), tiling, catalog.view(), memory);
     }
 
     /** Returns the plan for a guess at a job's record. This node must have seen the snapshot. */
@@ -223,6 +216,9 @@ public final class JobPlanner {
 
     /** Returns the plan for a peer's request, which names the job by {@link JobPlan#reference}. */
     public JobPlan ofReference(JobRecord reference) {
+        if (!reference.getStage().isEmpty()) {
+            return ofReference(reference.toBuilder().clearStage().build()).planOfStage(reference.getStage());
+        }
         if (isWhole(reference)) {
             return small(reference, PEER_WAIT);
         }

@@ -8,7 +8,8 @@ import org.trixel.model.time.TimeRange;
 /**
  * Decides whether each chunk of a job should be computed within one site, and only its result cross a link. That is so
  * if what the nodes send each other on the way is, in effect, single cells: the summaries of a coarse {@code trixel}
- * join may be, and so are the partials of groups that span many buckets and have few cells in each.
+ * join may be, and so are the partials of groups that span many buckets and have few cells in each. So are
+ * the cells of stages.
  */
 public final class OneSitePolicy {
     /** A partial of fewer groups holds many tiles before it is sent. */
@@ -23,13 +24,14 @@ public final class OneSitePolicy {
     private OneSitePolicy() {}
 
     public static boolean appliesTo(JobPlan plan) {
-        return coarsestLevel(plan).isPresent() || hasThinPartials(plan);
+        return !plan.inputs().isEmpty() || coarsestLevel(plan).isPresent() || hasThinPartials(plan);
     }
 
     /** Of the joins by a trixel that is larger than a base tile. Every node has all of a timeless partner. */
     public static OptionalInt coarsestLevel(JobPlan plan) {
         return plan.job().joins().stream()
-                .filter(join -> !join.dataset().schema().isTimeless())
+                .filter(join -> !join.dataset().schema().isTimeless()
+                        && plan.planOf(join.dataset()).isEmpty())
                 .mapToInt(join -> join.match() instanceof Match.InTrixel match ? match.level() : Integer.MAX_VALUE)
                 .filter(level -> level < plan.tiling().level())
                 .min();

@@ -1,13 +1,16 @@
 package org.trixel.node.query.plan;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.ImmutableLongArray;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.trixel.job.Job;
+import org.trixel.job.Stage;
 import org.trixel.job.group.StepPeriods;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
@@ -30,22 +33,48 @@ public final class StoredSteps {
         ImmutableLongArray.Builder stamps = ImmutableLongArray.builder();
         ImmutableLongArray.Builder bounds = ImmutableLongArray.builder();
         long count = 0;
-        for (DatasetSpan span : plan.spans(driver, job.time())) {
-            Collection<IngestUnit.Step> found = stepsIn(plan, span.times());
+        long longestSpan = 0;
+        for (Collection<IngestUnit.Step> found : pagesOf(plan)) {
             count += found.size();
             StepPeriods.checkCount(count);
             MemoryAccount.current().release(MemoryUse.BATCHES);
             MemoryAccount.current().add(MemoryUse.TILES, BYTES_PER_STEP * found.size());
             for (IngestUnit.Step step : found) {
                 stamps.add(step.time());
+                longestSpan = Math.max(longestSpan, step.span().length());
                 bounds.add(step.bounds().start()).add(step.bounds().end());
             }
         }
         return new StepPeriods(
                 stamps.build().toArray(),
                 bounds.build().toArray(),
+                longestSpan,
                 driver.schema().calendar(),
                 job.timeGroups().range());
+    }
+
+    /** How many steps of its grid drive a job. */
+    static long countOf(JobPlan plan) {
+        long count = 0;
+        for (Collection<IngestUnit.Step> found : pagesOf(plan)) {
+            count += found.size();
+            MemoryAccount.current().release(MemoryUse.BATCHES);
+        }
+        return count;
+    }
+
+    private static Iterable<Collection<IngestUnit.Step>> pagesOf(JobPlan plan) {
+        Job job = plan.job();
+        Optional<Stage> stage = plan.planOf(job.driver()).flatMap(JobPlan::stage);
+        if (stage.isEmpty()) {
+            return Iterables.transform(plan.spans(job.driver(), job.time()), span -> stepsIn(plan, span.times()));
+        }
+        return () -> stage.get()
+                .stepsIn(job.time())
+                .mapToObj(stage.get()::step)
+                .filter(step -> isInRange(job, step))
+                .<Collection<IngestUnit.Step>>map(List::of)
+                .iterator();
     }
 
     /** The stamp of one step that a dataset has at these times, and at the plan's snapshot. */
@@ -58,15 +87,17 @@ public final class StoredSteps {
 
     private static Collection<IngestUnit.Step> stepsIn(JobPlan plan, TimeRange times) {
         return stepsIn(plan, plan.job().driver(), times, step -> isInRange(plan.job(), step));
-}
+    }
 
-private static Collection<IngestUnit.Step> stepsIn(JobPlan plan, Dataset dataset, TimeRange times, Predicate<IngestUnit.Step> isWanted) {
+    private static Collection<IngestUnit.Step> stepsIn(
+            JobPlan plan, Dataset dataset, TimeRange times, Predicate<IngestUnit.Step> isWanted) {
         return plan.batches(dataset, times).stream()
                 .flatMap(batch -> {
                     YieldPoint.offer();
                     return batch.boundedStepsIn(times, plan.snapshot()).stream();
                 })
-                .map(step -> dataset.schema().timing() == Schema.Timing.BOUNDED ? step : IngestUnit.Step.at(step.time()))
+                .map(step ->
+                        dataset.schema().timing() == Schema.Timing.BOUNDED ? step : IngestUnit.Step.at(step.time()))
                 .filter(isWanted)
                 // A large step lies in several batches.
                 .collect(Collectors.toMap(IngestUnit.Step::time, step -> step, (step, _) -> step, TreeMap::new))
@@ -74,18 +105,25 @@ private static Collection<IngestUnit.Step> stepsIn(JobPlan plan, Dataset dataset
     }
 
     /** Ascending, and each once. */
-static long[] stampsOf(JobPlan plan, Dataset dataset, TimeRange range) {
-    ImmutableLongArray.Builder stamps = ImmutableLongArray.builder();
-    for (DatasetSpan span : plan.spans(dataset, range)) {
-        Collection<IngestUnit.Step> found = stepsIn(plan, dataset, span.times(), _ -> true);
-        MemoryAccount.current().release(MemoryUse.BATCHES);
-        MemoryAccount.current().add(MemoryUse.TILES, BYTES_PER_STEP / 3 * found.size());
-        found.forEach(step -> stamps.add(step.time()));
+    static long[] stampsOf(JobPlan plan, Dataset dataset, TimeRange range) {
+        Optional<Stage> stage = plan.planOf(dataset).flatMap(JobPlan::stage);
+        if (stage.isPresent()) {
+            return stage.get()
+                    .stepsIn(range)
+                    .mapToLong(step -> stage.get().step(step).time())
+                    .toArray();
+        }
+        ImmutableLongArray.Builder stamps = ImmutableLongArray.builder();
+        for (DatasetSpan span : plan.spans(dataset, range)) {
+            Collection<IngestUnit.Step> found = stepsIn(plan, dataset, span.times(), _ -> true);
+            MemoryAccount.current().release(MemoryUse.BATCHES);
+            MemoryAccount.current().add(MemoryUse.TILES, BYTES_PER_STEP / 3 * found.size());
+            found.forEach(step -> stamps.add(step.time()));
+        }
+        return stamps.build().toArray();
     }
-    return stamps.build().toArray();
-}
 
-private static boolean isInRange(Job job, IngestUnit.Step step) {
+    private static boolean isInRange(Job job, IngestUnit.Step step) {
         return job.grouping()
                         .stamps()
                         .at(step, step.time(), time -> job.timeGroups().range().contains(time) ? 1 : 0)

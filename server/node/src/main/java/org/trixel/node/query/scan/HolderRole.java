@@ -4,10 +4,13 @@ import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
 import org.trixel.catalog.Catalog;
+import org.trixel.compute.stage.OwnedCells;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.maintenance.split.ScanLoadTracker;
 import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.query.stage.StagePages;
+import org.trixel.node.query.stage.StageStore;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
@@ -18,6 +21,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 /** Builds the node's role as a holder, which scans its tiles for jobs, and registers its RPCs. */
 public final class HolderRole {
     private final ScanService scans;
+    private final StagePages stagePages;
     private final TrixelSummaryService summaries;
 
     public HolderRole(
@@ -28,7 +32,9 @@ public final class HolderRole {
             JobPlanner plans,
             ParentBudget heap,
             DataServices data,
-            ScanLoadTracker scanLoad) {
+            ScanLoadTracker scanLoad,
+            StageStore stages) {
+        stagePages = new StagePages(network, catalog.view(), plans, stages, memory.cacheBytes());
         summaries = new TrixelSummaryService(network, catalog.view(), plans, data.pieces(), cpu, memory);
         scans = new ScanService(
                 network,
@@ -37,6 +43,7 @@ public final class HolderRole {
                 data.pieces(),
                 data.haloExchange(),
                 summaries,
+                new StageLoader(stagePages, new OwnedCells(memory.cacheBytes() / 2), cpu),
                 cpu,
                 scanLoad,
                 memory.scans(),
@@ -52,5 +59,6 @@ public final class HolderRole {
                 PeersGrpc.getSummariseMethod(),
                 PEER,
                 guard.guard(request -> request.getJob().getId(), forPeers(summaries::summarise)));
+        routes.stream(PeersGrpc.getReadStageMethod(), PEER, forPeers(stagePages::serve));
     }
 }

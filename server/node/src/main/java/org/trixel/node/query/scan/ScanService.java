@@ -88,6 +88,7 @@ public final class ScanService {
     private final LocalPieces pieces;
     private final HaloExchange supplements;
     private final TrixelSummaryService trixelSummaryService;
+    private final StageLoader stageLoader;
     private final CpuScheduler cpu;
     private final ScanLoadTracker load;
     private final MemoryBudget memory;
@@ -102,6 +103,7 @@ public final class ScanService {
             LocalPieces pieces,
             HaloExchange supplements,
             TrixelSummaryService trixelSummaryService,
+            StageLoader stageLoader,
             CpuScheduler cpu,
             ScanLoadTracker load,
             MemoryBudget memory,
@@ -112,6 +114,7 @@ public final class ScanService {
         this.pieces = pieces;
         this.supplements = supplements;
         this.trixelSummaryService = trixelSummaryService;
+        this.stageLoader = stageLoader;
         this.cpu = cpu;
         this.load = load;
         this.memory = memory;
@@ -153,6 +156,7 @@ public final class ScanService {
         private final JobTrafficCounter traffic;
         private final Consumer<JobFrame.Builder> out;
         private final TrixelSummaryService.Gatherer summaries;
+        private final StageLoader.OfScan stages;
         private final List<Tile> tiles;
         private final boolean isByTrixel;
         private final TileQueue queue;
@@ -167,6 +171,8 @@ public final class ScanService {
             isProbe = request.getIsProbe();
             share = plan.share(request.getJobCells());
             summaries = trixelSummaryService.new Gatherer(plan, !request.getStayAtSite(), traffic);
+            stages = stageLoader
+            .new OfScan(plan, chunk, share, traffic, isProbe ? Optional.empty() : Optional.of(caller.site()));
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
             isByTrixel = ChunkScan.reusesLayouts(plan.job());
             queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
@@ -316,12 +322,15 @@ public final class ScanService {
             }
 
             private TileInput input(Tile tile, TileInputLoader loader) {
-                List<Patch> driving = loader.driving(chunk);
+                List<Patch> driving = stages.driving(tile).orElseGet(() -> loader.driving(chunk));
                 Map<String, List<Patch>> partners = new HashMap<>();
                 Map<String, List<byte[]>> reduced = new HashMap<>();
                 for (Join join : plan.job().joins()) {
                     Optional<Trixel> coarse = TrixelSummaryService.coarseTrixel(join, tile);
-                    if (coarse.isPresent()) {
+                    Optional<List<Patch>> ofStage = stages.partners(join, driving);
+                    if (ofStage.isPresent()) {
+                        partners.put(join.alias(), ofStage.get());
+                    } else if (coarse.isPresent()) {
                         TimeRange times = join.eligibility()
                                 .stamps()
                                 .timesOf(chunk.times().intersection(tile.period()));

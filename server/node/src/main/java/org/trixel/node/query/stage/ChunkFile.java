@@ -1,0 +1,126 @@
+package org.trixel.node.query.stage;
+
+import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.trixel.compute.stage.Block;
+import org.trixel.job.Stage;
+import org.trixel.job.group.Chunk;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.piece.GridPatch;
+
+/**
+ * One chunk of a stage, in a temporary file. Each field is stored block by block, so that a page takes one read: the
+ * chunk's cells of that block as little-endian float64, and then their CRC-32C. Thread-safe.
+ */
+final class ChunkFile {
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    private final Path path;
+    private final int fields;
+    private final int firstBlock;
+
+    /** For each block from the first, and then for the end, how many of a field's cells come before it. */
+    private final int[] starts;
+
+    private ChunkFile(Path path, int fields, int firstBlock, int[] starts) {
+        this.path = path;
+        this.fields = fields;
+        this.firstBlock = firstBlock;
+        this.starts = starts;
+    }
+
+    /** @param values by entry, and by the keys of the chunk's groups */
+    static ChunkFile write(Path path, Stage stage, Chunk chunk, double[][] values) throws IOException {
+        RectilinearGrid grid = stage.grid().grid();
+        int cells = stage.cellsIn(chunk);
+        int[] blocks = Block.inRows(grid, (int) (chunk.firstSpace() / grid.columns()), (int)
+                        Math.ceilDiv(chunk.firstSpace() + cells, grid.columns()))
+                .toArray();
+        int[] order = new int[cells];
+        int[] starts = new int[blocks.length + 1];
+        for (int block = 0, next = 0; block < blocks.length; starts[++block] = next) {
+            for (long group : Block.of(grid, blocks[block]).groupsIn(stage.grid())) {
+                if (chunk.holdsSpace(group)) {
+                    order[next++] = (int) (group - chunk.firstSpace());
+                }
+            }
+        }
+        ChunkFile file = new ChunkFile(path, values.length * (values[0].length / cells), blocks[0], starts);
+        file.write(values, order);
+        return file;
+    }
+
+    private void write(double[][] values, int[] order) throws IOException {
+        ByteBuffer page = ByteBuffer.allocate(Double.BYTES * GridPatch.MAX_CELLS + Integer.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN);
+        try (OutputStream out = new BufferedOutputStream(new FileOutputStream(path.toFile()), BUFFER_BYTES)) {
+            for (double[] entry : values) {
+                for (int field = 0; field < entry.length; field += order.length) {
+                    for (int block = 0; block + 1 < starts.length; block++) {
+                        page.clear();
+                        for (int cell = starts[block]; cell < starts[block + 1]; cell++) {
+                            page.putDouble(entry[field + order[cell]]);
+                        }
+                        page.putInt(checksum(page.slice(0, page.position())));
+                        out.write(page.array(), 0, page.position());
+                    }
+                }
+            }
+        }
+    }
+
+    /** Gives the values of some pages, several at a time. Throws if the file is gone or corrupt. */
+    void read(List<Integer> fieldNumbers, List<Integer> blockNumbers, Consumer<ByteBuffer> out) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(
+                        (int) Math.min(BUFFER_BYTES, fieldNumbers.size() * bytesBefore(starts.length - 1)))
+                .order(ByteOrder.LITTLE_ENDIAN);
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+            for (int page = 0; page < fieldNumbers.size(); page++) {
+                int block = blockNumbers.get(page) - firstBlock;
+                int length = Double.BYTES * (starts[block + 1] - starts[block]);
+                if (buffer.remaining() < length + Integer.BYTES) {
+                    out.accept(buffer.flip());
+                    buffer.clear();
+                }
+                int at = buffer.position();
+                file.seek(Objects.checkIndex(fieldNumbers.get(page), fields) * bytesBefore(starts.length - 1)
+                        + bytesBefore(block));
+                file.readFully(buffer.array(), at, length + Integer.BYTES);
+                if (buffer.getInt(at + length) != checksum(buffer.slice(at, length))) {
+                    throw new IOException("A page of " + path + " does not match its checksum");
+                }
+                buffer.position(at + length);
+            }
+        }
+        out.accept(buffer.flip());
+    }
+
+    /** Within a field. */
+    private long bytesBefore(int block) {
+        return (long) Double.BYTES * starts[block] + (long) Integer.BYTES * block;
+    }
+
+    long bytes() {
+        return fields * bytesBefore(starts.length - 1);
+    }
+
+    Path path() {
+        return path;
+    }
+
+    private static int checksum(ByteBuffer bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+}

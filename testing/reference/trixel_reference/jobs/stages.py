@@ -1,0 +1,127 @@
+"""Stages: jobs whose results other jobs read as datasets."""
+
+import math
+import re
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from ..cells import Description, Schema, Unit
+from ..errors import require
+from ..geometry.grid import Grid
+from ..geometry.sphere import POLE, TURN, Positions, wrap
+from .execution import execute
+from .fields import mapping
+from .groups import Steps
+from .job import Job, load, parse_job
+
+# An axis's centres, and their doubled lower and upper edges.
+_WHOLE = {"lat": np.array([[0], [-2 * POLE], [2 * POLE]]), "lon": np.array([[0], [-TURN], [TURN]])}
+
+
+def parse_with_stages(source: dict | str | Path, find_dataset: Callable) -> Job:
+    document = dict(mapping(load(source), "the job"))
+    written = mapping(document.pop("with", {}), "with")
+    require(len(written) <= 64, "there are more than 64 stages")
+    folder = source.parent if isinstance(source, Path) else Path()
+    stages: dict[str, Stage | None] = {}
+
+    def find(name: str) -> Any:
+        if name not in written:
+            return find_dataset(name)
+        if name not in stages:
+            require(re.fullmatch(r"[A-Za-z_]\w*", name, re.ASCII), f"{name!r} is not a valid name")
+            stages[name] = None
+            stages[name] = Stage(parse_job(written[name], find, folder))
+        require(stages[name], "the stages form a circle")
+        return stages[name]
+
+    job = parse_job(document, find, folder)
+    require(stages.keys() == written.keys(), "nothing names a stage")
+    return job
+
+
+@dataclass
+class Stage:
+    """It has what a job needs of a dataset."""
+
+    job: Job
+    halo_millimetres: float = math.inf
+    halo_milliseconds: float = math.inf
+    accumulation: None = None
+    computed: dict[int, list[Unit]] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        job, periods = self.job, self.job.time_groups.dimensions
+        further = {name: tuple(values) for name, values in periods.items() if name != "time"}
+        further |= {name: tuple(by.labels) for name, by in job.by.items()}
+        further |= {name: tuple(values) for name, values in job.space_groups.dimensions.items() if name == "region"}
+        grid, self.columns = _grid_of(job.space_groups)
+        rows, columns = np.divmod(np.arange(grid.height * grid.width), grid.width)
+        sampling = {"method": ["mean"]} if job.shifts != (0,) else {}
+        variables = {name: Description(None, further, sampling=sampling) for name in job.entries}
+        calendar = job.driver.schema.calendar if "time" in periods else None
+        self.schema = Schema(
+            "rectilinear", calendar, variables, grid, Positions(grid.rows[rows], wrap(grid.columns[columns]))
+        )
+        by_step = isinstance(job.time_groups, Steps)
+        self.has_bounds = job.driver.has_bounds if by_step else bool(calendar)
+        self.default_time = calendar and (job.time if by_step else (int(periods["time"][0]), job.time[1]))
+
+    def units_at(self, snapshot: int) -> list[Unit]:
+        if snapshot not in self.computed:
+            result, positions = execute(self.job, snapshot), self.schema.positions
+            values = {
+                name: self._by_step_and_cell(each, list(result.dimensions)) for name, each in result.values.items()
+            }
+            self.computed[snapshot] = [
+                Unit(
+                    time,
+                    positions,
+                    None if time is None else np.full(len(positions), time),
+                    bounds,
+                    {name: each[step] for name, each in values.items()},
+                )
+                for step, (time, bounds) in enumerate(self._steps(snapshot))
+            ]
+        return self.computed[snapshot]
+
+    def _by_step_and_cell(self, values: np.ndarray, dimensions: list[str]) -> np.ndarray:
+        grid = self.schema.grid
+        further = [size for name, size in zip(dimensions, values.shape, strict=True) if name in self._further()]
+        values = values.reshape(len(values) if self.schema.calendar else 1, *further, grid.height, grid.width)
+        return np.moveaxis(values[..., self.columns].reshape(*values.shape[:-2], grid.height * grid.width), -1, 1)
+
+    def _further(self) -> dict:
+        return next(iter(self.schema.variables.values())).further
+
+    def _steps(self, snapshot: int) -> list[tuple]:
+        groups = self.job.time_groups
+        if not self.schema.calendar:
+            return [(None, None)]
+        times = groups.dimensions["time"].tolist()
+        if isinstance(groups, Steps):
+            return [(unit.key, unit.bounds) for unit in self.job.driver.units_at(snapshot) if unit.key in times]
+        return [(start, (start, end)) for start, end in zip(times, [*times[1:], groups.last_end], strict=True)]
+
+
+def _grid_of(groups: Any) -> tuple[Grid, np.ndarray]:
+    """Returns the grid, and for each of its columns that of the result."""
+    require(not {"trixel", "x"} & set(groups.dimensions), "these groups make no rectilinear grid")
+    (rows, south, north), (columns, west, east) = (
+        groups.extents(name) if name in groups.dimensions else _WHOLE[name] for name in ("lat", "lon")
+    )
+    after_gaps = np.flatnonzero((west - np.roll(east, 1)) % (2 * TURN))
+    require(len(after_gaps) <= 1, "the columns are in two pieces")
+    if len(after_gaps):
+        first = after_gaps[0]
+    else:
+        first = np.lexsort([wrap(columns), -((columns - np.roll(columns, 1)) % TURN)])[0]
+    order = np.roll(np.arange(len(columns)), -first)
+    centres = wrap(columns[first]) + (columns[order] - columns[first]) % TURN
+    column_edges = 2 * centres[0] - (2 * columns[first] - west[first]) + np.cumsum([0, *(east - west)[order]])
+    row_edges = np.append(south, north[-1] + (north[-1] == 2 * POLE))
+    return Grid.with_edges(rows, centres, row_edges, column_edges), order
