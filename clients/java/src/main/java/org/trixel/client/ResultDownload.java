@@ -111,7 +111,7 @@ final class ResultDownload {
         boolean isNews = frame.hasLayout()
                 ? snapshot.isEmpty()
                 : frame.hasDone() && !doneChunks.contains(frame.getDone().getChunk());
-        usage = UsageCounters.max(usage, frame.getTotal());
+        usage = UsageCounters.max(UsageCounters.sum(usage, bytesOf(frame)), frame.getTotal());
         warnings.addAll(frame.getWarningsList());
         chunkCount = Math.max(chunkCount, frame.getChunking().getCount());
         switch (frame.getContentCase()) {
@@ -128,6 +128,11 @@ final class ResultDownload {
         } else if (!frame.hasLayout()) {
             deadline.reached(frame.getProgress().getFraction());
         }
+    }
+
+    /** During a rolling upgrade, some coordinators send differences, and a total only after a fault. */
+    private static Usage bytesOf(ResultFrame frame) {
+        return frame.hasTotal() ? Usage.getDefaultInstance() : frame.getUsage();
     }
 
     private void begin(LayoutProto layout) {
