@@ -40,6 +40,7 @@ ignores the name, and the client therefore also compares it with the reply's.
 
 On real processes, six nodes went from 517434b7 to the new code one by one, all back, and forward again; then the upgrade was finalized. Each restart was a kill, and one node
 was wiped before and after `finalize`. Meanwhile 307 jobs and 68 ingests ran. None failed, every answer had the reference's bits, and the slowest job took 2.4 s.
+A second run, with stored readings and signed removals in the new code, had 341 jobs and 74 ingests, the same outcome, and 3.4 s. What the walk and the hash cost an entry was not measured.
 
 **Wrong guesses.** Two tests that fuzz the log assumed that damage is always refused or harmless; one flipped bit often makes an unknown field. The first repair of the fuzzer
 stripped those fields by parsing, and ran out of memory on 8 million empty messages, which is why the gate walks the bytes.
