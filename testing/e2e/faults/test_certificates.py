@@ -2,10 +2,10 @@
 
 import glob
 import shutil
-import subprocess
 
 import pytest
 
+from harness.certificates import renew_certificate
 from harness.cluster import eventually
 from harness.known import running
 
@@ -34,15 +34,10 @@ def test_a_client_is_served_whatever_its_clock_says(mirror, offset):
 def test_a_certificate_that_is_out_of_date_is_named_and_can_be_renewed(mirror):
     cluster = mirror.cluster
     (name,) = cluster.names()
-    (key,), (certificate,) = cluster.folder.rglob("authority.key"), cluster.folder.rglob(f"{name}.pem")
+    (certificate,) = cluster.folder.rglob(f"{name}.pem")
 
     def restart_with_a_certificate_for(days):
-        """As docs/operations.md says."""
-        x509 = ["openssl", "x509", "-copy_extensions", "copy"]
-        ask = [*x509, "-x509toreq", "-in", certificate, "-key", certificate.with_suffix(".key")]
-        sign = [*x509, "-req", "-CA", key, "-CAkey", key, "-days", str(days)]
-        renewed = subprocess.check_output(sign, input=subprocess.check_output(ask))
-        certificate.write_bytes(renewed + certificate.with_name("authority.pem").read_bytes())
+        renew_certificate(certificate, days)
         cluster.kill(name)
         return running(cluster, "cluster", "start-node", name, "--dir", cluster.folder)
 

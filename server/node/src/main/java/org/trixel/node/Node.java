@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.RatisCatalog;
 import org.trixel.catalog.membership.BootstrapPermit;
+import org.trixel.catalog.migration.FolderMigration;
 import org.trixel.catalog.peer.HeldPieces;
 import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.disk.DiskPieceStore;
@@ -65,6 +66,7 @@ public final class Node implements AutoCloseable {
 
     private synchronized void assemble(NodeConfig config, BootstrapPermit permit) throws IOException {
         Member self = config.self();
+        FolderMigration.run(config.dir(), self.name());
         NodeIdentity.checkOwn(config.dir().resolve(CATALOG_FOLDER), self);
         own(new CarrierThreads(Duration.ofSeconds(1)));
         Path dir = PrivateFolders.create(config.dir());

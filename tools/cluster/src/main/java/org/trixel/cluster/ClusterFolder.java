@@ -1,6 +1,7 @@
 package org.trixel.cluster;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -139,7 +140,12 @@ record ClusterFolder(Path root) {
     }
 
     Settings settings() {
-        return read(settingsFile(), Settings.class);
+        try {
+            return JSON.treeToValue(
+                    EarlierClusterFolder.withPresentNames(read(settingsFile(), ObjectNode.class)), Settings.class);
+        } catch (IOException e) {
+            throw unreadable(settingsFile(), e);
+        }
     }
 
     /** Every change of {@code cluster.json}, and every start or stop of a process, happens in here. */
@@ -159,8 +165,12 @@ record ClusterFolder(Path root) {
         try {
             return JSON.readValue(file.toFile(), type);
         } catch (IOException e) {
-            throw new TrixelException(ErrorCode.BAD_FILE, "Cannot read %s: %s", file, e.getMessage()).causedBy(e);
+            throw unreadable(file, e);
         }
+    }
+
+    private static TrixelException unreadable(Path file, IOException cause) {
+        return new TrixelException(ErrorCode.BAD_FILE, "Cannot read %s: %s", file, cause.getMessage()).causedBy(cause);
     }
 
     /** A reader sees the old content or the new, never a part. */

@@ -39,6 +39,7 @@ final class ClusterProcesses {
     /** Starts those of the nodes that are stopped, and returns their processes by name. */
     Map<String, Process> start(List<String> names) {
         return folder.locked(() -> {
+            EarlierClusterFolder.addOperatorToken(folder);
             ClusterFolder.Settings settings = folder.settings();
             ClusterState clusterState = folder.state();
             if (settings.spec().wan().needsEmulator()

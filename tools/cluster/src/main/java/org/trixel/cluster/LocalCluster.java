@@ -73,7 +73,9 @@ public final class LocalCluster {
                         dir,
                         folder.settingsFile());
             }
-            ClusterFolder.replace(folder.settingsFile(), new ClusterFolder.Settings(spec, saved.federation()));
+            if (!saved.spec().equals(spec)) {
+                ClusterFolder.replace(folder.settingsFile(), new ClusterFolder.Settings(spec, saved.federation()));
+            }
             return new LocalCluster(folder);
         });
     }

@@ -7,21 +7,22 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
+import java.security.Key;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.Signature;
+import java.security.interfaces.ECKey;
 import java.security.spec.AlgorithmParameterSpec;
 import java.security.spec.ECGenParameterSpec;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.security.spec.RSAKeyGenParameterSpec;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Date;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -32,6 +33,8 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMException;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
@@ -91,9 +94,9 @@ public final class CertificateAuthority {
                 throw new IOException(KEY_FILE + " must hold a key and a certificate");
             }
             return new CertificateAuthority(
-                    KeyFactory.getInstance("RSA").generatePrivate(new PKCS8EncodedKeySpec(key.getContent())),
+                    new JcaPEMKeyConverter().getPrivateKey(PrivateKeyInfo.getInstance(key.getContent())),
                     certificate.getContent());
-        } catch (GeneralSecurityException e) {
+        } catch (PEMException | IllegalArgumentException e) {
             throw new IOException(KEY_FILE + " holds no usable key", e);
         }
     }
@@ -106,7 +109,7 @@ public final class CertificateAuthority {
     /** The line for {@link Revocations} that shuts a node out for good. */
     public String revoke(String node) {
         try {
-            Signature signer = Signature.getInstance(Revocations.ALGORITHM);
+            Signature signer = Signature.getInstance(signatureAlgorithm(key));
             signer.initSign(key);
             signer.update(Revocations.statementOf(node));
             return node + " " + Base64.getEncoder().encodeToString(signer.sign());
@@ -165,11 +168,16 @@ public final class CertificateAuthority {
                 subjectKey);
         try {
             extensions.addTo(builder);
-            return builder.build(new JcaContentSignerBuilder("SHA256withRSA").build(key))
+            return builder.build(new JcaContentSignerBuilder(signatureAlgorithm(key)).build(key))
                     .getEncoded();
         } catch (IOException | OperatorCreationException e) {
             throw new IllegalStateException("Cannot sign a certificate for " + subject, e);
         }
+    }
+
+    /** The authority of a federation that an early release configured has an elliptic curve's key. */
+    static String signatureAlgorithm(Key key) {
+        return key instanceof ECKey ? "SHA256withECDSA" : "SHA256withRSA";
     }
 
     private static KeyPair newKeys(String algorithm, AlgorithmParameterSpec parameters) {

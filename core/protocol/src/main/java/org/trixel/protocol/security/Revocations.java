@@ -35,8 +35,6 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class Revocations {
-    static final String ALGORITHM = "SHA256withRSA";
-
     private static final Logger LOG = LoggerFactory.getLogger(Revocations.class);
 
     private final X509Certificate authority;
@@ -142,7 +140,7 @@ public final class Revocations {
 
     private boolean isSigned(String name, String signature) {
         try {
-            Signature check = Signature.getInstance(ALGORITHM);
+            Signature check = Signature.getInstance(CertificateAuthority.signatureAlgorithm(authority.getPublicKey()));
             check.initVerify(authority.getPublicKey());
             check.update(statementOf(name));
             return check.verify(Base64.getDecoder().decode(signature));

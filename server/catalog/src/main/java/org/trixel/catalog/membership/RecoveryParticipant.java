@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.migration.EarlierLog;
 import org.trixel.catalog.peer.CatalogLineage;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.RecoveryInbox.Successor;
@@ -122,7 +123,8 @@ final class RecoveryParticipant {
         }
         Recovery recovery = recovered.getRecovery();
         Entry founding = CatalogLineage.foundingEntry(recovered);
-        if (node.replica().index() < recovery.getKeptIndex()) {
+        if (node.replica().index() < recovery.getKeptIndex()
+                && !EarlierLog.forbidsReplay(recovered, node.replica().head())) {
             logs.replayTo(recovery.getKeptTerm(), recovery.getKeptIndex());
         }
         Head head = node.replica().head();

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.migration.EarlierLog;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.placement.VoterSeat;
@@ -158,7 +159,10 @@ final class VoterSupervisor implements AutoCloseable {
             }
             return Verdict.UNDECIDED;
         }
-        if (!reachCheckpoint(bootstrap, seatFolder) || !canBind() || !takesWrites()) {
+        if (EarlierLog.mustCatchUp(bootstrap, node.replica().head(), peerAnswers)
+                || !reachCheckpoint(bootstrap, seatFolder)
+                || !canBind()
+                || !takesWrites()) {
             return Verdict.UNDECIDED;
         }
         try {
@@ -245,7 +249,8 @@ final class VoterSupervisor implements AutoCloseable {
     }
 
     private boolean reachCheckpoint(Bootstrap bootstrap, Path seatFolder) {
-        if (LogReplay.reachCheckpoint(bootstrap, seatFolder, node.replica())) {
+        if (!EarlierLog.forbidsReplay(bootstrap, node.replica().head())
+                && LogReplay.reachCheckpoint(bootstrap, seatFolder, node.replica())) {
             return true;
         }
         stopIfAlone("Its state has lost entries that its log no longer has");

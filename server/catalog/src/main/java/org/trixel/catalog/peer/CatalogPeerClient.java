@@ -22,6 +22,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.trixel.catalog.migration.EarlierLog;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.v1.Bootstrap;
@@ -202,7 +203,9 @@ public final class CatalogPeerClient {
     }
 
     private boolean counts(Map.Entry<Member, Description> answer) {
-        return !node.isRemoved(answer.getKey()) && !isAcrossRecovery(answer.getValue());
+        return !node.isRemoved(answer.getKey())
+                && !isAcrossRecovery(answer.getValue())
+                && !EarlierLog.isFromEarlierRelease(node.identity().bootstrap(), answer.getValue());
     }
 
     /** One of the two has yet to join a recovered catalog. Until it has, the other counts as silent. */

@@ -14,6 +14,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.trixel.catalog.migration.EarlierLog;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.state.tables.MemberRegistry;
@@ -105,6 +106,10 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     public void follow(FollowRequest request, StreamObserver<FollowReply> reply) {
         handleApart(reply, () -> {
             checkBootstrap(request.getBootstrapId());
+            checkState(
+                    !EarlierLog.isFromEarlierRelease(node.identity().bootstrap().orElseThrow(), request),
+                    "%s runs a later release",
+                    node.self());
             boolean ahead = node.replica().await(head -> head.getIndex() > request.getAfterIndex(), FOLLOW_WAIT);
             List<Entry> entries = node.replica().entriesAfter(request.getAfterIndex());
             // This node may have joined a recovered catalog meanwhile.

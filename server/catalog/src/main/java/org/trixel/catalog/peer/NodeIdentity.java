@@ -62,8 +62,7 @@ public final class NodeIdentity {
     }
 
     private static void checkOwn(IdentityRecord record, Path folder, Member self) {
-        // Format 6 was the first to name the node, and 5 is the latest that a record without one can have.
-        StateFormat.check(record.getNode().isEmpty() ? 5 : Math.max(6, record.getFormat()));
+        StateFormat.check(Math.max(StateFormat.OLDEST, record.getFormat()));
         if (!record.getNode().equals(self.name())) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,

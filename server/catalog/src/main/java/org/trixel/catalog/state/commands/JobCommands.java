@@ -75,7 +75,7 @@ public final class JobCommands {
         }
     }
 
-    private static long bytesIfLarge(JobRecord job) {
+    public static long bytesIfLarge(JobRecord job) {
         return isLarge(job) ? job.getSerializedSize() : 0;
     }
 

@@ -1,0 +1,78 @@
+"""Folders that earlier releases really wrote open whole. `record_release.py` makes one for each release."""
+
+import json
+import re
+import socket
+import tarfile
+from contextlib import suppress
+
+import pytest
+from google_crc32c import value as crc32c
+
+from harness.backup import lose_marks
+from harness.certificates import renew_certificate
+from harness.cluster import Cluster
+from upgrades.record_release import JOBS, RELEASES, answer_in
+
+NAMES = sorted(archive.name.split(".")[0] for archive in RELEASES.iterdir())
+
+
+def is_free(port):
+    with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+        return True
+    return False
+
+
+def move_here(folder, release):
+    """Gives a stored cluster its new path, free ports, and certificates that have not expired. All else stays."""
+    members = json.loads((folder / "config/settings.json").read_text())["federation"]["members"]
+    # These lie between the ports of other local clusters and the system's, and keep the lengths in an identity.
+    free = filter(is_free, range(32_000 + NAMES.index(release), 32_768, len(NAMES)))
+    ports = {b"%d" % member[port]: b"%d" % next(free) for member in members for port in ("port", "raftPort")}
+
+    def with_free_ports(text):
+        return re.sub(rb"(?<=[ :])\d{5}", lambda port: ports.get(port[0], port[0]), text)
+
+    for file in [folder / "cluster.json", *folder.glob("config/*")]:
+        file.write_text(with_free_ports(file.read_bytes()).decode().replace("FOLDER/cluster", str(folder)))
+    for identity in folder.glob("nodes/*/catalog/identity"):
+        record = with_free_ports(identity.read_bytes()[:-4])
+        identity.write_bytes(record + crc32c(record).to_bytes(4, "little"))
+        lose_marks(identity.parents[1])
+    (folder / "logs").mkdir()
+    for member in members:
+        renew_certificate(folder / "secrets" / f"{member['name']}.pem", days=1)
+
+
+@pytest.mark.parametrize("release", NAMES)
+def test_a_stored_cluster_gives_the_same_bits_and_goes_on(tmp_path, release):
+    old = tmp_path / "old"
+    with tarfile.open(RELEASES / f"{release}.tar.xz") as archive:
+        archive.extractall(old, filter="data")
+    answers = json.loads((old / "answers.json").read_text())
+
+    move_here(old / "cluster", release)
+
+    with Cluster(old / "cluster", sites=1, nodes_per_site=4, heap="384m") as cluster:
+
+        def check(asked, *options, **through):
+            command = asked["command"].split()[: 2 if options else None]
+            report = cluster.json(*command, *options, "-o", "answer.nc", cwd=old, **through)
+            assert answer_in(old / "answer.nc", JOBS[asked["job"]]) == asked["answer"], asked["command"]
+            return report
+
+        lagging = cluster.names()[1]
+        reports = [check(asked, node=lagging) for asked in answers]
+        assert cluster.json("ingest", "air", old / "air-0.nc")["version"] == reports[-1]["snapshot"] + 1
+        cluster.await_full_replication()
+        (newcomer,) = cluster.add("tallgrass")
+        cluster.json("upgrade", "finalize")
+        cluster.json("dataset", "drop", "air", yes=True)
+        cluster.json("dataset", "create", "air", like=old / "air-0.nc")
+        assert cluster.json("ingest", "air", old / "air-2.nc")["replaced"] == 0
+        assert cluster.json("ingest", "track", old / "track-1.nc")["replaced"] == 1
+        later = cluster.call("ingest", "rain", old / "rain-later.nc")
+        # The first release recorded no scalar coordinates, so the file's cannot be known to be the dataset's.
+        assert "height = 2 m" in later.failed() if release == "42d8abd" else later.succeeded()
+        check(answers[1], "--snapshot", reports[1]["snapshot_id"], node=newcomer)
+        check(answers[-1])
