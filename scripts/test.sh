@@ -73,8 +73,9 @@ prepare_python_tests() {
     local maven_offline=true
     mkdir -p "$root/.build"
     exec >"$root/.build/prepare.log" 2>&1
-    ensure_python
+    ensure_python &
     ensure_build
+    wait
 }
 
 check_python() {

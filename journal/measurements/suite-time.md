@@ -1,11 +1,56 @@
 # Scheduling the test suite
 
-## The problem
+The suite was rescheduled twice. The second time, it went from between 28 and 35 minutes to 23.2 on 32 cores, while it grew by half in Python tests. **The aim was 15, and was missed:**
+the tests use about 33,000 processor seconds, which are 17 minutes of 32 cores, so no schedule can reach it.
+
+## The second time: by the size of each federation
+
+Eight workers each reserved four cores, for one node as for fifteen. Each file went to one worker, and the longest took 543 s. Before them, each Java module waited for the tests of its dependencies.
+We guessed that the cores stood mostly idle, and that packing would give 14 minutes. That guess added up the tests' wall times, and never counted their processor time.
+
+Figures for parts are single runs on 8 cores of a machine with a load of 40 to 80. So trust their processor seconds (cpu-s) more than their wall times.
+
+| change | what it gains by itself |
+|---|---|
+| A federation takes *shares* of the machine, by its nodes and heaps, and 22 workers compete for 160 (`harness/room.py`). Starts are spaced out, since a node's start costs 6 cpu-s. | The cores were 86% busy during the tests. No fault test failed, though many took about twice as long as alone. |
+| Tests that own their federation are handed out singly, and a worker gets its next unit one test later than xdist would give it. | The longest Python unit took 271 s, where the longest file had taken 543. |
+| Each Java module has a Maven of its own, and is a unit of the same schedule. | Java's tests need 3,300 cpu-s, or 1.7 minutes of the machine. As a stage of their own, with compiling, they took an estimated 8 to 15 minutes. |
+| Reader cases run their commands in a lasting JVM (`one_jvm`). | Eleven files took 414 s on the busy machine, against 1,047 s recorded on a quiet one. Eleven tests of real files were skipped in the new run, so the gain is overstated. |
+| So do five files of random jobs. | 950 cpu-s for 1,369. Their jobs now run one at a time, so other files must try jobs side by side. |
+| The Python environment is installed beside the launcher's build, not before it. | The run below waited 63 s for the two. Not measured since. |
+| The launcher builds modules on four threads, and `TRIXEL_TRAINING=off` skips the training run. | The threads gain about 2 s, since two modules of generated code take 18 s one after the other. Without training, a rebuild took 44 s for 87. |
+
+One whole run, in a fresh checkout on 32 quiet cores, took 1,391 s: 115 for Java's format and compilation, 63 waiting for the launcher, 12 for Python's checks, and 1,201 for the tests.
+It started units in the old order of files, and skipped the tests of real files. Eight tests failed for changes to the product, and none for load.
+
+### Where the processor time goes
+
+| | cpu-s | of which nodes |
+|---|---|---|
+| Starting 15 nodes; then loading two datasets, one job, and 10 s of settling | not measured | 86; 130, of which the compilers took 58 |
+| A fault test on 15 nodes (hinted copies) | 318 | 282 |
+| A node joins 15 under load | 501 | 408, of which the compilers took 180 |
+| `test_split_answers.py`, on 6 nodes | 893, 942 | 659, 700 |
+| The catalog's Java tests; the simulation | 1,240; 1,170 | |
+
+### What failed, or was left
+
+- **Nodes without the optimising compiler.** The fault test took 240 cpu-s, against 254 with only the vector loops off and 318 as it is. With early compilation off too, the join took 547 for 501:
+  what the compilers saved, slower code spent. So nodes are tested as users run them.
+- **A Maven extension that tests modules side by side.** Every user's build would have to load it.
+- **A loop in the shell that gave each module its Maven.** It worked, but the machine would idle while the catalog's tests wait for timeouts, 2,800 s of them in all.
+- **Several JVMs for the catalog.** Twelve tests at once in one JVM end long before the suite does.
+- **Lasting JVMs for the clients of fault tests.** Clients took 11 to 33% of the fault and growth tests that we sampled, so this is the largest saving left. But quicker clients would change those tests' timing and load.
+- **Fewer nodes in fault tests, or fewer simulated schedules.** Both would weaken the tests.
+
+Fifteen minutes needs 40% less processor time, or about 56 cores. A node that starts more cheaply would help most, and users too.
+
+## The first time: longest first
 
 `./trixel test` took 25.9 minutes on 32 cores, and must take under 25: Java 7.5, Python 16.5 on 8 workers, and 1.9 for the rest, most of that the launcher's build.
 No test may be weakened, and more load at once makes the fault tests flaky. The times below are of parts, on a machine with a load of 60 to 300.
 
-## What changed
+### What changed
 
 The first three apply only with 8 workers or more, so small machines carry the load that they did.
 
@@ -20,7 +65,7 @@ pytest-xdist gives a worker its next file when it has two tests left, however lo
 
 In a fresh clone on 32 quiet cores, with the libraries already fetched, the whole suite then took 16.5 minutes: Java 4.5 and Python 11.9. That is one run.
 
-## What we left
+### What we left then
 
 - **Dividing files among workers.** Most share a federation, which each worker would start again, and some tests build on the one before.
 - **More workers, or Java beside Python.** The second was tried before, and overloaded the machine.
