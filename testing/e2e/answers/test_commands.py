@@ -159,7 +159,7 @@ def test_a_snapshots_full_name_is_reported_and_checked(mirror, tmp_path, random)
 
 
 def test_a_timeless_dataset_is_replaced_whole(mirror, tmp_path, random):
-    versions = [mirror.load("relief", small_grid(tmp_path / "a.nc", random, None))]
+    versions = [mirror.load("relief", small_grid(tmp_path / "a.nc", random, None), timeless=True)]
     versions.append(mirror.ingest("relief", small_grid(tmp_path / "b.nc", random, None)))
     job = {"from": "cloud", "join": {"relief": {"match": "cell"}}, "time": ["2016-01-01", "2016-01-07"]}
     each_of(versions, lambda version: mirror.check(job | {"compute": {"x": "sum(relief.x)"}}, snapshot=version))

@@ -487,7 +487,7 @@ def test_what_is_not_the_cells_position_is_refused(mirror, tmp_path):
             {},
             "Change its sign",
         ),
-        "text_time": (step(0).assign(Times=("time", ["2016-01-01_00:00:00"])), {"time": ["Times"]}, "in numbers"),
+        "text_time": (step(0).assign(Times=("time", ["1 Jan 2016"])), {"time": ["Times"]}, "as numbers"),
         "radians": (
             step(0).assign_coords(lat=("lat", [0, 0.1, 0.2], {"Units": "rad"})),
             {"latitude": "lat"},

@@ -29,6 +29,10 @@ def test_whatever_nothing_explains_is_asked_about_and_the_last_remedy_works(tmp_
         "datum": grid(ONES.astype("i2"), datum="273.15"),
         "echeance": grid(ONES).assign(echeance=48),
         "niveau": grid(ONES).assign(niveau=("time", [850])),
+        "facteur": grid(ONES.astype("i2")).assign_attrs(facteur=0.5),
+        "vorlauf": grid(ONES).assign(
+            vorlauf=((), 48, {"units": "hours"}), time=("time", [0], {"units": seen["units"]})
+        ),
         "phi": grid(ONES, coordinates="phi"),
         "seen": grid(ONES).assign(seen=(CUBE, 9 * ONES, seen)),
     }
@@ -79,6 +83,36 @@ def test_a_later_file_must_repeat_the_first_one_s_constants(mirror, tmp_path):
         mirror.cluster.call("ingest", name, other, ignore="niveau").succeeded()
 
     each_of(cases, check)
+    assert "no such number" in mirror.cluster.call("ingest", "bare", tmp_path / "new0.nc").failed()
+
+
+def test_a_packing_of_any_name_is_used_once_it_is_named_and_may_not_get_lost(mirror, tmp_path):
+    counts = grid(np.int16(8 * ONES))
+    cases = {
+        "own_pas": lambda scale: counts.assign(v=counts.v.assign_attrs(pas=scale)),
+        "global_pas": lambda scale: counts.assign_attrs(pas=scale),
+        "scalar_pas": lambda scale: counts.assign(pas=scale),
+    }
+    lost = save(counts, tmp_path / "lost.nc")
+    for name, scaled in cases.items():
+        load(mirror, name, *(save(scaled(scale), tmp_path / f"{scale}.nc") for scale in (0.5, 0.25)), packing="pas")
+        assert "`--packing usual`" in mirror.cluster.call("ingest", name, lost).failed()
+        assert ask(mirror, name, "mean(@.v)") == [2]
+        mirror.cluster.call("ingest", name, lost, packing="usual").succeeded()
+    assert "names nothing" in trixel("inspect", lost, packing="pas").failed()
+
+
+def test_pressure_levels_may_change_their_order_and_their_name(mirror, tmp_path):
+    def file(hour, name, levels, units, **attributes):
+        data = grid(ONES, [hour]).assign_coords({name: (name, levels, {"units": units})})
+        data["v"] = ((name, *CUBE), np.multiply.outer(levels, ONES), attributes)
+        return save(data, tmp_path / f"{hour}.nc")
+
+    new = file(1, "pressure_level", [850.0, 200, 500], "hPa", GRIB_typeOfLevel="isobaricInhPa")
+    load(mirror, "aloft", file(0, "level", np.int32([200, 500, 850]), "millibars"), new)
+    for level in (200, 500, 850):
+        assert ask(mirror, "aloft", "mean(@.v)", hours=2, select={"aloft": {"level": level}}) == [level, level]
+    assert "700" in mirror.cluster.call("ingest", "aloft", file(2, "level", [200, 500, 700], "hPa")).failed()
 
 
 def test_a_series_outlives_small_changes_by_its_producer(mirror, tmp_path):

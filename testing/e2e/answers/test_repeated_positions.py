@@ -48,6 +48,16 @@ def test_wrf_s_shipped_reading_knows_its_grid_and_its_running_totals(tmp_path):
     assert (read["geometry"], read["reading"]["totals"]) == ("curvilinear", "RAINNC=running")
 
 
+@pytest.mark.parametrize("form", ["NETCDF3_64BIT", "NETCDF4"])
+def test_wrf_s_times_may_be_text_alone(mirror, tmp_path, form):
+    data = xr.load_dataset(wrfout(tmp_path / "a", [1, 2], TITLE="OUTPUT FROM WRF V3.4 MODEL")).drop_encoding()
+    data = data.drop_vars("XTIME").assign(Times=("Time", [b"2020-01-01_00:00:00", b"2020-01-01_01:00:00"]))
+    load(mirror, form, save(data, tmp_path / "b", format=form, unlimited_dims=["Time"]))
+    assert ask(mirror, form, "mean(@.T2)", hours=2) == [291, 292]
+    unknown = save(data.drop_attrs(deep=False), tmp_path / "c", format=form)
+    assert trixel("inspect", unknown, time="Times", json=True).json()["last_time"] == "2020-01-01T01:00:00Z"
+
+
 def test_stations_that_were_concatenated_in_time_are_a_grid(mirror, tmp_path):
     def file(*hours):
         places = {"lat": ("station", [1.0, 2, 3], NORTH), "lon": ("station", [4.0, 5, 6], EAST)}

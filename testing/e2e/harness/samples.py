@@ -37,10 +37,10 @@ def load(mirror: Mirror, name: str, *files: Path, **options: object) -> dict:
     return [mirror.cluster.json("ingest", name, file) for file in files][-1]
 
 
-def ask(mirror: Mirror, name: str, formula: str, hours: int = 0) -> list[float]:
+def ask(mirror: Mirror, name: str, formula: str, hours: int = 0, **more: object) -> list[float]:
     """The formula's value in 2020, or in each of its first hours. `@` stands for the dataset."""
     job = {"from": name, "time": ["2020-01-01", "2021-01-01"], "compute": {"x": formula.replace("@", name)}}
     if hours:
         job |= {"time": ["2020-01-01", f"2020-01-01T{hours:02}:00"], "group": {"time": "hour"}}
-    with mirror.run(job, ".csv")["output"].open() as file:
+    with mirror.run(job | more, ".csv")["output"].open() as file:
         return [float(row["x"] or "nan") for row in csv.DictReader(file)]

@@ -14,10 +14,14 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.trixel.formats.read.reading.Reading;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
@@ -51,6 +55,18 @@ class FileReadersTest {
             source.read(0, 0, 0, 1);
             Files.write(file, Files.readAllBytes(file));
             assertThatThrownBy(() -> source.read(0, 0, 0, 1)).hasMessageContaining("changed while it was read");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"timeless.nc, timeless, true", "missing.nc, valid-range, applied", "moving.nc, positions, moving"})
+    void aDatasetWithoutAReadingTakesItsNextFileWithoutOptions(String name, String option, String choice) {
+        Path file = Fixtures.FILES.resolve(name);
+        Schema schema =
+                FileReaders.sample(file, Reading.of(Map.of(option, choice))).schema();
+        var dataset = new Dataset("old", schema, Halo.DEFAULT, Map.of());
+        try (CellSource source = FileReaders.open(file, dataset, Reading.EMPTY, _ -> {})) {
+            assertThat(source.schema().withoutRootGroups()).isEqualTo(schema);
         }
     }
 

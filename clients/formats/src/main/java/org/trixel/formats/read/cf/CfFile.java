@@ -40,6 +40,7 @@ public final class CfFile {
     private final String timeSource;
     private final Schema schema;
     private final LayerReaders layers;
+    private final LevelOrder levelOrder;
     private final PositionReader positions;
 
     /**
@@ -71,7 +72,8 @@ public final class CfFile {
         CoordinateHints hints = CoordinateHints.of(draft.settled());
         PackingChoice packing = PackingChoice.of(draft.settled());
         List<FileArray> arrays = RaggedArrays.unfold(ProductAttributes.restate(file, packing, cache), variables, cache);
-        var directory = new ArrayDirectory(ProjectedPositions.addTo(arrays, hints, cache));
+        var directory =
+                new ArrayDirectory(ProjectedPositions.addTo(TextTimes.restate(arrays, hints, shipped), hints, cache));
         var finder = new CoordinateFinder(directory, hints, packing);
         selection = variables.isEmpty()
                 ? VariableSelection.ofAllUsable(directory, finder)
@@ -127,11 +129,12 @@ public final class CfFile {
         var describer = new VariableDescriber(directory, global, frame, fileUnits, draft.settled(), dataset, cache);
         List<FileArray> ofOneStepEach =
                 chosen.stream().filter(each -> !describer.isRunningTotal(each)).toList();
+        levelOrder = LevelOrder.of(describer.describe(chosen), dataset);
         schema = new Schema(
                 layout.geometry(positions),
                 fileUnits.timing(),
                 frame.calendar(),
-                describer.describe(chosen),
+                levelOrder.variables(),
                 Accumulations.lengthOf(ofOneStepEach, frame, fileUnits));
 
         var harmless = new HarmlessNames(shipped, draft.settled());
@@ -171,7 +174,7 @@ public final class CfFile {
     }
 
     public LayerValues read(int unit, int layer, int firstRow, int rowCount) throws IOException {
-        return layers.readSettled(unit, layer, firstRow, rowCount);
+        return layers.readSettled(unit, levelOrder.fileLayers().get(layer), firstRow, rowCount);
     }
 
     public long outOfRange() {

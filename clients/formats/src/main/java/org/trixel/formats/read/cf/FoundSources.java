@@ -1,7 +1,9 @@
 package org.trixel.formats.read.cf;
 
+import com.google.common.base.Splitter;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.trixel.formats.read.array.ArrayDimension;
@@ -18,6 +20,7 @@ import org.trixel.formats.read.reading.ShippedReading;
 record FoundSources(ArrayDirectory directory, VariableSelection selection, FileDate fileDate) {
     private static final String UNDATED = "none";
     private static final String ATTRIBUTES = "attributes";
+    private static final String PACKED = "packed";
     private static final String AND = " + ";
 
     void settle(ShippedReading shipped, ReadingDraft draft) {
@@ -36,6 +39,18 @@ record FoundSources(ArrayDirectory directory, VariableSelection selection, FileD
                         .collect(Collectors.joining(" and ")));
         boolean isPacked = selection.variables().stream().anyMatch(each -> new ValueDecoder(each).isPacked());
         found.put("values", isPacked ? "unpacked by each file's scale and offset" : "as stored");
+        if (!PackingChoice.of(draft.settled()).names().isEmpty()) {
+            found.put(
+                    PACKED,
+                    selection.variables().stream()
+                            .filter(FoundSources::hasPacking)
+                            .map(FileArray::name)
+                            .collect(Collectors.joining(AND)));
+        }
+        if ("".equals(found.get(PACKED))) {
+            draft.ask(
+                    "the option 'packing' names nothing that its variables have. Name attributes of theirs; or, for integers, global attributes or scalars");
+        }
         found.put("missing", "by each file's fill values and valid range");
         found.values().removeIf(String::isEmpty);
         draft.settle(ReadingKey.FOUND, found);
@@ -48,6 +63,7 @@ record FoundSources(ArrayDirectory directory, VariableSelection selection, FileD
             draft.ask(
                     "it has a time, but the dataset is timeless, and was created from a file without one. Create a dataset for it; or if it holds at every time, give --timeless");
         }
+        checkPacking(Splitter.on(AND).splitToList(stored.getOrDefault(PACKED, "")), draft);
         coordinates(draft.settled()).forEach((key, source) -> {
             String wanted = stored.getOrDefault(key.toString(), source);
             boolean isRenamed = isOneArray(wanted)
@@ -60,6 +76,23 @@ record FoundSources(ArrayDirectory directory, VariableSelection selection, FileD
                                 .formatted(key, wanted, source, source.replace(AND, ",")));
             }
         });
+    }
+
+    /** CF lets a packing come and go, but counts that have lost a product's own attributes are still counts. */
+    private void checkPacking(List<String> packed, ReadingDraft draft) {
+        List<String> names = PackingChoice.of(draft.settled()).names();
+        for (FileArray variable : selection.variables()) {
+            if (!names.isEmpty() && packed.contains(Reading.asItem(variable.name())) && !hasPacking(variable)) {
+                draft.ask(
+                        "the dataset's reading unpacks %s by %s, which this file lacks. If its numbers are the values, give `--packing usual`"
+                                .formatted(variable.name(), String.join(" and ", names)));
+            }
+        }
+    }
+
+    private static boolean hasPacking(FileArray variable) {
+        return variable.attributes().has("scale_factor")
+                || variable.attributes().has("add_offset");
     }
 
     /** Without those that the user has named. */

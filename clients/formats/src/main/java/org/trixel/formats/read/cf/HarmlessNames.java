@@ -4,8 +4,10 @@ import com.google.common.base.Splitter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.formats.read.reading.ShippedReading;
@@ -14,13 +16,17 @@ import org.trixel.model.error.TrixelException;
 
 /** Tells which names raise no doubt: those on a list of the {@link ShippedReading}, and those that the user passes over. */
 final class HarmlessNames {
+    /** One for each list of each product, shared by the many files of an ingest. */
+    private static final Map<String, Pattern> COMPILED = new ConcurrentHashMap<>();
+
     private final ShippedReading shipped;
     private final List<Pattern> ignored;
     private final Map<String, Pattern> lists = new HashMap<>();
 
     HarmlessNames(ShippedReading shipped, Reading reading) {
         this.shipped = shipped;
-        ignored = reading.items(ReadingKey.IGNORE).stream()
+        // A packing is explained, and may differ from file to file.
+        ignored = Stream.concat(reading.items(ReadingKey.IGNORE).stream(), PackingChoice.of(reading).names().stream())
                 .map(HarmlessNames::patternOf)
                 .toList();
     }
@@ -38,7 +44,9 @@ final class HarmlessNames {
 
     private Pattern wordsOf(String list) {
         return lists.computeIfAbsent(
-                list, _ -> TimeWords.anyOf(String.join("|", shipped.list(list)).replace("*", "[a-z]*")));
+                list,
+                _ -> COMPILED.computeIfAbsent(
+                        String.join("|", shipped.list(list)).replace("*", "[a-z]*"), TimeWords::anyOf));
     }
 
     /** @param place an array's name, {@code variable:attribute}, or {@code :attribute} for a global one */

@@ -37,6 +37,8 @@ record Leftovers(
             "flag_meanings",
             "standard_error_multiplier",
             "units",
+            "Unit",
+            "Units",
             "long_name",
             "comment",
             "source",
@@ -105,7 +107,6 @@ record Leftovers(
             if (numbers.stream().anyMatch(number -> Math.abs(number.doubleValue()) > 0)
                     && !isExplainedAttribute(name)
                     && !(reading.has(ReadingKey.TIME) && TimeWords.mayBeIn(name))
-                    && !reading.items(ReadingKey.PACKING).contains(name)
                     && isOpen.test(name)) {
                 askAboutNumber(
                         "the attribute " + name,
@@ -141,6 +142,14 @@ record Leftovers(
                         array.name(),
                         !isOfSteps);
             }
+        } else if (!isTimeNamed && (array.hasOneElement() || isOfSteps) && mayBeLead(array)) {
+            if (isUnlinked(array, variables, directory, frame) && !isAllZero(array)) {
+                draft.ask(
+                        "nothing explains %2$s, which may be a lead time. If so, give `--time %1$s,%2$s`; if not, `--ignore %3$s`"
+                                .formatted(frame.timeNames(), array.path(), Reading.asItem(array.name())),
+                        ReadingKey.UNEXPLAINED,
+                        Reading.asItem(array.name()));
+            }
         } else if (!isTimeNamed && isMapOfTimes(array) && !harmless.areListed("arrays", array.name())) {
             boolean isWhole = CoordinateRole.TIME.fits(array);
             draft.ask(
@@ -152,6 +161,17 @@ record Leftovers(
                     ReadingKey.TIME,
                     Reading.OPEN);
         }
+    }
+
+    /** A length of time, beside a time that does not say that it is the one at which the values hold. */
+    private boolean mayBeLead(FileArray array) {
+        return frame.time().orElse(null) instanceof TimeCoordinates.Elapsed time
+                && !frame.isSwath()
+                && !CoordinateRole.standardName(time.array()).equals("time")
+                && TimeUnits.isDuration(array.attributes().text("units"))
+                && CoordinateRole.standardName(array).isEmpty()
+                && !TimeWords.areOfObserving(TimeWords.namesOf(time.array()))
+                && !harmless.areListed("lengths", TimeWords.namesOf(array));
     }
 
     /** On a grid with axes, where {@link RivalTimes} lets a field of times pass for a measurement. */

@@ -89,7 +89,7 @@ final class ProductAttributes {
                 restated.putIfAbsent(CF_NAMES.get(letters(name)), given.values().get(name));
             }
             restateValidRange();
-            restatePacking();
+            restatePacking(cache);
             restateSign();
             restateMissingMarks();
             restateCalendar();
@@ -120,9 +120,13 @@ final class ProductAttributes {
         }
     }
 
-    private void restatePacking() {
+    private void restatePacking(ChunkCache cache) throws IOException {
         var rivals = new RivalPackings(file, array);
-        ArrayAttributes all = rivals.attributes();
+        boolean takesFromFile = rivals.isFieldOfCounts()
+                && !given.has("scale_factor")
+                && !choice.names().isEmpty()
+                && !isPosition();
+        ArrayAttributes all = takesFromFile ? withChosenFromFile(rivals.attributes(), cache) : rivals.attributes();
         List<String> chosen = choice.names().stream().allMatch(all::has) ? choice.names() : List.of();
         boolean isWhollyChosen = chosen.size() == 2;
         if (!isWhollyChosen && (given.has("scale_factor") || given.has("add_offset"))) {
@@ -139,6 +143,30 @@ final class ProductAttributes {
         if (!choice.isUsual() && !isWhollyChosen) {
             rivals.checkNone(new ArrayAttributes(restated), chosen);
         }
+    }
+
+    private boolean isPosition() {
+        return CoordinateRole.LATITUDE.fits(array) || CoordinateRole.LONGITUDE.fits(array);
+    }
+
+    /** The user may name a global attribute or a scalar as the packing of the file's integers. */
+    private ArrayAttributes withChosenFromFile(ArrayAttributes own, ChunkCache cache) throws IOException {
+        var all = new HashMap<>(own.values());
+        for (String name : choice.names()) {
+            for (FileArray scalar : file.arrays()) {
+                if (scalar.name().equals(name)
+                        && scalar.hasOneElement()
+                        && array.group().startsWith(scalar.group())) {
+                    double value = PlaneReader.readAll(scalar, ArrayPlane.oneColumn(scalar.dimensions()), cache)
+                            .value(0);
+                    all.putIfAbsent(name, List.of(value));
+                }
+            }
+            if (file.globalAttributes().has(name)) {
+                all.putIfAbsent(name, file.globalAttributes().values().get(name));
+            }
+        }
+        return new ArrayAttributes(all);
     }
 
     private void restateSign() {

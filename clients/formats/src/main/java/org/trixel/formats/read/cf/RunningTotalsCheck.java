@@ -30,6 +30,7 @@ record RunningTotalsCheck(
     private static final Pattern AMOUNT =
             TimeWords.anyOf("precip[a-z]*|rain[a-z]*|a?pr?cp|tp|snowfall|runoff|evapo[a-z]*|radiation");
     private static final Pattern PER_AREA = Pattern.compile("mm|cm|in(ch(es)?)?|(kg|[kM]?J|W[sh])(m-2|/m2)");
+    private static final Pattern FLUX = TimeWords.anyOf("radiation|flux");
     private static final int MAX_STEPS_READ = 64;
 
     /** @param values of a sample file, which are looked at too; a later file is judged by what it says */
@@ -73,7 +74,15 @@ record RunningTotalsCheck(
                 .isPresent();
         return (Accumulations.isSum(variable, frame) && !TimeWords.joined(names).contains("accumulationmode"))
                 || shipped.list("accumulations").contains(variable.name())
-                || (!isOtherStatistic && TimeWords.say(names, ACCUMULATED));
+                || (!isOtherStatistic && (TimeWords.say(names, ACCUMULATED) || isOfEcmwf(variable)));
+    }
+
+    /** Its converters' other marks are often lost, but nobody else spells these so. */
+    private static boolean isOfEcmwf(FileArray variable) {
+        String units = variable.attributes().text("units");
+        return units.equals("J m**-2")
+                ? TimeWords.say(namesOf(variable), FLUX)
+                : units.equals("m") && variable.attributes().text("long_name").endsWith(" precipitation");
     }
 
     /**

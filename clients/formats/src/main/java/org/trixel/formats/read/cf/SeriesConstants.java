@@ -34,6 +34,7 @@ final class SeriesConstants {
     private static final int MAX_DIGITS = 4;
 
     private final HarmlessNames harmless;
+    private final boolean hasCounts;
     private final Map<String, String> numbers = new TreeMap<>();
     private final Set<String> worthKeeping = new TreeSet<>();
 
@@ -47,7 +48,18 @@ final class SeriesConstants {
         this.harmless = harmless;
         addAttributes("", global);
         global.readableNames().forEach(name -> consider(":" + name, name));
-        selection.variables().forEach(variable -> addAttributes(variable.name(), variable.attributes()));
+        for (FileArray variable : selection.variables()) {
+            addAttributes(variable.name(), variable.attributes());
+            variable.attributes().readableNames().stream()
+                    .filter(name -> harmless.areListed("held", name))
+                    .map(name -> Reading.asItem(variable.name() + ":" + name))
+                    .filter(numbers::containsKey)
+                    .forEach(worthKeeping::add);
+        }
+        hasCounts = selection.variables().stream()
+                .anyMatch(variable -> !variable.numbers().type().isFloat()
+                        && Stream.of("scale_factor", "flag_values", "flag_masks")
+                                .noneMatch(variable.attributes()::has));
         for (FileArray array : directory.all()) {
             if (array.hasOneElement()
                     && Collections.disjoint(
@@ -76,7 +88,17 @@ final class SeriesConstants {
         }
         namedBy(reading).forEach(place -> held.put(place, numbers.get(place)));
         held.keySet().removeIf(harmless::areIgnored);
-        draft.settle(ReadingKey.CONSTANT, held);
+        if (hasCounts && !reading.has(ReadingKey.PACKING)) {
+            askAboutFractions(draft);
+        }
+        checkPresent(draft);
+        // The user's own names stay beside the values, since a later file must have those.
+        draft.settle(
+                ReadingKey.CONSTANT,
+                Stream.concat(
+                                namesIn(reading),
+                                reading.with(ReadingKey.CONSTANT, held).items(ReadingKey.CONSTANT).stream())
+                        .collect(Collectors.joining(",")));
         return held.keySet();
     }
 
@@ -93,8 +115,41 @@ final class SeriesConstants {
         }
         if (!draft.settled().says(ReadingKey.IGNORE_LEVELS, "true")) {
             compareWith(held, draft);
+            checkPresent(draft);
         }
         return Stream.concat(held.keySet().stream(), namedBy(draft.settled())).collect(Collectors.toSet());
+    }
+
+    /** Beside integers without a scale, a fraction anywhere in the file may be one. */
+    private void askAboutFractions(ReadingDraft draft) {
+        List<String> named = namedBy(draft.settled()).toList();
+        for (String place : worthKeeping) {
+            if (place.indexOf(':') <= 0
+                    && numbers.getOrDefault(place, "").startsWith("0.")
+                    && !named.contains(place)
+                    && !harmless.areIgnored(place)) {
+                draft.ask(
+                        ("nothing explains the fraction %1$s, which may be the scale of its integers. If it is, give"
+                                        + " `--packing %1$s`; if not, `--ignore %1$s`")
+                                .formatted(nameIn(place)),
+                        ReadingKey.UNEXPLAINED,
+                        nameIn(place));
+            }
+        }
+    }
+
+    private void checkPresent(ReadingDraft draft) {
+        namesIn(draft.settled())
+                .filter(name -> !harmless.areIgnored(name))
+                .filter(name -> numbers.keySet().stream()
+                        .noneMatch(place -> place.equals(name) || nameIn(place).equals(name)))
+                .forEach(name -> draft.ask(
+                        "the reading has the constant %1$s, but the file has no such number. If that changes nothing, give `--ignore %1$s`"
+                                .formatted(name)));
+    }
+
+    private static Stream<String> namesIn(Reading reading) {
+        return reading.items(ReadingKey.CONSTANT).stream().filter(item -> !item.contains("="));
     }
 
     private Stream<String> namedBy(Reading reading) {

@@ -73,14 +73,15 @@ record VariableDescriber(
         return isRunning;
     }
 
-    /** cfgrib writes these for a single run at the ground, where ECMWF's older converter wrote nothing. */
-    private static boolean saysNothing(ScalarCoordinate scalar, FileArray variable) {
+    /** cfgrib writes these for a single run, at the ground or on an axis of pressures, where ECMWF's older converter wrote nothing. */
+    private boolean saysNothing(ScalarCoordinate scalar, FileArray variable) {
         ArrayAttributes attributes = variable.attributes();
         boolean isSingleRun = attributes
                 .number("GRIB_totalNumber", 0)
                 .map(members -> members.intValue() == 0)
                 .orElseGet(() -> attributes.text("GRIB_dataType").matches("an|fc"));
-        return scalar.equals(new ScalarCoordinate("GRIB_typeOfLevel", "surface"))
+        String plainLevel = frame.furtherDimensionsOf(variable).isEmpty() ? "surface" : "surface|isobaricInhPa";
+        return (scalar.name().equals("GRIB_typeOfLevel") && scalar.value().matches(plainLevel))
                 || (isSingleRun && scalar.equals(new ScalarCoordinate("realization", "0")));
     }
 

@@ -25,7 +25,10 @@ final class ZarrFills {
         List<FileArray> filled =
                 variables.stream().filter(each -> !Double.isNaN(fillOf(each))).toList();
         for (FileArray variable : filled) {
-            if (isInDoubt(variable, values)) {
+            // A choice that names no variable is meant for such a fill, even where the sample does not hold it.
+            boolean isMeant = !isTakenAsMark(variable)
+                    && draft.settled().generalChoice(ReadingKey.ZARR_FILL).isPresent();
+            if (isMeant || isInDoubt(variable, values)) {
                 doubts.put(variable.name(), doubtAbout(variable));
             }
         }

@@ -86,6 +86,9 @@ public final class Netcdf3File {
         long length = characters.getSize();
         boolean isOneString = characters.getRank() == 0 || length == characters.getShape(characters.getRank() - 1);
         boolean isLabels = characters.getRank() == 2;
+        if (isLabels && characters.isUnlimited() && length > 0 && length <= FileArray.MAX_TEXT_BYTES) {
+            return labelsInRecords(characters);
+        }
         if (!(isOneString || isLabels) || characters.isUnlimited() || length > MAX_STRING_BYTES) {
             return FileArray.Opaque.NOT_NUMBERS;
         }
@@ -101,6 +104,16 @@ public final class Netcdf3File {
                     .mapToObj(row -> new String(text, row * width, width, StandardCharsets.UTF_8))
                     .toList();
         });
+    }
+
+    private FileArray.Labels labelsInRecords(Variable characters) throws IOException {
+        int count = characters.getShape(0);
+        long start = locator.offsetOf(characters, 0);
+        long recordBytes = count > 1 ? locator.offsetOf(characters, 1) - start : 0;
+        return new FileArray.Labels(() -> IntStream.range(0, count)
+                .mapToObj(row ->
+                        new String(read(start + row * recordBytes, characters.getShape(1)), StandardCharsets.UTF_8))
+                .toList());
     }
 
     private byte[] read(long offset, long length) {

@@ -4,6 +4,7 @@
 #   reading        entries of the dataset's reading, as in a file for --reading
 #   grid           positions that run along time are a grid's, even in a file of one step
 #   accumulations  variables that are sums over time, though nothing in the file says so
+#   text-times     the array of text that gives the times, in a file without a time coordinate
 #
 # The other lists are of names that raise no doubt. A name that is on no list is asked about, so a gap here costs a
 # question, never a wrong answer. An item matches whole words of a name, in any case and without digits, and * stands
@@ -12,6 +13,8 @@
 #   attributes     numbers on a variable that change no cell
 #   arrays         scalars, and arrays along time, that change no cell
 #   absent         coordinates that a variable may list though the file lacks them; here an item must match the whole name
+#   held           those of `attributes` that every file of a dataset must repeat
+#   lengths        lengths of time that are no lead times
 #   angles         arrays in degrees that are no positions
 #   varying        global numbers and described scalars that may differ within a series, as `attributes` and `arrays` may
 
@@ -24,10 +27,10 @@
     statistics, percent*, number of, num, nobs, display, plot, color*, colour*, palette, accuracy, uncertainty, error, err,
     threshold, cutoff, tolerance, quality, qc,
     # Storage.
-    chunk*, digit, digits, precision, resolution, quantiz*, deflate, shuffle, compression, dimension*, dims, size, lines, cols, rows, columns,
-    netcdf, hdf, orig*, calibrated nt, sampling,
+    chunk*, digit, digits, precision, resolution, nsd, nsb, deflate, shuffle, compression, dimension*, dims, pixel size, cell size, lines, cols, rows, columns,
+    mdims, tiled, netcdf, hdf, orig*, calibrated nt, sampling,
     # Catalogues of parameters.
-    grib*, code, table, param*, id, version, edition, stash*, cdi, truncation, index, wmo, product, field type,
+    grib*, code, table, param*, id, version, edition, stash*, lb*, cdi, truncation, index, wmo, product, field type,
     # The grid, which the positions give.
     grid, spatial, res, transform, geotransform, epsg, crs, geospatial, lat, latitude, lon, longitude, radius, angle,
     # Levels, bands and members, which every file of a dataset must share.
@@ -35,11 +38,13 @@
     # Times, which are compared with the time coordinate.
     time, date, year, month, day, interval, utc,
     # Text that happens to be a number.
-    name, title, description, note*, unit]
+    name, title, description, note*]
   arrays: [crs, spatial ref, projection, proj, orbit*, rev, granule, scan, file, version, edition, expver, id, idx, index,
     year, month, day, date, datesec, doy, dayofyear, week, season, nobs, n, num, number of, count, qc, quality, status, flag*]
   absent: ["*time*", "* time", "* * time", "time *", height above ground, mean sea, t, date, step, lat, latitude, lon, longitude, x, "y", height*, surface, number, expver, crs, spatial ref,
     forecast period, platform, month, year, day, dayofyear, season]
+  held: [threshold, cutoff, wavelength, frequency, realization]
+  lengths: [average, length, duration, width, interval, weight*, month, timestep, time step, dt*, "*dt", current, base, tau*, relax*, scale]
   angles: ["*zenith*", "*azimuth*", "*angle*", "*dir", direction, elevation, incidence, heading, slope, aspect, glint, phase,
     sza, vza, saa, vaa, raa, sol*, sen*, sat*, pitch, roll, yaw, "*temp*", sst]
   varying: ["*time*", "*date*", "*day*", "*year*", "*hour*", "*minute*", "*second*", yr, jd, mjd, jul*, gmt, epoch, duration, period,
@@ -48,11 +53,12 @@
     weight*, fraction, frac, pct, coverage, cover, cloud*, obs*, sample*, station*, gauge*, pixel*, point*, cell*, bins, record*, files, input*,
     "*iter*", seq*, serial, batch, job, pid, seed, checksum, crc, hash, qa, good, complete*, revision, release, "*process*",
     creat*, history, build, software, nco, cdo, thread*, sun, solar, satellite*, spacecraft, platform, sensor*, instrument*, distance,
-    scal*, offset, slope, intercept, gain, domain, comment, conventions]
+    "*size", dx, dy, delta*, spacing, "*step", scal*, offset, slope, intercept, gain, domain, comment, conventions]
 
 - product: WRF
   when: {TITLE: OUTPUT FROM WRF}
   grid: true
+  text-times: [Times]
   varying: ["*"]
   reading:
     totals: {RAINC: running, RAINNC: running, RAINSH: running, SNOWNC: running, GRAUPELNC: running, HAILNC: running,
@@ -75,14 +81,16 @@
   accumulations: [tp, cp, lsp, sf, csf, lsf, smlt, e, es, pev, ro, sro, ssro, evabs, evaow, evatc, evavt,
     ssr, ssrc, ssrd, ssrdc, str, strc, strd, strdc, tsr, tsrc, ttr, ttrc, tisr, fdir, cdir, uvb, slhf, sshf, ewss, nsss]
 
+- product: NCEP's wgrib2
+  when: {History: wgrib2}
+  accumulations: [APCP_surface, ACPCP_surface, NCPCP_surface, WATR_surface, ASNOW_surface, SSRUN_surface, BGRUN_surface]
+
 - product: CESM's atmosphere
   when: {source: CAM}
-  attributes: [mdims]
   varying: [ndbase, nsbase, nbsec, mdt]
 
 - product: E3SM's atmosphere
   when: {source: E3SM}
-  attributes: [mdims]
   varying: [ndbase, nsbase, nbsec, mdt]
 
 - product: GOES-R
