@@ -106,8 +106,8 @@ final class StartupMonitor {
         Duration timeout = started.containsKey(node.name()) ? START_TIMEOUT : TIMEOUT_IF_RUNNING;
         // A refused gRPC channel backs off for a second or more, so none is made until somebody listens.
         int port = cluster.federation().member(node.name()).port();
+        await(node, timeout, () -> PortAllocator.isListening(port));
         try (ResumeCall call = cluster.resumeCall(node)) {
-            Await.until(timeout, () -> PortAllocator.isListening(port) || hasEnded(node));
             List<ResumeReply> replies = new ArrayList<>();
             if (!await(node, timeout, () -> call.send().map(replies::add).isPresent())) {
                 throw failure(
