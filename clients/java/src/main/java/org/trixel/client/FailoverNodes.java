@@ -15,6 +15,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Committed;
@@ -172,6 +173,10 @@ final class FailoverNodes implements AutoCloseable {
 
     private static boolean isSlow(Stopwatch tried) {
         return tried.elapsed().compareTo(SLOW_FAILURE) > 0;
+    }
+
+    NodeConnection connectionTo(String host, int port) {
+        return pool.connectionTo(host, port);
     }
 
     /** Pings the nodes that are listed, all of them. */

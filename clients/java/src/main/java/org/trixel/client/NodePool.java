@@ -59,7 +59,7 @@ final class NodePool implements AutoCloseable {
     private final List<URI> urls;
     private final Dialer dialer;
     private final Duration failbackAfter;
-    private final Map<Integer, NodeConnection> connections = new ConcurrentHashMap<>();
+    private final Map<String, NodeConnection> connections = new ConcurrentHashMap<>();
     private final ReentrantLock choosing = new ReentrantLock();
     private final Stopwatch sinceChosen = new Stopwatch();
     private volatile double chosenStretch = 1;
@@ -241,8 +241,13 @@ final class NodePool implements AutoCloseable {
 
     private NodeConnection connection(int node) {
         URI url = urls.get(node);
+        return connectionTo(url.getHost(), url.getPort());
+    }
+
+    /** Also for a node that is not listed, but that a listed one has named. */
+    NodeConnection connectionTo(String host, int port) {
         return connections.computeIfAbsent(
-                node, _ -> new NodeConnection(url.getAuthority(), url.getHost(), url.getPort(), dialer, () -> {}));
+                host + ":" + port, address -> new NodeConnection(address, host, port, dialer, () -> {}));
     }
 
     @Override

@@ -17,7 +17,7 @@ import org.trixel.protocol.v1.Obstacle;
 /**
  * The one timer of a request, which keeps the user's {@code --timeout} through every wait, retry and failover. It runs
  * while the request waits. It stands still while a node works for the request, and begins again when the request gets
- * further than ever before. It also keeps the error that the request ends with when its time is up. For one thread.
+ * further than ever before. It also keeps the error that the request ends with when its time is up. Thread-safe.
  */
 final class ProgressDeadline {
     /**
@@ -63,7 +63,7 @@ final class ProgressDeadline {
     }
 
     /** The request has got further than in any try so far. */
-    void progressed() {
+    synchronized void progressed() {
         hasProgressed = true;
         sinceWork.restart();
         lost = Duration.ZERO;
@@ -74,14 +74,14 @@ final class ProgressDeadline {
     }
 
     /** Work is being done for the request, though perhaps only what an earlier try had done. */
-    void worked() {
+    synchronized void worked() {
         worked = worked.plus(sinceWork.elapsed());
         sinceWork.restart();
         overdue = null;
     }
 
     /** This try has done so much of the request. */
-    void reached(double fraction) {
+    synchronized void reached(double fraction) {
         if (fraction > furthest) {
             furthest = fraction;
             listener.reached(fraction);
@@ -92,7 +92,7 @@ final class ProgressDeadline {
     }
 
     /** A node tells of each obstacle once, so the last is kept while other chunks advance. */
-    void waitsFor(Obstacle told) {
+    synchronized void waitsFor(Obstacle told) {
         obstacle = new TrixelException(
                 told.getIsData() ? ErrorCode.DATA_UNAVAILABLE : ErrorCode.OVERLOADED, "%s", told.getMessage());
     }
@@ -103,7 +103,7 @@ final class ProgressDeadline {
      *
      * @param culprit the node or site that failed
      */
-    boolean tryFailed(TrixelException error, String culprit) {
+    synchronized boolean tryFailed(TrixelException error, String culprit) {
         Duration waited = sinceWork.elapsed();
         boolean wasHurried = error.code() == ErrorCode.CATALOG_UNAVAILABLE && waited.compareTo(HURRIED_TRY) < 0;
         if (failure == null
@@ -131,15 +131,15 @@ final class ProgressDeadline {
         return sinceWork.elapsed();
     }
 
-    Duration waited() {
+    synchronized Duration waited() {
         return lost.plus(idle());
     }
 
-    boolean isOver() {
+    synchronized boolean isOver() {
         return waited().compareTo(timeout) >= 0;
     }
 
-    boolean isGraceOver() {
+    synchronized boolean isGraceOver() {
         if (overdue == null && isOver()) {
             overdue = new Stopwatch();
         }
@@ -147,14 +147,14 @@ final class ProgressDeadline {
     }
 
     /** To be called at least once a second while the request waits. */
-    void check() {
+    synchronized void check() {
         if (isGraceOver()) {
             throw error();
         }
     }
 
     /** What the request waits for, or else the most telling failure since its last progress. */
-    TrixelException error() {
+    synchronized TrixelException error() {
         return Stream.of(obstacle, failure)
                 .filter(Objects::nonNull)
                 .findFirst()

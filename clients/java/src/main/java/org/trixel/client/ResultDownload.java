@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.trixel.model.result.JobId;
+import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultSink;
 import org.trixel.protocol.ChunkCounts;
 import org.trixel.protocol.ResultWire;
@@ -21,6 +22,7 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.LayoutProto;
 import org.trixel.protocol.v1.ResultFrame;
+import org.trixel.protocol.v1.Stripe;
 import org.trixel.protocol.v1.SubmitRequest;
 import org.trixel.protocol.v1.Usage;
 
@@ -28,7 +30,8 @@ import org.trixel.protocol.v1.Usage;
  * The client's end of a job: streams the result from a coordinator into a {@link ResultSink}, and adds up the
  * {@link JobReport}. It makes one {@code Fetch} call, which for {@code run} also carries the job's text, so no
  * {@code Submit} is needed. If the coordinator fails, the download resumes at another node, and asks only for the
- * chunks that it does not yet have whole. Each instance serves one result.
+ * chunks that it does not yet have whole. A large result comes through {@link ResultStripes} as well.
+ * Each instance serves one result.
  */
 final class ResultDownload {
     private final JobId job;
@@ -44,6 +47,7 @@ final class ResultDownload {
     private String snapshotId = "";
     private Optional<ChunkSet> only = Optional.empty();
     private int chunkCount;
+    private boolean hasStripes;
     private int tries;
     private int resumptions;
     private Optional<SubmitRequest> unconfirmed = Optional.empty();
@@ -74,10 +78,7 @@ final class ResultDownload {
 
     JobReport from(FailoverNodes nodes) {
         ProgressDeadline deadline = nodes.deadline(timeout, progress);
-        nodes.withFailover(
-                deadline,
-                node -> node.call(
-                        ClientsGrpc.getFetchMethod(), request(node.waitMillis()), frame -> accept(frame, deadline)));
+        nodes.withFailover(deadline, node -> fetch(nodes, node, deadline));
         sink.finish();
         Usage total = usage.toBuilder()
                 .setRetriedTasks(usage.getRetriedTasks() + resumptions)
@@ -92,31 +93,73 @@ final class ResultDownload {
                 List.copyOf(warnings));
     }
 
-    private FetchRequest request(long millis) {
-        FetchRequest.Builder request = FetchRequest.newBuilder()
+    private void fetch(FailoverNodes nodes, NodeTry node, ProgressDeadline deadline) {
+        boolean isResumed = tries++ > 0;
+        FetchRequest.Part first = only.isPresent() ? FetchRequest.Part.WHOLE : FetchRequest.Part.FIRST;
+        try (ResultStripes stripes = new ResultStripes(nodes, timeout)) {
+            node.call(ClientsGrpc.getFetchMethod(), request(first, isResumed, node.waitMillis()), frame -> {
+                stripes.check();
+                accept(frame, deadline);
+                for (Stripe stripe : frame.getStripesList()) {
+                    FetchRequest request = newRequest(FetchRequest.Part.STRIPE, node.waitMillis())
+                            .setOnly(stripe.getChunks())
+                            .setOmitLayout(true)
+                            .build();
+                    stripes.open(stripe, request, more -> accept(more, deadline), this::countResumption);
+                }
+            });
+            if (!stripes.await()) {
+                return;
+            }
+        }
+        node.call(
+                ClientsGrpc.getFetchMethod(),
+                request(FetchRequest.Part.LAST, isResumed, node.waitMillis()),
+                frame -> accept(frame, deadline));
+    }
+
+    private FetchRequest.Builder newRequest(FetchRequest.Part part, long millis) {
+        return FetchRequest.newBuilder()
                 .setJob(job.toString())
-                .addAllDoneChunks(doneChunks)
-                .setCounts(counts)
-                .setIsResumed(tries++ > 0)
+                .setPart(part)
+                .setAcceptsPacked(true)
                 .setTimeoutMillis(timeout.toMillis())
                 .setAgeMillis(age.elapsed().toMillis())
                 .setCatalogTimeoutMillis(millis);
+    }
+
+    private synchronized void countResumption() {
+        resumptions++;
+    }
+
+    private FetchRequest request(FetchRequest.Part part, boolean isResumed, long millis) {
+        FetchRequest.Builder request = newRequest(part, millis)
+                .addAllDoneChunks(doneChunks)
+                .setCounts(counts)
+                .setIsResumed(isResumed)
+                .setOmitLayout(part == FetchRequest.Part.LAST);
         only.ifPresent(request::setOnly);
         unconfirmed.ifPresent(
                 submission -> request.setSubmission(submission.toBuilder().setTimeoutMillis(millis)));
         return request.build();
     }
 
+    /** For any stripe's thread. They unpack their blocks side by side. */
     private void accept(ResultFrame frame, ProgressDeadline deadline) {
+        accept(frame, frame.hasBlock() ? Optional.of(ResultWire.decode(frame.getBlock())) : Optional.empty(), deadline);
+    }
+
+    private synchronized void accept(ResultFrame frame, Optional<ResultBlock> block, ProgressDeadline deadline) {
         boolean isNews = frame.hasLayout()
                 ? snapshot.isEmpty()
                 : frame.hasDone() && !doneChunks.contains(frame.getDone().getChunk());
         usage = UsageCounters.max(UsageCounters.sum(usage, bytesOf(frame)), frame.getTotal());
         warnings.addAll(frame.getWarningsList());
         chunkCount = Math.max(chunkCount, frame.getChunking().getCount());
+        hasStripes |= frame.getStripesCount() > 0;
         switch (frame.getContentCase()) {
             case LAYOUT -> begin(frame.getLayout());
-            case BLOCK -> sink.accept(ResultWire.decode(frame.getBlock()));
+            case BLOCK -> sink.accept(block.orElseThrow());
             case DONE -> count(frame.getDone());
             case PROGRESS, CONTENT_NOT_SET -> {}
         }
@@ -126,7 +169,11 @@ final class ResultDownload {
         } else if (isNews) {
             deadline.progressed();
         } else if (!frame.hasLayout()) {
-            deadline.reached(frame.getProgress().getFraction());
+            // A stripe tells only the fraction of its own chunks.
+            deadline.reached(
+                    hasStripes
+                            ? (double) doneChunks.size() / chunkCount
+                            : frame.getProgress().getFraction());
         }
     }
 

@@ -4,8 +4,7 @@ import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -14,6 +13,7 @@ import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.time.Calendar;
 import org.trixel.protocol.v1.BlockProto;
+import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.LayoutProto;
 
 /**
@@ -61,19 +61,49 @@ public final class ResultWire {
 
     /** Gives the block as a series of small messages. */
     public static void encode(ResultBlock block, Consumer<BlockProto> messages) {
+        encode(block, /* packs= */ false, messages);
+    }
+
+    public static void encode(ResultBlock block, boolean packs, Consumer<BlockProto> messages) {
         int groups = block.values()[0].length;
-        int stride = Math.max(1, BLOCK_BYTES / Double.BYTES / block.values().length);
+        int stride = groupsAMessage(block.values().length);
         for (int from = 0; from < groups; from += stride) {
-            messages.accept(slice(block, from, Math.min(groups, from + stride)));
+            messages.accept(slice(block, from, Math.min(groups, from + stride), packs));
         }
+    }
+
+    /** Gives packed messages for consecutive groups that all have these values, one for each entry. */
+    public static void encodeRepeated(double[] values, long firstGroup, long groups, Consumer<BlockProto> messages) {
+        BlockProto.Builder message = BlockProto.newBuilder();
+        Arrays.stream(values).forEach(value -> PackedValues.packConstant(value, message));
+        int stride = groupsAMessage(values.length);
+        for (long from = 0; from < groups; from += stride) {
+            messages.accept(message.setFirstGroup(firstGroup + from)
+                    .setPackedGroups((int) Math.min(stride, groups - from))
+                    .build());
+        }
+    }
+
+    /** For a receiver that reads no packed blocks. */
+    public static JobFrame unpacked(JobFrame frame) {
+        BlockProto block = frame.getBlock();
+        return block.getPackedGroups() == 0
+                ? frame
+                : frame.toBuilder()
+                        .setBlock(slice(decode(block), 0, block.getPackedGroups(), /* packs= */ false))
+                        .build();
+    }
+
+    private static int groupsAMessage(int entries) {
+        return Math.max(1, BLOCK_BYTES / Double.BYTES / entries);
     }
 
     public static ResultBlock decode(BlockProto message) {
         double[][] values = new double[message.getValuesCount()][];
         for (int entry = 0; entry < values.length; entry++) {
-            ByteBuffer bytes = message.getValues(entry).asReadOnlyByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
-            values[entry] = new double[bytes.remaining() / Double.BYTES];
-            bytes.asDoubleBuffer().get(values[entry]);
+            values[entry] = message.getPackedGroups() > 0
+                    ? PackedValues.unpack(message, entry)
+                    : PackedValues.valuesOf(message.getValues(entry).asReadOnlyByteBuffer());
         }
         return message.getTrixelsCount() == 0
                 ? new ResultBlock.Dense(message.getFirstGroup(), values)
@@ -81,7 +111,7 @@ public final class ResultWire {
                         Ints.toArray(message.getPeriodsList()), Longs.toArray(message.getTrixelsList()), values);
     }
 
-    private static BlockProto slice(ResultBlock block, int from, int to) {
+    private static BlockProto slice(ResultBlock block, int from, int to, boolean packs) {
         BlockProto.Builder message = BlockProto.newBuilder();
         switch (block) {
             case ResultBlock.Dense dense -> message.setFirstGroup(dense.firstGroup() + from);
@@ -92,9 +122,11 @@ public final class ResultWire {
             }
         }
         for (double[] values : block.values()) {
-            ByteBuffer bytes = ByteBuffer.allocate((to - from) * Double.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-            bytes.asDoubleBuffer().put(values, from, to - from);
-            message.addValues(UnsafeByteOperations.unsafeWrap(bytes.array()));
+            if (packs) {
+                PackedValues.pack(values, from, to, message.setPackedGroups(to - from));
+            } else {
+                message.addValues(UnsafeByteOperations.unsafeWrap(PackedValues.bytesOf(values, from, to)));
+            }
         }
         return message.build();
     }

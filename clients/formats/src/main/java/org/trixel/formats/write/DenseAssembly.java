@@ -34,8 +34,7 @@ final class DenseAssembly implements ResultAssembly {
     private long written;
 
     DenseAssembly(ResultLayout layout, Path scratch, Opener opener) throws IOException {
-        List<ResultDimension> dimensions =
-                layout.axes().stream().map(ResultDimension::of).toList();
+        List<ResultDimension> dimensions = dimensionsOf(layout);
         this.scratch = scratch;
         this.entries = layout.entries().size();
         this.groupCount = ResultTable.groupCount(dimensions);
@@ -44,13 +43,8 @@ final class DenseAssembly implements ResultAssembly {
 
     @Override
     public void add(ResultBlock block) throws IOException {
-        long first = ((ResultBlock.Dense) block).firstGroup();
+        long first = checkFits(block, entries, groupCount);
         int length = block.values()[0].length;
-        checkArgument(
-                block.values().length == entries && first >= 0 && first + length <= groupCount,
-                "A block of %s groups from %s does not fit the result",
-                length,
-                first);
         if (first <= written) {
             write(first, block.values());
             writeWaiting();
@@ -69,6 +63,22 @@ final class DenseAssembly implements ResultAssembly {
     @Override
     public void close() throws IOException {
         writer.close();
+    }
+
+    static List<ResultDimension> dimensionsOf(ResultLayout layout) {
+        return layout.axes().stream().map(ResultDimension::of).toList();
+    }
+
+    /** Returns the block's first group. */
+    static long checkFits(ResultBlock block, int entries, long groupCount) {
+        long first = ((ResultBlock.Dense) block).firstGroup();
+        int length = block.values()[0].length;
+        checkArgument(
+                block.values().length == entries && first >= 0 && first + length <= groupCount,
+                "A block of %s groups from %s does not fit the result",
+                length,
+                first);
+        return first;
     }
 
     private void write(long first, double[][] values) throws IOException {

@@ -30,7 +30,7 @@ final class NetcdfWriter implements TableWriter {
     private static final int BUFFER_BYTES = 1 << 20;
 
     private final FileChannel file;
-    private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     /** A file without records is treated as having one, with no coordinate. */
     private final long groupsPerRecord;
 
@@ -65,17 +65,23 @@ final class NetcdfWriter implements TableWriter {
 
     @Override
     public void append(double[][] values, int from) throws IOException {
+        writeAt(written, values, from);
+        written += values[0].length - from;
+    }
+
+    /** As {@link #append}, but at any group, in any order. */
+    void writeAt(long firstGroup, double[][] values, int from) throws IOException {
         for (int next = from; next < values[0].length; ) {
-            long inRecord = written % groupsPerRecord;
+            long group = firstGroup + next - from;
+            long inRecord = group % groupsPerRecord;
             int count = (int) Math.min(
                     groupsPerRecord - inRecord, Math.min(values[0].length - next, BUFFER_BYTES / Double.BYTES));
-            long record = firstValueAt + written / groupsPerRecord * recordBytes;
+            long record = firstValueAt + group / groupsPerRecord * recordBytes;
             for (int entry = 0; entry < values.length; entry++) {
                 buffer.clear().limit(count * Double.BYTES).asDoubleBuffer().put(values[entry], next, count);
                 writeBufferAt(record + (entry * groupsPerRecord + inRecord) * Double.BYTES);
             }
             next += count;
-            written += count;
         }
     }
 

@@ -49,7 +49,9 @@ public final class ResultFile implements ResultSink, AutoCloseable {
         ResultAssembly.Opener opener = dimensions -> format.open(staging.output(), new ResultTable(layout, dimensions));
         attempt(() -> assembly = layout.axes().stream().anyMatch(ResultAxis.Trixels.class::isInstance)
                 ? new SparseAssembly(layout, staging.scratch(), opener)
-                : new DenseAssembly(layout, staging.scratch(), opener));
+                : format == ResultFormat.NETCDF
+                        ? new InPlaceAssembly(layout, staging.output())
+                        : new DenseAssembly(layout, staging.scratch(), opener));
     }
 
     @Override

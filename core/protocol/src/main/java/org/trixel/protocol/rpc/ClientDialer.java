@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
  * thread that sits in a system call.
  */
 public final class ClientDialer implements Dialer {
-    /** One for calls and one for pings. */
-    private static final int THREADS = 2;
+    /** Sockets take them in turn. With an odd number, those for calls and those for pings are not kept apart. */
+    private static final int THREADS = 3;
 
     /** At Netty's 64 KiB, a parcel makes many trips through the pipeline. */
     private static final WriteBufferWaterMark WRITTEN_AT_ONCE = new WriteBufferWaterMark(128 << 10, 256 << 10);

@@ -17,6 +17,7 @@ public final class JobQueue {
     static final int MAX_WAITING_A_USER = 256;
 
     private static final int LARGE_JOBS_A_CORE = 4;
+    private static final int STRIPES_A_LARGE_JOB = 16;
     private static final int SMALL_JOBS_A_CORE = 32;
     /** A job runs on its whole site, so even a node with one core needs several to keep that busy. */
     private static final int MIN_CORES = 2;
@@ -29,6 +30,7 @@ public final class JobQueue {
     private final FairSemaphore small;
     private final FairSemaphore large;
     private final FairSemaphore ahead;
+    private final FairSemaphore stripes;
     private final Duration standstill;
 
     public JobQueue(int cores) {
@@ -40,11 +42,20 @@ public final class JobQueue {
         small = new FairSemaphore(SMALL_JOBS_A_CORE * Math.max(cores, MIN_CORES));
         large = new FairSemaphore(LARGE_JOBS_A_CORE * Math.max(cores, MIN_CORES));
         ahead = new FairSemaphore(large.capacity());
+        stripes = new FairSemaphore(STRIPES_A_LARGE_JOB * large.capacity());
     }
 
     /** @param timeout how long it may wait while its line does not move */
     public void run(JobShare share, Duration timeout, Runnable job) {
-        FairSemaphore line = lineOf(share);
+        run(lineOf(share), share, timeout, job);
+    }
+
+    /** For a part of a job that has had its turn at another node. One job has stripes at many, so they queue apart. */
+    public void runStripe(JobShare share, Duration timeout, Runnable stripe) {
+        run(stripes, share, timeout, stripe);
+    }
+
+    private void run(FairSemaphore line, JobShare share, Duration timeout, Runnable job) {
         try (FairSemaphore.Ticket ticket = join(line, share.user())) {
             IdleTimeout own = new IdleTimeout(timeout);
             long stepsSeen = line.steps();

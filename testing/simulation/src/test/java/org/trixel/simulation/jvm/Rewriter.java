@@ -58,6 +58,7 @@ final class Rewriter {
             "java/nio/file/Files.getFileStore",
             "org/trixel/job/group/Grouping.groupsPerChunk",
             "org/trixel/compute/ChunkMerge.bands",
+            "org/trixel/node/query/coordinator/ResultPath.gainsFor",
             "org/trixel/catalog/rebalance/RebalancePlanner.nextRound",
             "org/trixel/catalog/placement/TileMap.of");
 

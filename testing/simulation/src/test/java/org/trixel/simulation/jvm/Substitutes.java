@@ -23,6 +23,8 @@ import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Grouping;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.node.query.coordinator.ResultPath;
+import org.trixel.node.query.plan.CostEstimate;
 import org.trixel.simulation.clock.Clock;
 import org.trixel.simulation.world.Host;
 
@@ -86,6 +88,12 @@ public final class Substitutes {
     public static int groupsPerChunk(Grouping grouping) {
         return Math.min(
                 grouping.groupsPerChunk(), Host.current().world().knobs().groupsPerChunk());
+    }
+
+    public static ResultPath gainsFor(CostEstimate job, int siteCores) {
+        return Host.current().world().knobs().hasLargeResults()
+                ? new ResultPath(/* packs= */ true, /* hasStripes= */ true, 1.0 / 3)
+                : new ResultPath(/* packs= */ false, /* hasStripes= */ false, 0);
     }
 
     public static List<Chunk> bands(ChunkMerge merge, int minSpaceGroups) {

@@ -3,6 +3,7 @@ package org.trixel.simulation.oracle;
 import com.google.protobuf.MessageLite;
 import io.grpc.StatusException;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.simulation.network.Sockets;
 import org.trixel.simulation.world.Host;
@@ -29,8 +30,12 @@ public record Wiretap(World world) implements Sockets.Tap {
                 world.note(from, "->", to, method, frame.getContentCase().name(), frame.getSerializedSize());
                 checkFrame(frame, !from.site().equals(to.site()));
             }
-            case MessageLite other ->
+            case MessageLite other -> {
                 world.note(from, "->", to, other.getClass().getSimpleName(), other.getSerializedSize());
+                if (other instanceof FetchRequest fetch) {
+                    world.count((fetch.getIsResumed() ? "resumed fetch " : "fetch ") + fetch.getPart());
+                }
+            }
             default -> {}
         }
     }
@@ -38,6 +43,9 @@ public record Wiretap(World world) implements Sockets.Tap {
     private void checkFrame(JobFrame frame, boolean crosses) {
         boolean raw = frame.getPartial().getRawBytes() > 0;
         world.check(!raw || !crosses, "Raw cells crossed between sites");
+        if (frame.getBlock().getPackedGroups() > 0 && crosses) {
+            world.count("packed block across sites");
+        }
         if (frame.hasPartial() || frame.hasHalo()) {
             world.count((raw ? "raw" : frame.hasHalo() ? "halo supplement" : "partial")
                     + (crosses ? " across sites" : " within a site"));

@@ -4,14 +4,16 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
@@ -35,7 +37,7 @@ import org.trixel.protocol.v1.PeersGrpc;
  */
 final class ChunkDispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkDispatcher.class);
-    private static final int MAX_CHUNKS_AT_ONCE = 16;
+    private static final int MAX_CHUNKS_A_SITE = 16;
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
     /** A merger that fails after so long a silence is likely frozen or cut off, and the rest of its site with it. */
@@ -56,6 +58,12 @@ final class ChunkDispatcher {
     private final JobTrafficCounter traffic;
     private final StragglerDetector stragglerDetector = new StragglerDetector(ChronoUnit.FOREVER.getDuration());
 
+    /** That any chunk has taken. Negative until one is done. */
+    private final AtomicLong longestNanos = new AtomicLong(-1);
+
+    private Collection<List<Member>> otherSites = List.of();
+    private double remoteShare;
+
     /** @param relayMemory for the blocks of one call to another node, if there is room */
     ChunkDispatcher(
             PeerNetwork network,
@@ -68,32 +76,73 @@ final class ChunkDispatcher {
         this.traffic = traffic;
     }
 
+    /** Lets each of these other sites, if it is idle, compute up to this share of the chunks. */
+    ChunkDispatcher sharedWith(Collection<List<Member>> sites, double share) {
+        otherSites = sites;
+        remoteShare = share;
+        return this;
+    }
+
     /**
      * Returns when each of the chunks has been sent whole. Frames may come twice, which does no harm: blocks hold final
      * values, and the client counts a chunk's cells once.
      *
      * @param receivers gives, for a chunk, a receiver for the frames of one merger
      */
-    void mergeAll(IntStream chunks, MergeRequest template, IntFunction<Consumer<JobFrame>> receivers) {
-        try (TaskGroup tasks =
-                new TaskGroup(Math.min(MAX_CHUNKS_AT_ONCE, placement.owners().size() + 1))) {
-            chunks.forEach(chunk -> tasks.start(
-                    () -> merge(template.toBuilder().setChunk(chunk).build(), () -> receivers.apply(chunk))));
+    void mergeAll(ChunkSelection chunks, MergeRequest template, IntFunction<Consumer<JobFrame>> receivers) {
+        int owners = placement.owners().size();
+        int ownersUsed = (int) chunks.missing()
+                .limit(owners)
+                .map(chunk -> chunk % owners)
+                .distinct()
+                .count();
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        try (ChunkSlots slots = new ChunkSlots(Math.min(MAX_CHUNKS_A_SITE, ownersUsed + 1));
+                TaskGroup tasks = new TaskGroup(MAX_CHUNKS_A_SITE * (otherSites.size() + 2))) {
+            invite(slots, chunks);
+            chunks.missing().takeWhile(_ -> !hasFailed.get()).forEach(chunk -> {
+                ChunkSlots.Site site = slots.take();
+                tasks.start(() -> {
+                    try {
+                        if (!hasFailed.get()) {
+                            merge(
+                                    template.toBuilder().setChunk(chunk).build(),
+                                    site.mergerOf(chunk),
+                                    () -> receivers.apply(chunk));
+                        }
+                    } catch (RuntimeException e) {
+                        hasFailed.set(true);
+                        throw e;
+                    } finally {
+                        slots.free(site);
+                    }
+                });
+            });
             tasks.awaitAll();
         }
     }
 
-    private void merge(MergeRequest request, Supplier<Consumer<JobFrame>> receivers) {
+    private void invite(ChunkSlots slots, ChunkSelection chunks) {
+        int count = chunks.count() - chunks.doneCount();
+        long maxChunks = Math.round(count * Math.min(remoteShare, 1.0 / (otherSites.size() + 1)));
+        if (maxChunks > 0 && count > 1) {
+            otherSites.forEach(site -> slots.invite(
+                    network, site, maxChunks, chunks.missing().findFirst().orElseThrow()));
+        }
+    }
+
+    private void merge(MergeRequest request, Optional<Member> remote, Supplier<Consumer<JobFrame>> receivers) {
         BlockingQueue<Optional<RuntimeException>> endings = new LinkedBlockingQueue<>();
         Stopwatch taken = new Stopwatch();
         stragglerDetector.started();
         try (TaskGroup tasks = new TaskGroup(2)) {
             tasks.start(() -> endings.add(
-                    failureOf(() -> askInTurn(placement.forChunk(request.getChunk()), request, receivers))));
-            boolean isHedged = placement.owners().size() == 1;
+                    failureOf(() -> askInTurn(placement.forChunk(request.getChunk(), remote), request, receivers))));
+            boolean isHedged = placement.owners().size() == 1 && remote.isEmpty();
             Optional<RuntimeException> failure;
             while ((failure = InterruptibleWaits.poll(endings, CHECK_INTERVAL)) == null) {
-                if (!isHedged && stragglerDetector.isLate(taken.elapsed())) {
+                if (!isHedged
+                        && (stragglerDetector.isLate(taken.elapsed()) || (remote.isPresent() && isRemoteLate(taken)))) {
                     isHedged = true;
                     tasks.start(() -> endings.add(failureOf(
                             () -> askInTurn(placement.forLateChunk(request.getChunk()), request, receivers))));
@@ -104,6 +153,13 @@ final class ChunkDispatcher {
             }
         }
         stragglerDetector.finishedIn(taken.elapsed());
+        longestNanos.accumulateAndGet(taken.elapsed().toNanos(), Math::max);
+    }
+
+    /** Other sites may hold most of the chunks under way, and yet the job must never depend on them. */
+    private boolean isRemoteLate(Stopwatch taken) {
+        long longest = longestNanos.get();
+        return longest >= 0 && taken.elapsed().compareTo(LONG_SILENCE.plusNanos(3 * longest)) > 0;
     }
 
     private static Optional<RuntimeException> failureOf(Runnable work) {

@@ -65,6 +65,13 @@ final class CoverageWarnings implements Consumer<ResultFrame> {
                         : frame);
     }
 
+    /** For a call that follows the last chunk, when those came through several. */
+    void sendIfAllDone() {
+        if (chunkCount > 0 && hasAllCounts && chunksDone.size() == chunkCount) {
+            client.accept(ResultFrame.newBuilder().addAllWarnings(warnings()).build());
+        }
+    }
+
     private List<String> warnings() {
         long scanned = counts.getCellsScanned();
         if (scanned == 0) {

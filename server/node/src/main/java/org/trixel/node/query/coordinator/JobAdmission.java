@@ -21,6 +21,8 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.HeaderWire;
 import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.Chunking;
 import org.trixel.protocol.v1.Explanation;
 import org.trixel.protocol.v1.FetchRequest;
@@ -145,6 +147,13 @@ public final class JobAdmission {
         JobPlan plan = plans.ofId(id, timeout);
         checkLimits(plan);
         return plan;
+    }
+
+    /** Returns when this node has heard of the job, or after so long. */
+    void awaitConfirmed(JobId id, Duration time) {
+        for (IdleTimeout wait = new IdleTimeout(time); !plans.isConfirmed(id) && !wait.isOver(); ) {
+            InterruptibleWaits.sleep(time.dividedBy(100));
+        }
     }
 
     /** Returns the plan for a {@link SpeculativeStart}, whose record is not in the log yet, and may never be. */

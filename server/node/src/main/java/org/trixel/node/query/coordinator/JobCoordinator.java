@@ -1,11 +1,8 @@
 package org.trixel.node.query.coordinator;
 
-import com.google.common.math.LongMath;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.view.CatalogView;
@@ -23,12 +20,10 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.JobQueue;
-import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.FetchRequest;
-import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SubmitRequest;
 import org.trixel.protocol.v1.Usage;
@@ -45,7 +40,8 @@ import org.trixel.protocol.v1.Usage;
  *   <li>The planner derives the {@link JobPlan} for that snapshot, whose estimate must be within the {@link JobLimits}.
  *   <li>The job waits for its turn in the queue. A {@link ChunkDispatcher} then hands the chunks of the result to
  *       the mergers that the {@link MergerPlacement} lists, a few at a time.
- *   <li>A {@link ResultDelivery} passes the mergers' finished values on, at the client's pace.
+ *   <li>A {@link ResultDelivery} passes the mergers' finished values on, at the client's pace. Of a large result
+ *       it passes on only a part, and the client fetches the rest from other nodes ({@link StripePlan}).
  * </ol>
  *
  * <p>A job that is submitted now and fetched later ("detached") is <em>computed ahead</em>: its mergers cache the
@@ -55,20 +51,14 @@ import org.trixel.protocol.v1.Usage;
 public final class JobCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(JobCoordinator.class);
 
-    /** The most that is buffered for one call to a merger, in blocks that the client has not yet taken. */
-    private static final long MAX_RELAY_BYTES = 2 << 20;
-
-    /** Nobody waits for a job that is computed ahead. */
-    private static final Duration AHEAD_TIMEOUT = Duration.ofDays(1);
+    /** A stripe's node hears of the job within moments, and many that all asked the catalog would each write to its log. */
+    private static final Duration STRIPE_WAIT = Duration.ofSeconds(1);
 
     private final PeerNetwork network;
     private final CatalogView catalog;
     private final JobAdmission admission;
-    private final JobLimits limits;
-    private final JobLeaseRenewer leases;
     private final JobQueue queue;
-    private final SiteOffload siteOffload;
-    private final MemoryPool relays;
+    private final ChunkStreams streams;
 
     public JobCoordinator(
             PeerNetwork network,
@@ -82,11 +72,8 @@ public final class JobCoordinator {
         this.network = network;
         this.catalog = catalog;
         this.admission = admission;
-        this.limits = limits;
-        this.leases = leases;
         this.queue = queue;
-        this.siteOffload = siteOffload;
-        this.relays = relays;
+        streams = new ChunkStreams(network, catalog, limits, leases, queue, siteOffload, relays);
     }
 
     /** Confirms a job and returns its snapshot. A detached job is then computed ahead, in the background. */
@@ -107,19 +94,7 @@ public final class JobCoordinator {
     private void computeAhead(JobPlan plan) {
         try (var _ = admission.admitAhead(plan);
                 var _ = admission.hold(plan)) {
-            MergeRequest template = MergeRequest.newBuilder()
-                    .setJob(plan.reference())
-                    .setKeepOnly(true)
-                    .build();
-            ChunkDispatcher dispatcher = new ChunkDispatcher(
-                    network,
-                    placement(plan, /* isResumed= */ false),
-                    () -> Optional.of(() -> {}),
-                    new JobTrafficCounter(network, plan.record().getId()));
-            IntStream chunks = IntStream.range(0, plan.chunks().size());
-            queue.runAhead(
-                    plan.record().getUser(),
-                    () -> runInTurn(plan, AHEAD_TIMEOUT, () -> dispatcher.mergeAll(chunks, template, _ -> _ -> {})));
+            streams.computeAhead(plan);
         } catch (TrixelException e) {
             LOG.info(
                     "Job {} will be computed when it is fetched: {}",
@@ -146,13 +121,17 @@ public final class JobCoordinator {
         Duration wait = Duration.ofMillis(request.getCatalogTimeoutMillis());
         JobTrafficCounter traffic = new JobTrafficCounter(
                 network, request.hasSubmission() ? request.getSubmission().getId() : request.getJob());
+        if (request.getPart() == FetchRequest.Part.STRIPE && !request.hasSubmission()) {
+            admission.awaitConfirmed(new JobId(request.getJob()), STRIPE_WAIT);
+        }
         try (SpeculativeStart early = new SpeculativeStart(replies)) {
             Consumer<JobPlanner.Checked> begin = guess -> {
                 refuseIfFull(guess);
                 if (!guess.record().getDetached()
                         && JobPlan.isSentWhole(guess.record())
                         && request.getDoneChunksCount() == 0) {
-                    early.begin(guess.record(), out -> deliver(admission.guessed(guess), request, traffic, out));
+                    early.begin(
+                            guess.record(), out -> streams.deliver(admission.guessed(guess), request, traffic, out));
                 }
             };
             JobPlan plan = request.hasSubmission()
@@ -165,10 +144,10 @@ public final class JobCoordinator {
                 if (!request.getOmitLayout()) {
                     sendLayout(plan, request, withPositions(plan, request, traffic, replies), replies);
                 }
-                signs.follow(share(plan)::steps);
+                signs.follow(ChunkStreams.shareOf(plan)::steps);
                 if (!early.finish(plan.record())) {
                     early.close();
-                    deliver(plan, request, traffic, replies);
+                    streams.deliver(plan, request, traffic, replies);
                 }
                 sendTotal(plan, request, traffic, replies);
             }
@@ -186,7 +165,7 @@ public final class JobCoordinator {
                 .setTimeoutMillis(request.getTimeoutMillis())
                 .build();
         GridPositions.jobFor(plan)
-                .ifPresent(text -> deliver(admission.helperOf(plan, text), whole, traffic, frame -> {
+                .ifPresent(text -> streams.deliver(admission.helperOf(plan, text), whole, traffic, frame -> {
                     if (frame.hasBlock()) {
                         positions.add(ResultWire.decode(frame.getBlock()));
                     } else {
@@ -210,14 +189,15 @@ public final class JobCoordinator {
     /** A result may be fetched in thousands of calls that name chunks, and those must not each cost a tally. */
     private void sendTotal(
             JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
-        boolean lacksRows = !request.hasOnly() && traffic.total().getHasGaps();
+        boolean lacksRows = request.getPart() == FetchRequest.Part.LAST
+                || (!request.hasOnly() && traffic.total().getHasGaps());
         Member home = catalog.federation().member(plan.record().getHome());
         if (request.getIsResumed() || (lacksRows && !network.isAtThisSite(home))) {
             traffic.tally();
         } else if (lacksRows) {
             traffic.tallyFromThisSite();
         }
-        limitsOnDelivery(plan, request).checkCrossSite(traffic.crossSiteBytes());
+        streams.limitsOnDelivery(plan, request).checkCrossSite(traffic.crossSiteBytes());
         Usage total = traffic.total();
         replies.accept(ResultFrame.newBuilder()
                 .setTotal(total)
@@ -225,66 +205,15 @@ public final class JobCoordinator {
                 .build());
     }
 
-    /**
-     * Only its senders hold a job that is fetched later to the limit on bytes between sites. To refuse its result for
-     * bytes that have crossed already would refuse it for good.
-     */
-    private JobLimits limitsOnDelivery(JobPlan plan, FetchRequest request) {
-        boolean isRun = !plan.record().getDetached() && (request.hasSubmission() || request.getIsResumed());
-        return isRun ? limits : new JobLimits(limits.resultBytes(), Long.MAX_VALUE);
-    }
-
     /** Before the job is written, so that overload costs the catalog nothing and pins no version. */
     private void refuseIfFull(JobPlanner.Checked guess) {
         try {
-            queue.checkRoom(guess.record().getUser(), () -> share(admission.guessed(guess)));
+            queue.checkRoom(guess.record().getUser(), () -> ChunkStreams.shareOf(admission.guessed(guess)));
         } catch (TrixelException e) {
             // This node may be behind, so any other refusal is for the log to make.
             if (e.code() == ErrorCode.OVERLOADED) {
                 throw e;
             }
         }
-    }
-
-    private void deliver(JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
-        ChunkSelection chunks = new ChunkSelection(request, plan.chunks().size());
-        if (chunks.missing().findAny().isEmpty()) {
-            return;
-        }
-        ResultDelivery delivery = new ResultDelivery(
-                new CoverageWarnings(plan, catalog, request, replies),
-                traffic,
-                limitsOnDelivery(plan, request),
-                chunks);
-        MergeRequest template = MergeRequest.newBuilder()
-                .setJob(plan.reference())
-                .setTimeoutMillis(request.getTimeoutMillis())
-                .build();
-        long relayBytes = Math.min(plan.estimate().resultBytes(), MAX_RELAY_BYTES);
-        ChunkDispatcher dispatcher = new ChunkDispatcher(
-                network,
-                placement(plan, request.getIsResumed()),
-                () -> relays.tryHold(new Object(), relayBytes),
-                traffic);
-        runInTurn(
-                plan,
-                Duration.ofMillis(request.getTimeoutMillis()),
-                () -> dispatcher.mergeAll(chunks.missing(), template, delivery::newAttempt));
-    }
-
-    private void runInTurn(JobPlan plan, Duration timeout, Runnable work) {
-        try (var _ = leases.begin(plan.id())) {
-            queue.run(share(plan), timeout, work);
-        }
-    }
-
-    private MergerPlacement placement(JobPlan plan, boolean isResumed) {
-        return MergerPlacement.of(plan, isResumed, network.self(), catalog.federation(), limits, siteOffload);
-    }
-
-    private static JobShare share(JobPlan plan) {
-        return plan.share(plan.withInputs().stream()
-                .mapToLong(each -> each.estimate().cells())
-                .reduce(0, LongMath::saturatedAdd));
     }
 }

@@ -11,7 +11,7 @@ import org.trixel.protocol.v1.SubmitRequest;
 
 /** Validates the form of clients' requests about jobs. */
 final class JobRequests {
-    private static final int MAX_LISTED_CHUNKS = 1 << 18;
+    static final int MAX_LISTED_CHUNKS = 1 << 18;
 
     private JobRequests() {}
 

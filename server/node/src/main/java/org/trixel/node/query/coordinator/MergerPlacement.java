@@ -77,8 +77,11 @@ record MergerPlacement(
                 () -> mayOffload ? offload.mergerFor(plan.estimate()) : Optional.empty());
     }
 
-    List<Candidates> forChunk(int chunk) {
-        return list(chunk, quieterMerger.get());
+    /** @param remote a node at another site whose turn it is, if any. Only finished blocks may cross for it. */
+    List<Candidates> forChunk(int chunk, Optional<Member> remote) {
+        List<Candidates> list = list(chunk, remote.isPresent() ? Optional.empty() : quieterMerger.get());
+        remote.ifPresent(node -> list.addFirst(new Candidates(List.of(node), Terms.WITHIN_SITE)));
+        return list;
     }
 
     /** For a hedged request, which must not begin with the straggler. */
@@ -108,7 +111,7 @@ record MergerPlacement(
         return rotated;
     }
 
-    private static Collection<List<Member>> sitesBesides(String site, Federation federation) {
+    static Collection<List<Member>> sitesBesides(String site, Federation federation) {
         return federation.members().stream()
                 .filter(node -> !node.site().equals(site))
                 .collect(Collectors.groupingBy(Member::site, TreeMap::new, Collectors.toList()))

@@ -120,7 +120,10 @@ final class ChunkTask {
         stages.prepare(part);
         progress.waitsFor(this::noMemory);
         Counted counted = node.memory().computeWithAccount(share, 0, account -> Counted.of(list(part, account)));
-        if (counted.tiles() == 0 && part.isSparse()) {
+        if (counted.tiles() == 0 && (part.isSparse() || order.packs())) {
+            if (!part.isSparse()) {
+                EmptyChunk.send(part, valuesWhenEmpty(part), out);
+            }
             return new MergeOutcome.Done(0, Map.of(), new BitSet(), 0);
         }
         long bytes = ChunkMerge.bytesNeeded(order.plan().job(), part)
@@ -216,6 +219,18 @@ final class ChunkTask {
         ChunkCounts.addRegions(counts, done.occupiedRegions());
         done.unmatched()
                 .forEach((alias, cells) -> counts.putUnmatched(alias, counts.getUnmatchedOrThrow(alias) + cells));
+    }
+
+    private double[] valuesWhenEmpty(Chunk part) {
+        return node.memory()
+                .computeWithAccount(
+                        share,
+                        0,
+                        account -> node.cpu()
+                                .compute(
+                                        share,
+                                        () -> account.call(() -> EmptyChunk.valuesOfAGroup(
+                                                order.plan().job(), part))));
     }
 
     private TileScans scansOf(Chunk part) {

@@ -11,16 +11,21 @@ import org.trixel.protocol.v1.MergeRequest;
  * @param index into the job's list of chunks
  * @param timeout how long it may wait for tiles that no node scans
  * @param staysAtSite whether only the holders at the merger's site may be asked
+ * @param packs whether its blocks are compressed
  */
-record MergeOrder(JobPlan plan, int index, Duration timeout, boolean staysAtSite) {
+record MergeOrder(JobPlan plan, int index, Duration timeout, boolean staysAtSite, boolean packs) {
     static MergeOrder of(JobPlan plan, MergeRequest request) {
         MergeOrder order = new MergeOrder(
-                plan, request.getChunk(), Duration.ofMillis(request.getTimeoutMillis()), request.getStayAtSite());
+                plan,
+                request.getChunk(),
+                Duration.ofMillis(request.getTimeoutMillis()),
+                request.getStayAtSite(),
+                request.getPack());
         return order.staysAtSite ? order.withoutWaiting() : order;
     }
 
     MergeOrder withoutWaiting() {
-        return new MergeOrder(plan, index, Duration.ZERO, staysAtSite);
+        return new MergeOrder(plan, index, Duration.ZERO, staysAtSite, packs);
     }
 
     JobShare share() {

@@ -155,7 +155,9 @@ final class MergePasses {
             List<JobFrame.Builder> frames = new ArrayList<>();
             for (Supplier<ResultBlock> block : blocks) {
                 ResultWire.encode(
-                        block.get(), part -> frames.add(JobFrame.newBuilder().setBlock(part)));
+                        block.get(),
+                        order.packs(),
+                        part -> frames.add(JobFrame.newBuilder().setBlock(part)));
             }
             return frames;
         }));

@@ -14,6 +14,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.MemoryBudget;
+import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
 
@@ -84,7 +85,7 @@ public final class MergeService {
         }
         // If it is computed now, it may have been before, and its counts lost with it.
         AheadChunks.Ahead ahead = aheadChunks.computeOnce(order, traffic::noteGap);
-        if (ahead.kept().filter(chunk -> replay(chunk, traffic, out)).isPresent()) {
+        if (ahead.kept().filter(chunk -> replay(chunk, order, traffic, out)).isPresent()) {
             return Optional.empty();
         }
         traffic.noteGap();
@@ -93,10 +94,10 @@ public final class MergeService {
 
     /** The rows in its frames say what the chunk cost, even if the ledger has forgotten the job since. */
     private static boolean replay(
-            ChunkResultCache.Chunk chunk, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
+            ChunkResultCache.Chunk chunk, MergeOrder order, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
         return chunk.replay(frame -> {
             traffic.hear(frame);
-            out.accept(frame.toBuilder());
+            out.accept((order.packs() ? frame : ResultWire.unpacked(frame)).toBuilder());
         });
     }
 }

@@ -10,18 +10,56 @@ import static org.trixel.node.rpc.FakeNetwork.B2;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.rpc.FakeNetwork;
 import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.scheduler.Threads;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.Pong;
 
 class ChunkDispatcherTest {
+    @Test
+    @Timeout(60)
+    void theChunksOfOtherSitesThatHangAreMergedHere() {
+        FakeNetwork network = new FakeNetwork();
+        CountDownLatch othersHang = new CountDownLatch(2);
+        Set<Integer> mergedHere = ConcurrentHashMap.newKeySet();
+        network.routes.unary(
+                ClientsGrpc.getPingMethod(),
+                PEER,
+                _ -> Pong.newBuilder().setReady(true).build());
+        network.routes.stream(PeersGrpc.getMergeMethod(), PEER, (_, request, _) -> {
+            if (request.getStayAtSite()) {
+                othersHang.countDown();
+                InterruptibleWaits.sleep(Duration.ofDays(1));
+            }
+            Threads.await(othersHang);
+            mergedHere.add(request.getChunk());
+        });
+        MergerPlacement placement =
+                new MergerPlacement(network.self(), List.of(network.self()), Optional.empty(), Optional::empty);
+
+        new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
+                .sharedWith(List.of(List.of(B1), List.of(B2)), 0.5)
+                .mergeAll(
+                        new ChunkSelection(FetchRequest.getDefaultInstance(), 6),
+                        MergeRequest.getDefaultInstance(),
+                        _ -> _ -> {});
+
+        assertThat(mergedHere).hasSize(6);
+    }
+
     @Test
     void afterOneSilentMergerTheChunkIsMergedHere() {
         FakeNetwork network = new FakeNetwork();
@@ -37,7 +75,10 @@ class ChunkDispatcherTest {
                 () -> Optional.of(() -> {}),
                 new JobTrafficCounter(network));
 
-        assertThatThrownBy(() -> dispatcher.mergeAll(IntStream.of(0), MergeRequest.getDefaultInstance(), _ -> _ -> {}))
+        assertThatThrownBy(() -> dispatcher.mergeAll(
+                        new ChunkSelection(FetchRequest.getDefaultInstance(), 1),
+                        MergeRequest.getDefaultInstance(),
+                        _ -> _ -> {}))
                 .hasMessageContaining("stopped answering");
 
         assertThat(calls).as("the first merger, and this node").hasValue(2);

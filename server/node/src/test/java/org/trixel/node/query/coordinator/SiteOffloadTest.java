@@ -10,7 +10,6 @@ import static org.trixel.node.rpc.FakeNetwork.B1;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +23,7 @@ import org.trixel.node.rpc.FakeNetwork;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -100,7 +100,7 @@ class SiteOffloadTest {
                         () -> Optional.of(() -> {}),
                         jobTrafficCounter)
                 .mergeAll(
-                        IntStream.of(0),
+                        new ChunkSelection(FetchRequest.getDefaultInstance(), 1),
                         MergeRequest.newBuilder().setTimeoutMillis(60_000).build(),
                         _ -> frames::add);
         assertThat(timeouts).containsExactly(0L, 60_000L);

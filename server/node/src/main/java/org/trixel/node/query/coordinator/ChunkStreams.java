@@ -1,0 +1,155 @@
+package org.trixel.node.query.coordinator;
+
+import com.google.common.math.LongMath;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.node.query.plan.JobPlan;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.scheduler.JobQueue;
+import org.trixel.node.scheduler.JobShare;
+import org.trixel.node.scheduler.memory.MemoryPool;
+import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.v1.Chunking;
+import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.MergeRequest;
+import org.trixel.protocol.v1.ResultFrame;
+
+/**
+ * Gets the chunks of an admitted job under way, once it has had its turn in the {@link JobQueue}. It chooses the job's
+ * {@link ResultPath}, and joins a {@link ChunkDispatcher} to a {@link ResultDelivery}. Thread-safe.
+ */
+record ChunkStreams(
+        PeerNetwork network,
+        CatalogView catalog,
+        JobLimits limits,
+        JobLeaseRenewer leases,
+        JobQueue queue,
+        SiteOffload siteOffload,
+        MemoryPool relays) {
+    /** The most that is buffered for one call to a merger, in blocks that the client has not yet taken. */
+    private static final long MAX_RELAY_BYTES = 2 << 20;
+
+    /** Nobody waits for a job that is computed ahead. */
+    private static final Duration AHEAD_TIMEOUT = Duration.ofDays(1);
+
+    /** Until then some nodes may answer a call for a few chunks with all of them. */
+    private static final int FORMAT_WITH_STRIPES = 7;
+
+    /** Has every chunk computed and cached by its owner. */
+    void computeAhead(JobPlan plan) {
+        MergeRequest template = MergeRequest.newBuilder()
+                .setJob(plan.reference())
+                .setKeepOnly(true)
+                .setPack(pathOf(plan).packs())
+                .build();
+        ChunkDispatcher dispatcher = new ChunkDispatcher(
+                network,
+                placement(plan, /* isResumed= */ false),
+                () -> Optional.of(() -> {}),
+                new JobTrafficCounter(network, plan.record().getId()));
+        ChunkSelection all = new ChunkSelection(
+                FetchRequest.getDefaultInstance(), plan.chunks().size());
+        queue.runAhead(plan.record().getUser(), () -> {
+            try (var _ = leases.begin(plan.id())) {
+                queue.run(shareOf(plan), AHEAD_TIMEOUT, () -> dispatcher.mergeAll(all, template, _ -> _ -> {}));
+            }
+        });
+    }
+
+    /** Sends the chunks that a call asks for, or else some of them and the stripes for the rest. */
+    void deliver(JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
+        ChunkSelection chunks = new ChunkSelection(request, plan.chunks().size());
+        if (chunks.missing().findAny().isEmpty()) {
+            new CoverageWarnings(plan, catalog, request, replies).sendIfAllDone();
+            return;
+        }
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        try (var _ = leases.begin(plan.id())) {
+            if (request.getPart() == FetchRequest.Part.STRIPE) {
+                queue.runStripe(shareOf(plan), timeout, () -> send(plan, request, traffic, replies));
+            } else {
+                queue.run(
+                        shareOf(plan),
+                        timeout,
+                        () -> send(plan, handOutStripes(plan, request, chunks, replies), traffic, replies));
+            }
+        }
+    }
+
+    /** Returns the request for what is left to this call. */
+    private FetchRequest handOutStripes(
+            JobPlan plan, FetchRequest request, ChunkSelection chunks, Consumer<ResultFrame> replies) {
+        if (request.getPart() != FetchRequest.Part.FIRST
+                || catalog.format() < FORMAT_WITH_STRIPES
+                || !pathOf(plan).hasStripes()) {
+            return request;
+        }
+        Optional<StripePlan> stripes =
+                StripePlan.of(chunks, placement(plan, /* isResumed= */ false).owners(), network);
+        stripes.ifPresent(all -> replies.accept(ResultFrame.newBuilder()
+                .addAllStripes(all.others())
+                .setChunking(Chunking.newBuilder().setCount(plan.chunks().size()))
+                .build()));
+        return stripes.map(all ->
+                        request.toBuilder().setOnly(all.own()).clearIsResumed().build())
+                .orElse(request);
+    }
+
+    private void send(JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
+        ChunkSelection chunks = new ChunkSelection(request, plan.chunks().size());
+        ResultPath path = pathOf(plan);
+        ResultDelivery delivery = new ResultDelivery(
+                new CoverageWarnings(plan, catalog, request, replies),
+                traffic,
+                limitsOnDelivery(plan, request),
+                chunks);
+        // Blocks cross between sites packed, whatever the client reads.
+        MergeRequest template = MergeRequest.newBuilder()
+                .setJob(plan.reference())
+                .setTimeoutMillis(request.getTimeoutMillis())
+                .setPack(path.packs() && (request.getAcceptsPacked() || path.remoteShare() > 0))
+                .build();
+        long relayBytes = Math.min(plan.estimate().resultBytes(), MAX_RELAY_BYTES);
+        new ChunkDispatcher(
+                        network,
+                        placement(plan, request.getIsResumed()),
+                        () -> relays.tryHold(new Object(), relayBytes),
+                        traffic)
+                .sharedWith(
+                        MergerPlacement.sitesBesides(network.self().site(), catalog.federation()), path.remoteShare())
+                .mergeAll(chunks, template, chunk -> {
+                    Consumer<JobFrame> attempt = delivery.newAttempt(chunk);
+                    return request.getAcceptsPacked() ? attempt : frame -> attempt.accept(ResultWire.unpacked(frame));
+                });
+    }
+
+    /**
+     * Only its senders hold a job that is fetched later to the limit on bytes between sites. To refuse its result for
+     * bytes that have crossed already would refuse it for good.
+     */
+    JobLimits limitsOnDelivery(JobPlan plan, FetchRequest request) {
+        boolean isRun = !plan.record().getDetached()
+                && (request.hasSubmission() || request.getIsResumed() || request.getPart() == FetchRequest.Part.LAST);
+        return isRun ? limits : new JobLimits(limits.resultBytes(), Long.MAX_VALUE);
+    }
+
+    private ResultPath pathOf(JobPlan plan) {
+        int siteNodes = Math.max(
+                1, catalog.federation().membersAt(network.self().site()).size());
+        return ResultPath.of(plan, siteNodes * Runtime.getRuntime().availableProcessors(), limits);
+    }
+
+    private MergerPlacement placement(JobPlan plan, boolean isResumed) {
+        return MergerPlacement.of(plan, isResumed, network.self(), catalog.federation(), limits, siteOffload);
+    }
+
+    static JobShare shareOf(JobPlan plan) {
+        return plan.share(plan.withInputs().stream()
+                .mapToLong(each -> each.estimate().cells())
+                .reduce(0, LongMath::saturatedAdd));
+    }
+}

@@ -1,0 +1,55 @@
+package org.trixel.node.query.coordinator;
+
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.trixel.model.federation.Member;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.v1.ChunkSet;
+import org.trixel.protocol.v1.Stripe;
+
+/**
+ * Divides a large result among <em>stripes</em>: calls that the client makes to many nodes at once, so that no one node
+ * passes on all the blocks. Each chunk goes to the stripe of its owner, as far as there are stripes.
+ *
+ * @param own the chunks that the first call goes on to send
+ * @param others for the client to open
+ */
+record StripePlan(ChunkSet own, List<Stripe> others) {
+    private static final int MAX_STRIPES = 32;
+    private static final int MIN_CHUNKS_A_STRIPE = 2;
+
+    /** Empty if stripes would not help. Blocks from another site must pass through this one, to be counted and paced. */
+    static Optional<StripePlan> of(ChunkSelection chunks, List<Member> owners, PeerNetwork network) {
+        int count = chunks.count() - chunks.doneCount();
+        List<Member> nodes = Stream.concat(
+                        Stream.of(network.self()), owners.stream().filter(node -> !network.isSuspect(node)))
+                .distinct()
+                .limit(Math.min(MAX_STRIPES, count / MIN_CHUNKS_A_STRIPE))
+                .toList();
+        if (nodes.size() < 2
+                || chunks.count() > JobRequests.MAX_LISTED_CHUNKS
+                || !network.isAtThisSite(owners.getFirst())) {
+            return Optional.empty();
+        }
+        List<Stripe.Builder> stripes = nodes.stream()
+                .map(node -> Stripe.newBuilder().setHost(node.host()).setPort(node.port()))
+                .toList();
+        Iterator<Stripe.Builder> inTurn = Iterators.cycle(stripes);
+        chunks.missing().forEach(chunk -> {
+            int stripe = nodes.indexOf(owners.get(chunk % owners.size()));
+            (stripe >= 0 ? stripes.get(stripe) : inTurn.next())
+                    .getChunksBuilder()
+                    .addIndices(chunk);
+        });
+        return Optional.of(new StripePlan(
+                stripes.getFirst().getChunks(),
+                stripes.stream()
+                        .skip(1)
+                        .filter(Stripe.Builder::hasChunks)
+                        .map(Stripe.Builder::build)
+                        .toList()));
+    }
+}
