@@ -70,3 +70,20 @@ With its `time` narrowed to the track's day, the job ran. An hourly grid of 60 d
 
 **What is left.** A quantile's passes depend on its values, which the catalog does not know. Over two tracks with the same 400,000 places and times, one of noise and one constant, the same job sent 1.2 and 0.05 times one and the same estimate.
 So a higher estimate would refuse more jobs that fit. A quantile of few groups sends 3 to 90 times its estimate, though only 5 to 12 kB, since each pass has its own requests. `known/test_four_sites.py` has the expected failure.
+
+### Calls, copies and unnoticed deaths
+
+**Cause.** The estimate took each group to cross once, and left out the requests. But every node that has some of a group's cells sends it, so a map over many buckets crosses about once for each node asked.
+A coordinator also counted on holders that had died since it last called them.
+
+**Fix.** `RemoteScans` counts the calls of each pass, their lists of tiles, and the expected copies of a group. A job that could pass the limit first has its site's nodes pinged.
+A bucket outside the sample of step lists now counts as the sample's mean without its largest, where the median was often zero.
+
+**Figures.** Eleven groupings ran over a grid of 120 days and a track of 2 million cells. Nothing was fitted to them.
+
+| what crossed, over the estimate | before | now |
+|---|---|---|
+| 2 x 4 nodes with three dead, 22 jobs | 0.38 to 6,800, and over 2 in 15 | 0.37 to 1.11 |
+| 4 x 1 nodes, 22 jobs | not measured | 0.44 to 1.26 |
+
+**What is left.** It is still an estimate, and now errs on the high side: a mean's state is reckoned at 16 bytes, and here took about 9. Scanning a sample of the tiles first would do better, but cannot foresee a quantile's later passes, and was not built.
