@@ -47,7 +47,7 @@ class SimulationTest {
         "job begun again after an ingest",
         "fetch done",
         "fetch STRIPE",
-        "resumed fetch LAST",
+        "fetch LAST",
         "packed block across sites",
         "result fetched in named chunks",
         "widening done",
