@@ -37,11 +37,14 @@ So a draft proposes only a rounding of times, which the times themselves prove.
 **What was deleted, and what was not.** The search for dates in attributes, titles and file names went, as did the name lists for harmless packings and tallies, which are now data.
 The reference lost all its copies of the doubts, which proved nothing. `RivalTimes`, `OtherLevels`, `StatedExtremes` and the rest of `RivalPackings` stay. They only ever refuse, and they catch what structure
 cannot: "divide by 10" in a comment, or a lead time that a `long_name` describes. Deleting them would have turned refusals into wrong answers.
+So the Java readers grew by about 2,000 lines, where we had hoped to lose 1,650. The reference lost about 600.
 
-**Costs.** These were timed on a busy machine, three times each, alternately.
+**Costs.** These were timed on a busy machine, three to six times each, alternately.
 
 | | before | after |
 |---|---|---|
+| `inspect` of a tiny file, with the shipped readings loaded by Jackson | 0.40 to 0.45 s | 0.51 to 0.56 s |
+| the same, loaded by SnakeYAML alone, as now | 0.45 to 0.51 s | 0.50 to 0.58 s |
 | `inspect` of an ocean grid of 24 x 1021 x 1442 with a valid range | 0.8 to 0.9 s | 4.5 to 4.7 s, since it now reads values |
 | its ingest, without and with the check of its repeated columns | 9.3 to 9.6 s | 11.9 to 14.1 s |
 

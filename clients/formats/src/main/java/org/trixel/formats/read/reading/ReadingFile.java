@@ -21,7 +21,7 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /** A {@link Reading} as the YAML file that {@code inspect --write-reading} drafts and {@code --reading} takes. */
 public final class ReadingFile {
-    static final YAMLMapper YAML = YAMLMapper.builder()
+    private static final YAMLMapper YAML = YAMLMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER, YAMLGenerator.Feature.SPLIT_LINES)
@@ -65,7 +65,7 @@ public final class ReadingFile {
     }
 
     /** Lists and mappings are taken as the items of an entry. */
-    static String textOf(JsonNode value) {
+    private static String textOf(JsonNode value) {
         if (value.isObject()) {
             return value.propertyStream()
                     .map(pair -> pair.getKey() + "=" + textOf(pair.getValue()))
