@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.bare import BareClient, client, refusal
+from harness.bare import BareClient, client, peer, refusal
 
 
 @pytest.mark.parametrize("token", ["", "guess"])
@@ -13,5 +13,5 @@ def test_calls_need_the_token(cluster, token):
 
 def test_the_token_opens_only_the_clients_calls(bare):
     assert bare.clients.Ping(client.Empty()).ready
-    assert refusal(bare.peers.Store, client.Parcel())[0] == "BAD_TOKEN"
+    assert refusal(bare.peers.Store, peer.Parcel())[0] == "BAD_TOKEN"
     assert refusal(bare.channel.unary_unary("/trixel.catalog.v1.CatalogPeer/Describe"), b"")[0] == "BAD_TOKEN"
