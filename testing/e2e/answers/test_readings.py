@@ -123,6 +123,8 @@ def test_a_series_outlives_small_changes_by_its_producer(mirror, tmp_path):
             "start_orbit_number": 70 + hour,
             "data_bins": 9 + hour,
             "JULDAY": hour,
+            "co2_ppm": 410 + hour,
+            "nprocs": 8 + hour,
         }
         data["tsi"], data["date"] = ((), 1361 + hour, {"units": "W m-2"}), ("time", [20200101])
         data["nsteph"] = ("time", [48 * hour], {"long_name": "current timestep"})
@@ -191,7 +193,8 @@ def test_what_may_be_running_totals_is_asked_about(mirror, tmp_path, random):
         "marked": grid(ONES, cell_methods="time: sum"),
         "converted": grid(showers, GRIB_stepType="accum"),
         "worded": grid(ONES, description="ACCUMULATED SNOW"),
-        "unmarked": grid(restarting, units="m", long_name="Total precipitation"),
+        "unmarked": grid(restarting, units="m", long_name="rain"),
+        "negative": grid(-restarting, units="mm", long_name="Evaporation"),
         "unnamed": grid(restarting, units="kg m**-2"),
     }
 
@@ -208,7 +211,9 @@ def test_what_may_be_running_totals_is_asked_about(mirror, tmp_path, random):
     assert (
         "dataset does not" in mirror.cluster.call("ingest", "hourly", tmp_path / "marked.nc", totals="running").failed()
     )
-    for data in grid(showers, units="mm", long_name="rain"), grid(restarting, units="K"):
+    sound = [grid(showers, units="mm", long_name="rain"), grid(restarting, units="K")]
+    sound += [grid(restarting, units="kg m-2", standard_name="surface_snow_amount")]
+    for data in [*sound, grid(showers, units="kg m-2 yr-1", long_name="snow accumulation rate")]:
         trixel("inspect", save(data, tmp_path / "sound.nc")).succeeded()
 
 

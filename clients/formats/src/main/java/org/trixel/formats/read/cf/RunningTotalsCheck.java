@@ -27,10 +27,11 @@ record RunningTotalsCheck(
         ShippedReading shipped,
         ChunkCache cache) {
     private static final Pattern ACCUMULATED = TimeWords.anyOf("(ac)?cumul[a-z]*(?! mode)|accum|running (total|sum)");
-    private static final Pattern AMOUNT =
-            TimeWords.anyOf("precip[a-z]*|rain[a-z]*|a?pr?cp|tp|snowfall|runoff|evapo[a-z]*|radiation");
+    private static final Pattern AMOUNT = TimeWords.anyOf(
+            "precip[a-z]*|rain[a-z]*|a?pr?cp|tp|snowfall|snowmelt|runoff|evapo[a-z]*|radiation|flux|sunshine");
     private static final Pattern PER_AREA = Pattern.compile("mm|cm|in(ch(es)?)?|(kg|[kM]?J|W[sh])(m-2|/m2)");
-    private static final Pattern FLUX = TimeWords.anyOf("radiation|flux");
+    private static final Pattern PER_TIME =
+            Pattern.compile("(s|hr?|hour|d|day|month|yr?|year|a)-1|/(s|hr?|hour|d|day|month|yr?|year|a)\\b");
     private static final int MAX_STEPS_READ = 64;
 
     /** @param values of a sample file, which are looked at too; a later file is judged by what it says */
@@ -69,32 +70,45 @@ record RunningTotalsCheck(
 
     private boolean isAccumulation(FileArray variable) {
         String names = namesOf(variable);
-        boolean isOtherStatistic = CellMethods.lastInTime(variable, frame)
-                .filter(method -> !method.equals("point"))
-                .isPresent();
-        return (Accumulations.isSum(variable, frame) && !TimeWords.joined(names).contains("accumulationmode"))
-                || shipped.list("accumulations").contains(variable.name())
-                || (!isOtherStatistic && (TimeWords.say(names, ACCUMULATED) || isOfEcmwf(variable)));
+        Optional<String> method = CellMethods.lastInTime(variable, frame).filter(given -> !given.equals("point"));
+        // Such as an ice sheet's accumulation rate, or an aerosol's accumulation mode.
+        boolean onlySoundsSo = method.isEmpty()
+                && !variable.attributes().has("GRIB_stepType")
+                && (PER_TIME.matcher(unitsOf(variable)).find()
+                        || TimeWords.joined(names).contains("accumulationmode"));
+        boolean isSaid = Accumulations.isSum(variable, frame)
+                || (method.isEmpty() && (TimeWords.say(names, ACCUMULATED) || isOfEcmwf(variable)));
+        return (isSaid && !onlySoundsSo) || shipped.list("accumulations").contains(variable.name());
     }
 
     /** Its converters' other marks are often lost, but nobody else spells these so. */
     private static boolean isOfEcmwf(FileArray variable) {
         String units = variable.attributes().text("units");
-        return units.equals("J m**-2")
-                ? TimeWords.say(namesOf(variable), FLUX)
-                : units.equals("m") && variable.attributes().text("long_name").endsWith(" precipitation");
+        return units.equals("J m**-2") || units.equals("m of water equivalent")
+                ? TimeWords.say(namesOf(variable), AMOUNT)
+                : units.equals("m")
+                        && variable.attributes().text("long_name").matches(".* (precipitation|evaporation|runoff)");
     }
 
     /**
      * Whether no cell falls, except at single steps where the totals may begin again. Much else rises steadily, so a
      * variable that is not named as an amount must do so for longer, and unevenly.
      */
-    private boolean growsLikeATotal(FileArray variable, LayerReaders values) throws IOException {
-        String units = variable.attributes().text("units").replaceAll("[\\s*^.]", "");
+    private static boolean growsLikeATotal(FileArray variable, LayerReaders values) throws IOException {
+        String units = unitsOf(variable);
         boolean isNamed = TimeWords.say(namesOf(variable), AMOUNT);
-        if (!(PER_AREA.matcher(units).matches() || (isNamed && units.matches("m(ofwater.*)?"))) || values.units() < 3) {
-            return false;
-        }
+        boolean isAmount = PER_AREA.matcher(units).matches()
+                ? isNamed || CoordinateRole.standardName(variable).matches("|unknown")
+                : (isNamed && units.matches("m(ofwater.*)?|s"))
+                        || (units.isEmpty() && variable.name().equals("tp"));
+        return isAmount
+                && values.units() >= 3
+                && (grows(variable, values, isNamed, 1) || grows(variable, values, isNamed, -1));
+    }
+
+    /** @param sign -1 for totals below zero, as ECMWF's evaporation is */
+    private static boolean grows(FileArray variable, LayerReaders values, boolean isNamed, int sign)
+            throws IOException {
         int layer = values.firstLayerOf(variable);
         int rows = values.bandRows();
         int firstRow = (values.plane().rows() - rows) / 2;
@@ -105,7 +119,7 @@ record RunningTotalsCheck(
         LayerValues before = values.read(0, layer, firstRow, rows);
         for (int step = 1; step < Math.min(values.units(), MAX_STEPS_READ); step++) {
             LayerValues after = values.read(step, layer, firstRow, rows);
-            DoubleSummaryStatistics changes = changesBetween(before, after);
+            DoubleSummaryStatistics changes = changesBetween(before, after, sign);
             boolean falls = changes.getMin() < -noiseOf(after, variable);
             if (falls && hasJustRestarted) {
                 return false;
@@ -119,12 +133,16 @@ record RunningTotalsCheck(
             }
             before = after;
         }
-        return rises >= restarts && (isNamed ? rises >= 2 : rises >= 3 && growth.getMin() < growth.getMax() / 4);
+        boolean hasThatSign =
+                IntStream.range(0, before.length()).mapToDouble(before::value).anyMatch(value -> sign * value > 0);
+        return hasThatSign
+                && rises >= restarts
+                && (isNamed ? rises >= 2 : rises >= 3 && growth.getMin() < growth.getMax() / 4);
     }
 
-    private static DoubleSummaryStatistics changesBetween(LayerValues before, LayerValues after) {
+    private static DoubleSummaryStatistics changesBetween(LayerValues before, LayerValues after, int sign) {
         return IntStream.range(0, after.length())
-                .mapToDouble(cell -> after.value(cell) - before.value(cell))
+                .mapToDouble(cell -> sign * (after.value(cell) - before.value(cell)))
                 .filter(Double::isFinite)
                 .summaryStatistics();
     }
@@ -134,13 +152,17 @@ record RunningTotalsCheck(
         double largest = IntStream.range(0, values.length())
                 .mapToDouble(values::value)
                 .filter(Double::isFinite)
+                .map(Math::abs)
                 .max()
                 .orElse(0);
         boolean isCounts =
                 !variable.numbers().type().isFloat() && values.packing().scale() != 1;
         return Math.max(
-                1e-4 * Math.abs(largest),
-                isCounts ? 1.5 * Math.abs(values.packing().scale()) : 0);
+                1e-4 * largest, isCounts ? 1.5 * Math.abs(values.packing().scale()) : 0);
+    }
+
+    private static String unitsOf(FileArray variable) {
+        return variable.attributes().text("units").replaceAll("[\\s*^.]", "");
     }
 
     private static String namesOf(FileArray variable) {

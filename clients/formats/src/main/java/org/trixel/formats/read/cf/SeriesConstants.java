@@ -84,7 +84,12 @@ final class SeriesConstants {
             described.stream()
                     .flatMap(variable -> variable.scalars().stream())
                     .forEach(scalar -> worthKeeping.removeAll(Set.of(scalar.name(), ":" + scalar.name())));
-            worthKeeping.stream().limit(MAX_KEPT_UNASKED).forEach(place -> held.put(place, numbers.get(place)));
+            // A global of several words says what it is, and is mostly the file's bookkeeping.
+            worthKeeping.stream()
+                    .filter(place -> !place.startsWith(":")
+                            || TimeWords.split(nameIn(place)).size() == 1)
+                    .limit(MAX_KEPT_UNASKED)
+                    .forEach(place -> held.put(place, numbers.get(place)));
         }
         namedBy(reading).forEach(place -> held.put(place, numbers.get(place)));
         held.keySet().removeIf(harmless::areIgnored);
