@@ -3,9 +3,11 @@
 import json
 import time
 
+import numpy as np
 import pytest
 
 from harness.cluster import Cluster, trixel
+from harness.known import load, total_of, write_globe
 from harness.mirror import Mirror
 from harness.weather import MAIN_JOB
 
@@ -78,10 +80,13 @@ def test_start_node_does_not_wait_for_a_node_that_is_cut_off_from_the_leader(tmp
         assert time.monotonic() - began < 110
 
 
-def test_the_byte_counters_agree_with_the_links(federation, weather):
+def test_the_byte_counters_agree_with_the_links(federation):
     cluster = federation.cluster
     here, there, _ = cluster.sites()
-    job = MAIN_JOB | {"group": {"degrees": 0.5, "time": "hour"}, "time": ["2016-01-01T00:00", "2016-01-01T12:00"]}
+    # Results cross compressed, so only noise makes a large one.
+    load(cluster, "noise", write_globe(federation.folder / "noise.nc", 0.5, range(14), np.float64))
+    compute = {"a": "max(noise.v)", "b": "max(sqrt(noise.v))"}
+    job = total_of("noise", "2016-01-01T14:00") | {"group": {"degrees": 0.5, "time": "hour"}, "compute": compute}
     submitted = cluster.json("submit", federation.write(job), site=there)
 
     def on_links():
