@@ -2,8 +2,8 @@
 
     python testing/bench/python/analyses.py FOLDER [NAME...]
 
-It needs dask and flox beside the usual environment. The first run writes about 2 GB of NetCDF to the folder, and loads
-it into a federation of one node there. Both sides read from the page cache, and both write their result as NetCDF.
+It needs dask, flox and bottleneck beside the usual environment. The first run writes about 2 GB of NetCDF to the
+folder, and loads it into a federation of one node there. Both sides read from the page cache, and write NetCDF.
 """
 
 import json
@@ -39,6 +39,21 @@ def conservative(data: xr.Dataset) -> xr.DataArray:
     return total / weight
 
 
+def anomalies(data: xr.Dataset) -> xr.DataArray:
+    months = data.t.groupby("time.month")
+    return abs(months - months.mean()).resample(time="YS").mean()
+
+
+def longest_cold_spell(data: xr.Dataset) -> xr.DataArray:
+    """By a cumulative sum that is reset at each warm day, as xclim counts spells."""
+
+    def longest(is_cold: xr.DataArray) -> xr.DataArray:
+        so_far = is_cold.cumsum("time")
+        return (so_far - so_far.where(~is_cold).ffill("time").fillna(0)).max("time")
+
+    return (data.t < 280).resample(time="YS").map(longest)
+
+
 # Each has its dataset, its job, and the same in xarray.
 ANALYSES = {
     "zonal mean": (
@@ -51,6 +66,20 @@ ANALYSES = {
         "daily",
         f"{{from: daily, {TIME}, group: {{grid: daily}}, compute: {{x: 'slope(daily.t, time)'}}}}",
         lambda data: data.t.polyfit("time", 1).polyfit_coefficients.sel(degree=1) * 86400e9,
+    ),
+    "anomalies": (
+        "daily",
+        f"{{with: {{normal: {{from: daily, {TIME}, compute: {{t: mean(daily.t)}},"
+        f" group: {{grid: daily, time: month_of_year}}}}}}, from: daily, {TIME},"
+        " join: {normal: {match: cell}}, select: {normal: {month_of_year: month}},"
+        " group: {grid: daily, time: year}, compute: {x: mean(abs(daily.t - normal.t))}}",
+        anomalies,
+    ),
+    "spell": (
+        "daily",
+        f"{{from: daily, {TIME}, running: {{cold: {{start: 0, next: 'if(daily.t < 280, cold + 1, 0)'}}}},"
+        " restart: year, group: {grid: daily, time: year}, compute: {x: max(cold)}}",
+        longest_cold_spell,
     ),
     "bilinear": (
         "daily",

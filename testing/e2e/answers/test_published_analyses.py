@@ -1,5 +1,7 @@
 """Common analyses give, each as one job, the numbers that xarray, numpy and scipy give."""
 
+import itertools
+
 import numpy as np
 import pytest
 import scipy.stats
@@ -177,6 +179,23 @@ def test_the_share_of_rain_on_very_wet_days(data, agree):
     wet = data["obs"].pr.where(data["obs"].pr >= 1)
     p95 = wet.quantile(0.95, "time", method="median_unbiased")
     agree(job, share=wet.where(wet > p95 + 1e-9).resample(time="YS").sum() / wet.resample(time="YS").sum())
+
+
+def test_the_longest_dry_spell_of_each_year(data, agree):
+    job = f"""
+    from: obs
+    {YEARS}
+    running: {{dry: {{start: 0, next: "if(missing(obs.pr) or obs.pr >= 1, 0, dry + 1)"}}}}
+    restart: year
+    group: {{grid: obs, time: year}}
+    compute: {{days: max(dry)}}
+    """
+
+    def longest(is_dry):
+        return max(sum(spell) for _, spell in itertools.groupby(is_dry.tolist()))
+
+    years = (data["obs"].pr < 1).resample(time="YS")
+    agree(job, days=years.reduce(lambda values, axis: np.apply_along_axis(longest, axis, values)))
 
 
 def test_bilinear_regridding_and_values_at_stations(data, agree):

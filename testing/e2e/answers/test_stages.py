@@ -66,7 +66,7 @@ def test_the_longest_chain_runs_and_hides_a_dataset(mirror, world):
 
 
 def test_units_and_names_pass_through_stages(mirror, tmp_path):
-    t = Stored(np.ones((1, 2, 2)), {"units": "K"})
+    t = Stored(np.ones((1, 2, 2)), {"units": "K", "long_name": "Air temperature"})
     mirror.load("air", write_grid(tmp_path / "air.nc", [0, 1], [0, 1], [0], {"t": t}))
     stage = {"from": "air", "time": ALWAYS, "compute": {"t": "mean(air.t, 2)", "v": "var(air.t)"}}
     compute = {"a": "at_max(s.t, lat)", "b": "min(s.v)", "c": "count(s.t)", "d": "max(s.t + 1)", "e": "sum(n.t)"}
@@ -75,7 +75,7 @@ def test_units_and_names_pass_through_stages(mirror, tmp_path):
         mirror.check({"with": {"s": stage}, "from": "s", "join": join, "compute": compute})["output"]
     )
     assert [(each.long_name, each.attrs.get("units")) for each in result.values()] == [
-        ("at_max of mean(air.t, 2)", "K"),
+        ("at_max of mean of Air temperature", "K"),
         ("min of var(air.t)", None),
         ("count(s.t)", "1"),
         ("max(s.t + 1)", None),

@@ -44,6 +44,22 @@ def test_the_estimate_includes_the_lists_of_a_grids_steps(tmp_path):
         assert foreseen / 3 < counted < 3 * foreseen, f"{foreseen} bytes were foreseen, and {counted} crossed"
 
 
+def test_with_four_sites_a_job_that_would_send_raw_cells_is_refused(tmp_path):
+    with Cluster(tmp_path / "cluster", sites=4, nodes_per_site=1, processors=2) as cluster:
+        mirror = Mirror(cluster, tmp_path)
+        mirror.load("rain", write_globe(tmp_path / "rain.nc", 5, range(0, 24, 3)))
+        cluster.await_full_replication()
+
+        def staged(**group):
+            stage = total_of("rain") | {"group": group, "compute": {"v": "max(rain.v)"}}
+            return {"with": {"s": stage}, "from": "s", "compute": {"x": "sum(s.v)"}}
+
+        running = total_of("rain") | {"running": {"n": {"start": 0, "next": "n + 1"}}}
+        for job in running, staged(grid="rain", time="step"):
+            assert "no one site" in cluster.call("run", mirror.write(job), "-o", tmp_path / "none.nc").failed()
+        mirror.check(staged(degrees=30))
+
+
 def test_the_estimate_weighs_each_bucket_by_its_own_steps(tmp_path):
     random, cells = np.random.default_rng(0), 100
     places = random.uniform(-80, 80, cells), random.uniform(-180, 180, cells)

@@ -1,4 +1,4 @@
-"""A stage that is lost, with its node or its file, is computed again. Its cells never leave a site."""
+"""Stages and running values that are lost, with a node or a file, are computed again. They never leave a site."""
 
 import threading
 import time
@@ -66,3 +66,32 @@ def test_lost_stages_are_computed_again(start_federation, seed):
     assert check_despite(lambda _: cluster.kill(second), second) == 0
     # The site now lacks tiles, so another computes everything, and sends only the result.
     assert check_despite(lambda _: cluster.freeze(third), third) > 0
+
+
+def test_running_values_survive_the_nodes_that_they_pass_through(start_federation, seed):
+    federation = start_federation(3, 3)
+    cluster, weather = federation.cluster, Weather(np.random.default_rng(seed), federation.folder)
+    federation.load("rain", *(weather.rain(day) for day in (0, 5, 9, 13)))
+    entry, victim, third = cluster.names(cluster.sites()[0])
+    once = {
+        "from": "rain",
+        "time": ["2016-01-01", "2016-02-01"],
+        "running": {"wet": {"start": 1, "next": "pow(wet + if(missing(rain.rate), 0, abs(rain.rate)) + 1, 0.999)"}},
+        "group": {"degrees": 30},
+        "compute": {"x": "max(wet)"},
+    }
+    # The visits make the job last.
+    job = once | {"for_each": {"k": "1..100"}}
+    seconds = min(federation.run(job, node=entry)["seconds"] for _ in range(2))
+
+    def strike():
+        time.sleep(seconds / 3)
+        cluster.kill(victim)
+
+    report, _ = concurrently(lambda part: part(), [lambda: federation.run(job, node=entry), strike])
+    federation.verify(report | {"job_file": federation.write(once)})
+    assert report["bytes"]["within_site"]["raw"] > 0 and report["bytes"]["cross_site"]["partial"] == 0, report
+    # The site now lacks tiles, so another computes everything, and sends only the result.
+    cluster.freeze(third)
+    moved = federation.check(once, node=entry)["bytes"]["cross_site"]
+    assert moved["result"] > 0 and moved["partial"] == 0, moved

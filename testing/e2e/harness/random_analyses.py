@@ -1,6 +1,7 @@
 """Random jobs with loops, time fields, groups by grid and by value, and aggregates of pairs."""
 
 import math
+from random import Random
 
 import numpy as np
 
@@ -52,6 +53,27 @@ def random_analyses(world: World, archive, count: int, *, matches: tuple = MATCH
     seeds = (f"{world.seed}-analysis-{'-'.join(matches)}-{number}" for number in range(count))
     groups = ("degrees", "trixel", "regions")
     return [AnalysisDrawing(world, archive, seed, matches, groups, True).text() for seed in seeds]
+
+
+def random_running_jobs(world: World, archive, count: int) -> list[str]:
+    seeds = (f"{world.seed}-running-{number}" for number in range(count))
+    return [
+        _RunningDrawing(world, archive, seed, MATCHES, ("degrees", "trixel", "regions"), True).text() for seed in seeds
+    ]
+
+
+def with_running(job: dict, random: Random, expressions: Expressions) -> dict:
+    """Adds the running values a, b and c. The first two tell if any step comes out of its order, twice, or never."""
+    x = expressions.variable()
+    running = {
+        "a": {
+            "start": f"lat + hour + {random.choice([1, *(job.get('for_each') or ())])}",
+            "next": f"b / 3 + if(missing({x}), lon, atan2({x}, 1))",
+        },
+        "b": {"start": 1, "next": "a - b / 7 + time"},
+        "c": {"start": expressions.value(1), "next": f"if({expressions.condition()}, c + a, {expressions.value(1)})"},
+    }
+    return job | {"running": running, "restart": random.choice([None] * 4 + "hour day month season year 7h 5d".split())}
 
 
 class _Expressions(Expressions):
@@ -159,3 +181,16 @@ class AnalysisDrawing(_Drawing):
             groups = [{"values": "0..2"}, {"values": [23, 0, 1, 500]}, {"bins": [-1, 0, 1, 280]}, {"bins": [0, 0.5]}]
             by[name] = {"of": of} | self.pick(groups)
         return {"by": dict(self.random.sample(list(by.items()), len(by)))} if by else {}
+
+
+class _RunningDrawing(AnalysisDrawing):
+    def _job(self) -> dict:
+        job = super()._job()
+        aliases, names = [job["from"], *job["join"]], [*job.get("for_each", ()), *_TIME_VALUES]
+        job = with_running(job, self.random, _Expressions(self.random, aliases, names))
+        using = _Expressions(self.random, aliases, list("abc"))
+        job["compute"] = {"ab": "sum(a * b)", "c": "mean(c)", "e0": using.entry(), "e1": using.entry()}
+        job["where"] = self.pick([None, None, "a > 0", using.condition()])
+        if self.random.random() < 0.2:
+            job["group"] = job.get("group", {}) | {"by": {"odd": {"of": "floor(mod(b, 3))", "values": "0..1"}}}
+        return {key: value for key, value in job.items() if value}

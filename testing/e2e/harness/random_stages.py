@@ -10,7 +10,7 @@ from trixel_reference.jobs.job import parse_job
 from trixel_reference.jobs.stages import Stage
 
 from .fields import NAMES
-from .random_analyses import AnalysisDrawing
+from .random_analyses import AnalysisDrawing, with_running
 from .random_expressions import Expressions
 from .world import World
 
@@ -76,6 +76,9 @@ class _Stages:
                 )
             ),
         }
+        if self.random.random() < 0.4:
+            job = with_running(job, self.random, expressions)
+            job["compute"][NAMES[0]] += " + sum(a * b)"
         return {key: value for key, value in job.items() if value}
 
     def _join(self, name: str) -> dict:

@@ -7,7 +7,7 @@ from functools import cache
 import numpy as np
 
 from ..numerics.aggregates import aggregate
-from .expressions import WEIGHT, evaluate
+from .expressions import WEIGHT, Variable, evaluate
 from .functions import is_true
 from .groups import Steps
 from .matching import Drivers, Partners, values_at
@@ -50,6 +50,7 @@ class _Scan:
         self.job = job
         self.partner_units = {alias: join.dataset.units_at(snapshot) for alias, join in job.joins.items()}
         self.cells_scanned = 0
+        self.running, self.restart_period = {}, None
         self.unmatched = dict.fromkeys(job.joins, 0)
         self.outer_groups, self.space_groups = [np.arange(0)], [np.arange(0)]
         self.arguments = {argument: [np.empty(0)] for each in job.aggregates for argument in each.arguments}
@@ -60,6 +61,10 @@ class _Scan:
         self.cells_scanned += size
         for alias, found in partners.items():
             self.unmatched[alias] += found.unmatched()
+        if job.running.nexts:
+            period = np.ravel(job.running.restarts.assign(drivers.times - drivers.shift))[0]
+            if period != self.restart_period:
+                self.running, self.restart_period = {}, period
         for values in itertools.product(*job.loops.values()):
             self._visit_once(drivers, partners, dict(zip(job.loops, values, strict=True)))
 
@@ -70,12 +75,18 @@ class _Scan:
         def of_cells(expression):
             return np.broadcast_to(evaluate(expression, lookup), size)
 
+        def all_of(formulas):
+            return {Variable(None, name): of_cells(each) for name, each in formulas.items()}
+
         def level(coordinates, choice):
             equal = of_cells(choice)[:, None] == np.array(coordinates)
             return np.where(equal.any(axis=1), equal.argmax(axis=1), -1)
 
-        @cache
         def lookup(variable):
+            return running[variable] if variable in running else fixed(variable)
+
+        @cache
+        def fixed(variable):
             if variable.alias is None and variable.name in plain:
                 return plain[variable.name]
             if variable.alias is None:
@@ -87,6 +98,10 @@ class _Scan:
             # Under 'reduce: count' too.
             return np.where(np.min(levels, axis=0) < 0, np.nan, values) if levels else values
 
+        running = self.running.setdefault(tuple(loop_values.values()), {})
+        if not running:
+            running |= all_of(job.running.starts)
+        running |= all_of(job.running.nexts)
         is_kept = is_true(of_cells(job.where))
         times = drivers.times - (0 if isinstance(job.time_groups, Steps) else drivers.shift)
         outer = np.broadcast_to(job.time_groups.assign(times), size)

@@ -27,11 +27,11 @@ def parse_groups(document, time, driver, region, folder, find_dataset):
         in_space = parse_grid(document["grid"], driver, region, find_dataset)
     else:
         in_space = _in_space(document, region, folder)
-    in_time = _in_time(document.get("time"), time, driver)
+    in_time = parse_time_groups(document.get("time"), time, driver)
     return in_time, Kept(in_space, document["keep"]) if "keep" in document else in_space
 
 
-def _in_time(name, time, driver):
+def parse_time_groups(name, time, driver):
     if name is None:
         return AllTimes()
     require(time, "a timeless driver has no time groups")

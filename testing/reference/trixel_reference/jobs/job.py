@@ -14,10 +14,12 @@ from .groups import parse_groups
 from .join import Join, parse_join, wants_exchange
 from .loops import By, parse_by, parse_loops
 from .region import Region, parse_region
+from .running import Running, parse_running
 from .stamps import shifts_of
 from .time_fields import TIME_FIELDS
 
 _OPTIONAL_KEYS = ("join", "time", "region", "where", "group", "select", "halo", "for_each", "reuse")
+_OPTIONAL_KEYS += ("running", "restart")
 
 
 @dataclass
@@ -36,6 +38,7 @@ class Job:
     levels: dict[Variable, list]  # for each variable used and each further dimension: its coordinates, and the choice
     loops: dict[str, object]
     shifts: tuple[int, ...]  # milliseconds by which its variables take a step that is stamped at its end to be earlier
+    running: Running
 
 
 def parse_job(source, find_dataset, folder=Path()):
@@ -59,16 +62,19 @@ def parse_job(source, find_dataset, folder=Path()):
     dimensions = [*in_time.dimensions, *by, *in_space.dimensions, *getattr(in_space, "positions", ())]
     require(len(set(dimensions)) == len(dimensions), "a 'by' is named like another dimension")
     aggregates = _checked_aggregates(entries, dimensions)
-    per_cell = [where, *(each.of for each in by.values()), *(x for each in aggregates for x in each.arguments)]
+    running = parse_running(document, time, driver.schema, loops)
+    unweighted = [where, *(each.of for each in by.values()), *running.starts.values(), *running.nexts.values()]
+    per_cell = [*unweighted, *(x for each in aggregates for x in each.arguments)]
     names = {"lat", "lon", *loops, *(TIME_FIELDS if calendar else ())}
     select = _parse_select(mapping(document.get("select", {}), "select", optional=schemas), schemas, names, calendar)
-    require(not any(WEIGHT in leaves(each) for each in per_cell[: 1 + len(by)]), "only aggregates can use 'weight'")
+    require(not any(WEIGHT in leaves(each) for each in unweighted), "only aggregates can use 'weight'")
     names |= {"weight"} if "regrid" in document.get("group", {}) else set()
+    names |= running.nexts.keys()
     levels = _resolve_variables(per_cell, schemas, select, names, loops)
     driving = getattr(in_space, "driving", None) or region
     shifts = shifts_of(driver, [variable.name for variable in levels if variable.alias == alias])
     groups = in_time, by, in_space
-    return Job(alias, driver, joins, time, driving, where, *groups, entries, aggregates, levels, loops, shifts)
+    return Job(alias, driver, joins, time, driving, where, *groups, entries, aggregates, levels, loops, shifts, running)
 
 
 class _PlainLoader(yaml.BaseLoader):

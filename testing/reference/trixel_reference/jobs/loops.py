@@ -35,9 +35,13 @@ def parse_set(document: Any, schemas: dict[str, Schema]) -> np.ndarray:
     return np.array(members, np.float64) + 0.0
 
 
+def check_name(name: str) -> None:
+    require(re.fullmatch(r"[A-Za-z_]\w*", name, re.ASCII) and name not in _TAKEN, f"{name!r} cannot be a variable")
+
+
 def parse_loops(document: Any, schemas: dict[str, Schema]) -> dict[str, np.ndarray]:
     for name in mapping(document, "for_each"):
-        require(re.fullmatch(r"[A-Za-z_]\w*", name, re.ASCII) and name not in _TAKEN, f"{name!r} cannot be a variable")
+        check_name(name)
     loops = {name: parse_set(members, schemas) for name, members in document.items()}
     require(math.prod(map(len, loops.values())) <= _MOST, "there are too many visits")
     return loops

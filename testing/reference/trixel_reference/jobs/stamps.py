@@ -28,5 +28,7 @@ def shift_of(job: Any, unit: Unit) -> int:
     return job.shifts[-1]
 
 
-def _period(job: Any, time: int) -> int | None:
-    return int(np.ravel(job.time_groups.assign(np.array([time])))[0]) if job.time[0] <= time < job.time[1] else None
+def _period(job: Any, time: int) -> tuple[int, ...] | None:
+    if not job.time[0] <= time < job.time[1]:
+        return None
+    return tuple(int(np.ravel(each.assign(np.array([time])))[0]) for each in (job.time_groups, job.running.restarts))

@@ -19,6 +19,8 @@ import org.trixel.compute.quantile.KeyRange;
 import org.trixel.compute.quantile.QuantileQuery;
 import org.trixel.compute.quantile.QuantileSelection;
 import org.trixel.compute.state.AggregateStates;
+import org.trixel.compute.state.Carries;
+import org.trixel.compute.state.Carry;
 import org.trixel.compute.state.CellCounts;
 import org.trixel.compute.state.GroupTable;
 import org.trixel.compute.state.StatePlan;
@@ -63,6 +65,7 @@ public final class ChunkMerge {
     /** Only for a sparse chunk. In a dense one, a group's index is its key. */
     private final GroupTable sparseGroups;
 
+    private final Carries carries = new Carries();
     private final BitSet finished = new BitSet();
     private boolean hasRoom;
     private int passesDone;
@@ -150,7 +153,20 @@ public final class ChunkMerge {
                 selection.merge(groupIndex, in, bucketLimit);
             }
         }
+        if (job.hasRunningValues()) {
+            carries.merge(in);
+        }
         in.require(in.isAtEnd());
+    }
+
+    /** The running values that the tiles added so far have left. The scans of the next tiles must be given them. */
+    public List<Carry> carries() {
+        return carries.latest();
+    }
+
+    /** To be called before the first tiles of other trixels, or of another pass. */
+    public void dropCarries() {
+        carries.clear();
     }
 
     private void checkOpen(int[] groupIndexes) {

@@ -1,13 +1,16 @@
 package org.trixel.compute;
 
+import java.util.List;
 import java.util.function.BiFunction;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.grid.GridScanner;
 import org.trixel.compute.plain.PlainScanner;
 import org.trixel.compute.plain.RegridScanner;
+import org.trixel.compute.plain.RunningScanner;
 import org.trixel.compute.point.PointScanner;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
+import org.trixel.compute.state.Carry;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TileInput;
 import org.trixel.compute.task.TileMemory;
@@ -51,6 +54,9 @@ public final class ChunkScan {
     }
 
     private static TileScanner fastestScanner(Job job, ScanState state) {
+        if (job.hasRunningValues()) {
+            return new RunningScanner(job, state);
+        }
         if (job.spaceGroups() instanceof Regridding regridding) {
             return new RegridScanner(job, state, regridding);
         }
@@ -58,6 +64,11 @@ public final class ChunkScan {
             return new GridScanner(job, state);
         }
         return PointScanner.canScan(job) ? new PointScanner(job, state) : new PlainScanner(job, state);
+    }
+
+    /** Takes the running values that earlier tiles have left, from {@link ChunkMerge#carries}. */
+    public void resumeFrom(List<Carry> carries) {
+        state.running().receive(carries);
     }
 
     /**

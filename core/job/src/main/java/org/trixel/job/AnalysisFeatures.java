@@ -15,6 +15,7 @@ final class AnalysisFeatures {
                                 group.get("regrid"),
                                 spec.get("for_each"),
                                 spec.get("reuse"),
+                                spec.get("running"),
                                 group.get("grid"),
                                 group.get("keep"),
                                 group.get("by"))

@@ -139,6 +139,11 @@ public final class Job {
         return formulas;
     }
 
+    /** If so, the tiles of each trixel must be scanned in order of time, and all within one site. */
+    public boolean hasRunningValues() {
+        return !formulas.running().isEmpty();
+    }
+
     /** Whether scans tell which of its regions hold a cell's centre. */
     public boolean notesOccupiedRegions() {
         return spaceGroups() instanceof SpaceGroups.Regions && !spec.isOfFormat6();

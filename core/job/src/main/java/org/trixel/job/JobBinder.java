@@ -17,10 +17,12 @@ import org.trixel.job.expression.FormulaReader;
 import org.trixel.job.expression.JobFormulas;
 import org.trixel.job.expression.Loops;
 import org.trixel.job.expression.NameResolver;
+import org.trixel.job.expression.RunningValue;
 import org.trixel.job.expression.SetReader;
 import org.trixel.job.group.GroupReader;
 import org.trixel.job.group.Grouping;
 import org.trixel.job.group.StampRule;
+import org.trixel.job.group.TimeGroupReader;
 import org.trixel.job.group.ValueGroupReader;
 import org.trixel.job.group.ValueGroups;
 import org.trixel.job.join.Join;
@@ -56,14 +58,17 @@ final class JobBinder {
         Dataset driver = dataset(spec.get("from").text());
         Map<String, Dataset> aliases = aliases(driver);
         SetReader sets = new SetReader(aliases);
+        Loops loops = Loops.read(spec.get("for_each"), sets);
         NameResolver names = new NameResolver(
                 aliases,
                 spec.get("select"),
-                Loops.read(spec.get("for_each"), sets),
+                loops,
+                RunningValue.namesIn(spec.get("running"), driver, loops),
                 spec.get("group").get("regrid").isPresent());
         ValueGroups by =
                 new ValueGroupReader(names, sets).read(spec.get("group").get("by"));
-        JobFormulas formulas = FormulaReader.read(spec.get("where"), by.keys(), spec.get("compute"), names);
+        JobFormulas formulas =
+                FormulaReader.read(spec.get("running"), spec.get("where"), by.keys(), spec.get("compute"), names);
 
         StampRule stamps = spec.isOfFormat6()
                 ? StampRule.AS_STAMPED
@@ -87,6 +92,13 @@ final class JobBinder {
                         dataset -> Optional.ofNullable(inputs.get(dataset.name()))
                                 .map(stage -> stage.job().grouping()))
                 .read(spec.get("time"), spec.get("region"), regionsGeoJson, by, formulas, stamps);
+        if (!formulas.running().isEmpty()) {
+            grouping = grouping.withRestarts(TimeGroupReader.restarts(
+                    spec.get("restart"), driver, grouping.time().range()));
+        } else if (spec.get("restart").isPresent()) {
+            throw spec.get("restart")
+                    .refusal("the job has no running values to restart. Add 'running', or remove this.");
+        }
         checkNamesInResult(grouping);
         // No job keeps summaries of cells for others, so there is nothing to turn off.
         spec.get("reuse").optional().ifPresent(reuse -> reuse.oneOf("true", "false", "True", "False"));

@@ -70,7 +70,9 @@ public final class JobSpec {
                 "halo",
                 "for_each",
                 "reuse",
-                "with");
+                "with",
+                "running",
+                "restart");
         root.get("from").required("Name the driving dataset, as in 'from: rain'.");
         root.get("compute").required("Say what to compute, as in 'compute: {total: sum(rain.rate)}'.");
         root.get("group").withKeys("degrees", "trixel", "regions", "label", "time", "grid", "keep", "by", "regrid");

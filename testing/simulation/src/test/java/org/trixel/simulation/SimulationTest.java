@@ -155,7 +155,16 @@ class SimulationTest {
 
     @Test
     @DisabledIfSystemProperty(named = "replay", matches = ".+")
-    void aSeedGivesTheSameTraceInAnotherJvmAndAfterOtherSchedules() throws IOException {
+    void stagesAndRunningValuesKeepThePromises() {
+    List<Outcome> outcomes = new Schedules(folder, jvm, Analyses.class).play(seeds(System.getProperty("seeds", "1-20")), JVMS);
+    assertThat(outcomes.stream().filter(outcome -> !outcome.failure().isEmpty())
+        .map(outcome -> "\n-Danalyses -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure()))).isEmpty();
+    assertThat(outcomes).flatMap(outcome -> outcome.tally().keySet()).contains("running values handed on", "job done after retries", "worst loss");
+}
+
+@Test
+testing/simulation/src/test/java/org/trixel/simulationisabledIfSystemProperty(named = "replay", matches = ".+")
+void aSeedGivesTheSameTraceInAnotherJvmAndAfterOtherSchedules() throws IOException {
         assertThat(schedules.findDivergences(seeds(System.getProperty("twice", "1-12"))))
                 .isEmpty();
     }
@@ -183,7 +192,8 @@ class SimulationTest {
     @EnabledIfSystemProperty(named = "replay", matches = ".+")
     void replay() {
         Path trace = Path.of("target", "trace.txt").toAbsolutePath();
-        Schedules chosen = Boolean.getBoolean("overlaps") ? new Schedules(folder, jvm, Overlaps.class) : schedules;
+        Class<?> script = Boolean.getBoolean("overlaps") ? Overlaps.class : Boolean.getBoolean("analyses") ? Analyses.class : Player.class;
+Schedules chosen = new Schedules(folder, jvm, script);
 
         assertThat(chosen.replay(Long.getLong("replay"), trace).failure())
                 .as("See %s", trace)

@@ -68,6 +68,7 @@ public final class GridScanner implements TileScanner {
     public static boolean canScan(Job job) {
         return job.driver().schema().geometry() instanceof RectilinearGrid
                 && job.joins().stream().allMatch(join -> supports(join.match()))
+                && !job.hasRunningValues()
                 && job.spaceGroups().followFromCentres()
                 && job.grouping().by().areUniform()
                 && job.formulas().selections().stream()

@@ -61,6 +61,13 @@ final class CellInputs {
     /** Only while a program is run for memberships. */
     private double @Nullable [] weights;
 
+    private @Nullable RunningValues running;
+
+    /** Writes one running value of each of some cells, at the current visit. */
+    interface RunningValues {
+        void read(int index, int[] cells, int count, double[] values);
+    }
+
     CellInputs(Job job, VisitCursor visit) {
         this.visit = visit;
         joins = job.joins().stream()
@@ -74,6 +81,14 @@ final class CellInputs {
                 coordinates.put(selection, ExpressionProgram.withPositionalInputs(formulas));
             }
         }
+    }
+
+    VisitCursor visit() {
+        return visit;
+    }
+
+    void readRunningValuesFrom(RunningValues values) {
+        running = values;
     }
 
     /** Whether the {@link VisitCursor} can evaluate them once for a whole step. */
@@ -134,6 +149,8 @@ final class CellInputs {
             System.arraycopy(requireNonNull(weights), 0, values, 0, count);
         } else if (input.expression() instanceof Expression.Value value) {
             read(value, cells, count, values);
+        } else if (input.expression() instanceof Expression.Running(int index)) {
+            requireNonNull(running).read(index, cells, count, values);
         } else if (!input.isUniform()) {
             DriverLayers.pick(positional.of(input.expression()), cells, count, values);
         } else if (readsOwnTimes(input.expression())) {

@@ -28,7 +28,7 @@ import org.trixel.piece.Patch;
  * <p>It runs the jobs and patches that {@code GridScanner} and {@code PointScanner} do not support, and tests use it as
  * the oracle for both.
  */
-public final class PlainScanner implements TileScanner {
+public final class PlainScanner implements TileScanner, StepScanner {
 
     private final Job job;
     private final ScanState state;
@@ -42,8 +42,11 @@ public final class PlainScanner implements TileScanner {
     private final CellInputs inputs;
     private final CellFilter filter;
 
-    /** What is the same at every step of a patch. */
-    private record Prepared(int[] cells, LocalGroups localGroups) {}
+    /** The cells of the patch in hand that lie in the chunk. */
+    private int[] inChunk = {};
+
+    @SuppressWarnings("NullAway.Init") // Set by enter().
+    private LocalGroups localGroups;
 
     public PlainScanner(Job job, ScanState state) {
         this.job = job;
@@ -64,42 +67,54 @@ public final class PlainScanner implements TileScanner {
     public void scan(TileInput tile) {
         inputs.enter(tile);
         for (Patch patch : patchPruner.patchesOf(tile)) {
-            YieldPoint.offer();
-            CellCentres centres = CellCentres.of(patch);
-            PatchGrouping placement = PatchGrouping.of(state.chunk(), centres, patch);
-            if (placement.cells().length > 0) {
-                inputs.enter(patch, () -> centres);
-                scan(patch, new Prepared(placement.cells(), placement.localGroups()));
+            if (enter(patch).length > 0) {
+                scan(patch);
             }
         }
         inputs.leaveTile();
     }
 
-    private void scan(Patch patch, Prepared prepared) {
-        state.cellCounts().addOccupied(prepared.localGroups().groups());
-        int[] cells = prepared.cells();
+    @Override
+    public CellInputs inputs() {
+        return inputs;
+    }
+
+    @Override
+    public int[] enter(Patch patch) {
+        YieldPoint.offer();
+        CellCentres centres = CellCentres.of(patch);
+        PatchGrouping placement = PatchGrouping.of(state.chunk(), centres, patch);
+        inChunk = placement.cells();
+        if (inChunk.length > 0) {
+            inputs.enter(patch, () -> centres);
+            localGroups = placement.localGroups();
+            state.cellCounts().addOccupied(localGroups.groups());
+        }
+        return inChunk;
+    }
+
+    private void scan(Patch patch) {
         if (job.driver().schema().geometry() instanceof Geometry.Swath) {
-            scanSwath(patch, prepared);
+            scanSwath(patch);
             return;
         }
         for (int step = 0; step < patch.stepCount(); step++) {
             int period = periods.periodOf(patch, step);
             if (period != PeriodFinder.OUTSIDE) {
                 YieldPoint.offer();
-                scan(prepared, step, period, cells);
+                scan(step, period, inChunk);
             }
         }
     }
 
-    private void scanSwath(Patch swath, Prepared prepared) {
+    private void scanSwath(Patch swath) {
         int only = periods.periodOfAll(swath.times());
         if (only != PeriodFinder.OUTSIDE) {
-            scan(prepared, 0, only, prepared.cells());
+            scan(0, only, inChunk);
             return;
         }
-        byPeriod(swath, prepared.cells())
-                .forEach((period, cells) ->
-                        scan(prepared, 0, period, cells.build().toArray()));
+        byPeriod(swath, inChunk)
+                .forEach((period, cells) -> scan(0, period, cells.build().toArray()));
     }
 
     private Map<Integer, IntStream.Builder> byPeriod(Patch swath, int[] cells) {
@@ -113,11 +128,25 @@ public final class PlainScanner implements TileScanner {
         return lists;
     }
 
-    private void scan(Prepared prepared, int step, int period, int[] cells) {
+    private void scan(int step, int period, int[] cells) {
         inputs.moveTo(step, cells, state.cellCounts());
+        collect(period, cells);
+    }
+
+    @Override
+    public void moveTo(int step) {
+        inputs.moveTo(step, inChunk, state.cellCounts());
+    }
+
+    @Override
+    public void collect(int period) {
+        collect(period, inChunk);
+    }
+
+    private void collect(int period, int[] cells) {
         filter.forEachVisit(cells, kept -> {
             inputs.evaluate(arguments, kept.cells(), kept.count());
-            kept.addTo(router, prepared.localGroups(), period, inflows);
+            kept.addTo(router, localGroups, period, inflows);
         });
     }
 }

@@ -26,7 +26,7 @@ import org.trixel.piece.Patch;
  * The general path for a job with {@code regrid}. It joins and filters cells as {@link PlainScanner} does. It then
  * evaluates the aggregates' arguments once for each of a kept cell's {@link Memberships}, since they may use its weight.
  */
-public final class RegridScanner implements TileScanner {
+public final class RegridScanner implements TileScanner, StepScanner {
     private static final long MEMBERSHIP_BYTES = 2 << 20;
     private static final int[] EVERY_ENTRY =
             IntStream.range(0, ExpressionProgram.LENGTH).toArray();
@@ -50,6 +50,9 @@ public final class RegridScanner implements TileScanner {
     private final int[] categories = new int[ExpressionProgram.LENGTH];
     private final double[] weights = new double[ExpressionProgram.LENGTH];
 
+    @SuppressWarnings("NullAway.Init") // Set by enter().
+    private Memberships memberships;
+
     public RegridScanner(Job job, ScanState state, Regridding regridding) {
         this.state = state;
         this.regridding = regridding;
@@ -69,33 +72,49 @@ public final class RegridScanner implements TileScanner {
     public void scan(TileInput tile) {
         inputs.enter(tile);
         for (Patch patch : patchPruner.patchesOf(tile)) {
-            GridPatch grid = (GridPatch) patch;
-            Memberships memberships =
-                    known.get(new PatchFootprint(grid), _ -> new Memberships(state.chunk(), regridding, grid));
-            if (memberships.cells().length > 0) {
-                inputs.enter(patch, Suppliers.memoize(() -> CellCentres.of(patch)));
-                scan(patch, memberships);
+            boolean hasCells = enter(patch).length > 0;
+            for (int step = 0; hasCells && step < patch.stepCount(); step++) {
+                int period = periods.periodOf(patch, step);
+                if (period != PeriodFinder.OUTSIDE) {
+                    moveTo(step);
+                    collect(period);
+                }
             }
         }
         inputs.leaveTile();
     }
 
-    private void scan(Patch patch, Memberships memberships) {
-        for (int step = 0; step < patch.stepCount(); step++) {
-            int period = periods.periodOf(patch, step);
-            if (period != PeriodFinder.OUTSIDE) {
-                if (memberships.counted().length > 0) {
-                    inputs.moveTo(step, memberships.counted(), state.cellCounts());
-                }
-                if (memberships.counted().length < memberships.cells().length) {
-                    inputs.moveTo(step, memberships.cells(), ofOtherChunks);
-                }
-                filter.forEachVisit(memberships.cells(), kept -> add(kept, memberships, period));
-            }
+    @Override
+    public CellInputs inputs() {
+        return inputs;
+    }
+
+    @Override
+    public int[] enter(Patch patch) {
+        GridPatch grid = (GridPatch) patch;
+        memberships = known.get(new PatchFootprint(grid), _ -> new Memberships(state.chunk(), regridding, grid));
+        if (memberships.cells().length > 0) {
+            inputs.enter(patch, Suppliers.memoize(() -> CellCentres.of(patch)));
+        }
+        return memberships.cells();
+    }
+
+    @Override
+    public void moveTo(int step) {
+        if (memberships.counted().length > 0) {
+            inputs.moveTo(step, memberships.counted(), state.cellCounts());
+        }
+        if (memberships.counted().length < memberships.cells().length) {
+            inputs.moveTo(step, memberships.cells(), ofOtherChunks);
         }
     }
 
-    private void add(CellFilter.Kept kept, Memberships memberships, int period) {
+    @Override
+    public void collect(int period) {
+        filter.forEachVisit(memberships.cells(), kept -> add(kept, period));
+    }
+
+    private void add(CellFilter.Kept kept, int period) {
         if (kept.count() == memberships.cells().length && kept.categories() == null) {
             for (Memberships.Batch batch : memberships.batches()) {
                 inputs.evaluateMembers(arguments, batch.cells(), batch.weights(), batch.cells().length);

@@ -56,6 +56,7 @@ public final class PointScanner implements TileScanner {
     public static boolean canScan(Job job) {
         return !(job.driver().schema().geometry() instanceof RectilinearGrid)
                 && job.joins().stream().allMatch(join -> PartnerLinker.canLink(job, join))
+                && !job.hasRunningValues()
                 && job.spaceGroups().followFromCentres()
                 && job.formulas().loops().visits() == 1
                 && job.formulas().selections().isEmpty()

@@ -1,5 +1,7 @@
 package org.trixel.compute.scan;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.StepPeriods;
 import org.trixel.job.group.TimeGroups;
@@ -15,12 +17,14 @@ public final class PeriodFinder {
 
     private final Chunk chunk;
     private final TimeGroups groups;
+    private final Supplier<TimeRange> stampsRead;
     private TimeRange stretch = new TimeRange(0, 0);
     private int period;
 
     public PeriodFinder(Chunk chunk) {
         this.chunk = chunk;
         this.groups = chunk.grouping().time();
+        stampsRead = Suppliers.memoize(chunk::times);
     }
 
     /** For a grid's step. */
@@ -30,6 +34,21 @@ public final class PeriodFinder {
             return found >= chunk.firstPeriod() && found < chunk.endPeriod() ? found : OUTSIDE;
         }
         return (int) chunk.grouping().stamps().at(patch.unit(step), patch.time(step, 0), this::periodOf);
+    }
+
+    /** A step's period between restarts, or {@link #OUTSIDE} if no running values of the chunk pass through it. */
+    public int restartPeriodOf(Patch patch, int step) {
+        TimeGroups restarts = chunk.grouping().restarts().orElse(null);
+        long stamp = patch.time(step, 0);
+        if (restarts == null || !stampsRead.get().contains(stamp)) {
+            return OUTSIDE;
+        }
+        return (int) chunk.grouping()
+                .stamps()
+                .at(
+                        patch.unit(step),
+                        stamp,
+                        time -> restarts.range().contains(time) ? restarts.periodOf(time) : OUTSIDE);
     }
 
     /** {@link #OUTSIDE} if the time is not the chunk's. */

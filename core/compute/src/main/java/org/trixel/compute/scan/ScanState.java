@@ -12,6 +12,7 @@ import org.trixel.compute.state.CellCounts;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.GroupTable;
 import org.trixel.compute.state.PairState;
+import org.trixel.compute.state.RunningTable;
 import org.trixel.compute.state.StatePlan;
 import org.trixel.compute.state.ValueState;
 import org.trixel.compute.task.Partial;
@@ -28,7 +29,7 @@ import org.trixel.model.work.MemoryUse;
  *
  * <p>A partial holds the pass; the {@link CellCounts}; the number of groups that are not empty; a column of their keys;
  * and then each state for all of them. Those are the {@link AggregateStates}, in the first pass only, and then the
- * quantiles' {@link QuantileCandidates}.
+ * quantiles' {@link QuantileCandidates}. Last come the {@link Carry carries}, if the job has running values.
  */
 public final class ScanState {
     /** A state, and the expression whose values it takes. */
@@ -46,6 +47,7 @@ public final class ScanState {
 
     private final CellCounts cellCounts;
     private final GroupTable groups;
+    private final RunningTable running;
     private final WireWriter out = new WireWriter();
 
     public ScanState(Job job, Chunk chunk, byte[] queryBytes, boolean mayShareValues) {
@@ -57,6 +59,7 @@ public final class ScanState {
         }
         this.quantileQuery = QuantileQuery.parse(queryBytes, quantiles);
         this.cellCounts = new CellCounts(job);
+        running = new RunningTable(job);
         if (quantileQuery.isFirst()) {
             new AggregateStates(plan)
                     .forEach(
@@ -109,6 +112,10 @@ public final class ScanState {
         return pairTargets;
     }
 
+    public RunningTable running() {
+        return running;
+    }
+
     public CellCounts cellCounts() {
         return cellCounts;
     }
@@ -131,6 +138,8 @@ public final class ScanState {
             // The buffer doubles as it grows, and is then copied.
             MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
         }
+        rawBytes += running.drain(out);
+        MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
         clearGroups();
         return new Partial(out.toBytes(), rawBytes);
     }
@@ -153,6 +162,7 @@ public final class ScanState {
 
     public long bytesHeld() {
         return groups.bytesHeld()
+                + running.bytesHeld()
                 + states().stream().mapToLong(GroupState::bytesHeld).sum();
     }
 }

@@ -59,20 +59,26 @@ public final class VisitCursor {
         return !hasCategoryForAllTimes || category() != ValueAxis.NONE;
     }
 
+    public int visitNumber() {
+        return visit;
+    }
+
     public void moveToTimeOf(Patch patch, int step, int cell) {
         this.patch = patch;
         this.step = step;
         this.cell = cell;
     }
 
-    /** Moves to each visit that may be the chunk's, at each of the chunk's steps that some patches of a grid have. */
+    /** Moves to each visit that may be the chunk's, at each step of some patches of a grid that the chunk reads. */
     public void forEachVisitAndStep(List<Patch> patches, Runnable action) {
         PeriodFinder periods = new PeriodFinder(chunk);
         LongIndex seen = new LongIndex();
         for (Patch each : patches) {
             for (int at = 0; at < each.stepCount(); at++) {
                 boolean isNew = seen.size() == seen.add(each.time(at, 0));
-                if (isNew && periods.periodOf(each, at) != PeriodFinder.OUTSIDE) {
+                if (isNew
+                        && (periods.periodOf(each, at) != PeriodFinder.OUTSIDE
+                                || periods.restartPeriodOf(each, at) != PeriodFinder.OUTSIDE)) {
                     YieldPoint.offer();
                     moveToTimeOf(each, at, 0);
                     for (int number = 0; number < visits(); number++) {

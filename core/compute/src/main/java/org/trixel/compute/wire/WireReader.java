@@ -53,6 +53,10 @@ public final class WireReader {
         return (int) items;
     }
 
+    public byte[] readBytes() {
+        return in.readBytes(readLength());
+    }
+
     public boolean isAtEnd() {
         return in.remaining() == 0;
     }

@@ -58,6 +58,12 @@ public final class WireWriter {
         writeColumn(indexes.length);
     }
 
+    /** With their number. */
+    public void writeBytes(byte[] bytes) {
+        writeUnsigned(bytes.length);
+        out.write(bytes);
+    }
+
     public void clear() {
         out.clear();
     }

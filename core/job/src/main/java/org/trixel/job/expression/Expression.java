@@ -67,6 +67,9 @@ public sealed interface Expression {
     /** Under {@code regrid}, the cell's weight in the group that it is being added to. */
     record Weight() implements Input {}
 
+    /** An index into the job's {@link RunningValue}s. */
+    record Running(int index) implements Input {}
+
     /** An input that does not depend on where a cell is, or on what it holds. */
     sealed interface Uniform extends Input {}
 

@@ -66,7 +66,12 @@ final class ExpressionBuilder {
     /** The formula of a {@code select}. */
     Expression coordinate() {
         mayReadVariables = false;
-        return perVisit();
+        Expression formula = perVisit();
+        if (formula.contains(Expression.Running.class::isInstance)) {
+            throw field.refusal(
+                    "a selection cannot use running values. Use numbers, time fields, loop variables, lat and lon.");
+        }
+        return formula;
     }
 
     Expression perVisit() {

@@ -31,7 +31,7 @@ public final class FormulaReader {
 
     /** @param groupKeys the formulas of the job's {@code by} */
     public static JobFormulas read(
-            JobField where, List<Expression> groupKeys, JobField compute, NameResolver nameResolver) {
+            JobField running, JobField where, List<Expression> groupKeys, JobField compute, NameResolver nameResolver) {
         if (compute.members().isEmpty() || compute.members().size() > MAX_ENTRIES) {
             throw compute.refusal("give from 1 to %d entries, as in 'total: sum(rain.rate)'.", MAX_ENTRIES);
         }
@@ -46,9 +46,13 @@ public final class FormulaReader {
             }
         });
         Optional<Expression> condition = where.optional().map(field -> perVisit(field, nameResolver));
+        List<RunningValue> values = running.members().values().stream()
+                .map(field -> RunningValue.read(field, nameResolver))
+                .toList();
         JobFormulas formulas = new JobFormulas(
                 nameResolver.loops(),
                 nameResolver.selections(),
+                values,
                 condition,
                 groupKeys,
                 List.copyOf(aggregates),

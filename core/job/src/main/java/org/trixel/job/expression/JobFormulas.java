@@ -9,14 +9,15 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * All the formulas of a job. The selections, the {@code where} filter, the keys of groups by value and the aggregates'
- * arguments are evaluated for each visit, and the entries for each group, from its aggregates.
+ * All the formulas of a job. The selections, the running values, the {@code where} filter, the keys of groups by value
+ * and the aggregates' arguments are evaluated for each visit, and the entries for each group, from its aggregates.
  *
  * @param usesAnalyses whether their text has anything that came with the catalog's format 7
  */
 public record JobFormulas(
         Loops loops,
         List<LayerSelection> selections,
+        List<RunningValue> running,
         Optional<Expression> where,
         List<Expression> groupKeys,
         List<Aggregate> aggregates,
@@ -59,6 +60,7 @@ public record JobFormulas(
     public Stream<Expression> perVisit() {
         return Streams.concat(
                 selections.stream().flatMap(selection -> selection.coordinates().stream()),
+                running.stream().flatMap(value -> Stream.of(value.start(), value.next())),
                 where.stream(),
                 groupKeys.stream(),
                 aggregates.stream().flatMap(aggregate -> aggregate.arguments().stream()));

@@ -38,7 +38,7 @@ public final class Loops {
         List<NumberSet> sets = new ArrayList<>();
         long visits = 1;
         for (Map.Entry<String, JobField> loop : forEach.members().entrySet()) {
-            checkName(loop.getKey(), loop.getValue());
+            checkName(loop.getKey(), loop.getValue(), "loop variable");
             sets.add(reader.read(loop.getValue()));
             visits *= sets.getLast().size();
             if (visits > MAX_VISITS) {
@@ -50,13 +50,13 @@ public final class Loops {
         return new Loops(List.copyOf(forEach.members().keySet()), List.copyOf(sets));
     }
 
-    private static void checkName(String name, JobField place) {
+    static void checkName(String name, JobField place, String kind) {
         if (!NAME.matcher(name).matches()) {
             throw place.refusal(
-                    "this cannot name a loop variable. Use letters, digits and _, and do not start with a digit.");
+                    "this cannot name a %s. Use letters, digits and _, and do not start with a digit.", kind);
         }
         if (RESERVED.contains(name) || TimeField.named(name).isPresent() || FunctionCalls.exists(name)) {
-            throw place.refusal("'%s' already means something in formulas. Rename the loop variable.", name);
+            throw place.refusal("'%s' already means something in formulas. Rename the %s.", name, kind);
         }
     }
 

@@ -30,6 +30,7 @@ public final class NameResolver {
     private final List<String> aliases;
     private final JobField select;
     private final Loops loops;
+    private final List<String> running;
     private final boolean hasWeights;
     private final IdentityHashMap<JobField, Expression> formulas = new IdentityHashMap<>();
     private final Map<Variable.Dimension, LevelIndex> indexes = new HashMap<>();
@@ -38,7 +39,9 @@ public final class NameResolver {
     private boolean usesAnalyses;
 
     /** @param datasets by alias: the driver first, then the joins in order */
-    public NameResolver(Map<String, Dataset> datasets, JobField select, Loops loops, boolean hasWeights) {
+    public NameResolver(
+            Map<String, Dataset> datasets, JobField select, Loops loops, List<String> running, boolean hasWeights) {
+        this.running = running;
         this.hasWeights = hasWeights;
         this.datasets = datasets;
         this.aliases = List.copyOf(datasets.keySet());
@@ -74,6 +77,9 @@ public final class NameResolver {
             calendarFor(name, place);
             return new Expression.OfTime(field.get());
         }
+        if (running.contains(name)) {
+            return new Expression.Running(running.indexOf(name));
+        }
         return switch (name) {
             case "lat" -> new Expression.Latitude();
             case "lon" -> new Expression.Longitude();
@@ -88,7 +94,7 @@ public final class NameResolver {
                 loops.variable(name)
                         .orElseThrow(() -> place.refusal(
                                 "'%s' is unknown. Write alias.variable, lat or lon, a time field such as month, or a variable of"
-                                        + " 'for_each'.",
+                                        + " 'for_each' or 'running'.",
                                 name));
         };
     }

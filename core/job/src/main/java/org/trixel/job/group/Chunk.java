@@ -161,9 +161,23 @@ public record Chunk(
         return group >= firstSpace && group < endSpace;
     }
 
-    /** Holds the stamps of all its cells. For a cyclic grouping that is the job's whole range: see {@link #periodOf}. */
+    /**
+     * Holds the stamps of all its cells, and of the earlier ones that its running values have passed through. For a cyclic
+     * grouping that is the job's whole range: see {@link #periodOf}.
+     */
     public TimeRange times() {
-        return grouping.stamps().stampsOf(grouping.time().span(firstPeriod, endPeriod));
+        return grouping.stamps().stampsOf(spanSinceRestart());
+    }
+
+    private TimeRange spanSinceRestart() {
+        TimeRange own = grouping.time().span(firstPeriod, endPeriod);
+        if (grouping.restarts().isEmpty()) {
+            return own;
+        }
+        TimeGroups restarts = grouping.restarts().get();
+        long first = (grouping.time() instanceof StepPeriods ? grouping.stamps().timesOf(own) : own).start();
+        int period = restarts.periodOf(Math.max(first, restarts.range().start()));
+        return new TimeRange(restarts.span(period, period + 1).start(), own.end());
     }
 
     /** Holds all its cells, and perhaps others, even outside the job's region: their groups decide. */
@@ -185,7 +199,10 @@ public record Chunk(
     }
 
     public boolean mayTouch(TimeRange period) {
-        return grouping.time().touches(grouping.stamps().timesOf(period), firstPeriod, endPeriod);
+        TimeRange times = grouping.stamps().timesOf(period);
+        return grouping.restarts().isPresent()
+                ? times.overlaps(spanSinceRestart())
+                : grouping.time().touches(times, firstPeriod, endPeriod);
     }
 
     public boolean mayTouch(Trixel trixel) {

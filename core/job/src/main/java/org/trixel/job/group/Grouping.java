@@ -3,6 +3,7 @@ package org.trixel.job.group;
 import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.trixel.mesh.Box;
 import org.trixel.model.result.ResultAxis;
@@ -14,15 +15,27 @@ import org.trixel.model.tile.Tiling;
  * @param region the box to which the job restricts its driving cells. Under {@code grid} it only holds them all.
  * @param groupsPerChunk the most groups that a {@link Chunk} should hold
  * @param stamps gives the time by which a driving step is grouped
+ * @param restarts if the job has running values, the periods through which they pass without a restart
  */
 public record Grouping(
-        TimeGroups time, ValueGroups by, SpaceGroups space, Box region, int groupsPerChunk, StampRule stamps) {
+        TimeGroups time,
+        ValueGroups by,
+        SpaceGroups space,
+        Box region,
+        int groupsPerChunk,
+        StampRule stamps,
+        Optional<TimeGroups> restarts) {
     public Grouping {
         if (space instanceof SpaceGroups.Trixels) {
             ResultLimits.checkCategories((long) time.count() * by.count());
         } else {
             ResultLimits.checkGroups(time.count(), LongMath.saturatedMultiply(by.count(), space.count()));
         }
+    }
+
+    public Grouping(
+            TimeGroups time, ValueGroups by, SpaceGroups space, Box region, int groupsPerChunk, StampRule stamps) {
+        this(time, by, space, region, groupsPerChunk, stamps, Optional.empty());
     }
 
     public boolean isSparse() {
@@ -51,7 +64,11 @@ public record Grouping(
     }
 
     public Grouping withTime(TimeGroups periods) {
-        return new Grouping(periods, by, space, region, groupsPerChunk, stamps);
+        return new Grouping(periods, by, space, region, groupsPerChunk, stamps, restarts);
+    }
+
+    public Grouping withRestarts(TimeGroups periods) {
+        return new Grouping(time, by, space, region, groupsPerChunk, stamps, Optional.of(periods));
     }
 
     public ChunkList chunks(Tiling tiling) {

@@ -10,11 +10,20 @@ import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
 import org.trixel.model.time.TimeRange;
 
-/** Reads the {@code time} of a job's {@code group} into {@link TimeGroups}. */
-final class TimeGroupReader {
+/** Reads the {@code time} of a job's {@code group}, and its {@code restart}, into {@link TimeGroups}. */
+public final class TimeGroupReader {
     private static final Pattern LENGTH = Pattern.compile("0*[1-9]\\d*[hd]");
 
     private TimeGroupReader() {}
+
+    /** The periods through which running values pass without a restart. */
+    public static TimeGroups restarts(JobField restart, Dataset driver, TimeRange range) {
+        if (restart.isPresent() && !restart.text().matches("hour|day|month|season|year|" + LENGTH)) {
+            throw restart.refusal(
+                    "use one of hour, day, month, season and year, or a whole number of hours or days, as in 6h or 5d.");
+        }
+        return read(restart, driver, range);
+    }
 
     static TimeGroups read(JobField time, Dataset driver, TimeRange range) {
         if (!time.isPresent()) {

@@ -11,6 +11,7 @@ public enum MemoryUse {
     NEW_GRID("the axes of its grid", "Give the grid fewer rows and columns."),
     FORMULAS("evaluating its formulas", "Split the job into several with fewer or shorter formulas."),
     GROUPS("the running totals of its groups", Remedy.FEWER_STATES),
+    RUNNING("its running values", "Use fewer running values or loop values, or narrow the job's 'region'."),
     HISTOGRAMS("the histograms of its quantiles", Remedy.FEWER_STATES),
     WIDE_SUMS("exact sums of values of very different sizes", Remedy.FEWER_STATES),
     PARTIALS("partial results on their way between nodes", Remedy.FEWER_STATES),

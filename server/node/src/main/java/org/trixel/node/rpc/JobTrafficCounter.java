@@ -3,6 +3,7 @@ package org.trixel.node.rpc;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import java.util.ArrayList;
@@ -91,7 +92,13 @@ public final class JobTrafficCounter {
 
     /** As {@link #ask}. A scan's request may be large, so to another site it takes this node's row, in case this dies. */
     public void scan(Member to, ScanRequest request, Consumer<JobFrame> replies) {
-        count(to, control(request));
+        int raw = request.getCarriesList().stream().mapToInt(ByteString::size).sum();
+        count(
+                to,
+                Traffic.newBuilder()
+                        .setRaw(raw)
+                        .setControl(sizeOf(request) - raw)
+                        .build());
         ScanRequest sent = network.isAtThisSite(to)
                 ? request
                 : request.toBuilder().setSender(account.get().ownRow()).build();

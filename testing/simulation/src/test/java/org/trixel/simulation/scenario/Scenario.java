@@ -80,7 +80,9 @@ final class Scenario {
         log.onEntry(versions::check);
     }
 
-    void play() {
+    void playWithAnalyses() { users.askForAnalyses(); play(); }
+
+void play() {
         InterruptibleWaits.sleep(Duration.ofSeconds(2));
         TaskGroup.forEach(List.of(Archive.values()), archive -> {
             users.create(archive);

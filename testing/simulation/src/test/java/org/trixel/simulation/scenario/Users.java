@@ -53,7 +53,9 @@ final class Users {
     private final Multiset<Archive> cancelsBegun = EnumMultiset.create(Archive.class);
     private final Multiset<Archive> cancelsAcknowledged = EnumMultiset.create(Archive.class);
 
-    Users(World world, Requests requests, History history, Promises promises, FullDisks fullDisks) {
+    private boolean asksForAnalyses;
+
+Users(World world, Requests requests, History history, Promises promises, FullDisks fullDisks) {
         this.world = world;
         this.dice = world.dice();
         this.requests = requests;
@@ -62,7 +64,9 @@ final class Users {
         this.fullDisks = fullDisks;
     }
 
-    void doAnything() {
+    void askForAnalyses() { asksForAnalyses = true; }
+
+void doAnything() {
         switch (dice.between(0, 10)) {
             case 0, 1, 2, 3 -> change(Change.drawIngest(dice.pick(Archive.WITHOUT_BOUNDS), dice));
             case 4 -> change(Change.drawDelete(dice.pick(List.of(Archive.RAIN, Archive.CLOUD, Archive.TRACK)), dice));
@@ -106,7 +110,7 @@ final class Users {
         });
     }
 
-    void run(Question question) {
+    void run(Question plain) { Question question = asksForAnalyses ? plain.asAnalysis(dice) : plain;
         long acknowledged = history.newestAcknowledged();
         OptionalLong pinned =
                 dice.chance(0.2) ? OptionalLong.of(dice.between(0, (int) acknowledged)) : OptionalLong.empty();
@@ -185,7 +189,7 @@ final class Users {
         fetchAny();
     }
 
-    private void submit(Question question) {
+    private void submit(Question plain) { Question question = asksForAnalyses ? plain.asAnalysis(dice) : plain;
         requests.make(
                 "submit",
                 question,

@@ -156,17 +156,31 @@ final class CrossSiteEstimator {
         plan.withInputs().stream()
                 .filter(reader -> reader.inputs().contains(unreduced))
                 .forEach(together::add);
-        Set<String> whole = new HashSet<>(catalog.view().federation().sites());
-        for (Tile tile : storedSample(together)) {
-            whole.retainAll(Lists.transform(catalog.view().tileMap().holders(tile), Member::site));
-        }
-        if (whole.isEmpty()) {
+        if (!isHeldByOneSite(together)) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "Stage '%s' is unreduced: it has at least half as many groups as it reads cells. Such cells count as raw and may"
                             + " not cross between sites, but no one site holds all the data. Group the stage more coarsely.",
                     unreduced.reference().getStage());
         }
+    }
+
+    /** Likewise, for one that would have to hand running values from one site to another. */
+    void checkRunsWithinASite(JobPlan running) {
+        if (!isHeldByOneSite(List.of(running))) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "Running values count as raw and may not cross between sites, but no one site holds all the data. Narrow the job's"
+                            + " 'time' or 'region'.");
+        }
+    }
+
+    private boolean isHeldByOneSite(List<JobPlan> plans) {
+        Set<String> whole = new HashSet<>(catalog.view().federation().sites());
+        for (Tile tile : storedSample(plans)) {
+            whole.retainAll(Lists.transform(catalog.view().tileMap().holders(tile), Member::site));
+        }
+        return !whole.isEmpty();
     }
 
     private static List<Tile> storedSample(List<JobPlan> plans) {

@@ -292,6 +292,9 @@ public final class JobAdmission {
         plan.withInputs().stream()
                 .filter(JobPlan::isUnreduced)
                 .forEach(stage -> onACore.accept(() -> crossSite.checkStaysWithinASite(plan, stage)));
+        plan.withInputs().stream()
+                .filter(each -> each.job().hasRunningValues())
+                .forEach(each -> onACore.accept(() -> crossSite.checkRunsWithinASite(each)));
     }
 
     private void checkLimits(JobPlan plan) {

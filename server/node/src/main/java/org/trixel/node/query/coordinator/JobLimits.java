@@ -25,12 +25,13 @@ public record JobLimits(long resultBytes, long crossSiteBytes) {
     private static final long TEMPORARY_BYTES_A_NODE = 1L << 30;
 
     static void checkTemporarySpace(JobPlan plan, int nodes) {
-        if (plan.stageBytes() > TEMPORARY_BYTES_A_NODE * nodes) {
+        long bytes = plan.temporaryBytes();
+        if (bytes > TEMPORARY_BYTES_A_NODE * nodes) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "The job's stages would take %,d bytes of temporary space, and the federation's limit is %,d. Give them coarser"
-                            + " groups or fewer entries, or narrow their 'time' or 'region'.",
-                    plan.stageBytes(),
+                    "The job's stages and running values would take %,d bytes of temporary space, and the federation's limit is %,d."
+                            + " Use coarser groups or fewer entries, or narrow the 'time' or 'region'.",
+                    bytes,
                     TEMPORARY_BYTES_A_NODE * nodes);
         }
     }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.trixel.compute.ChunkMerge;
 import org.trixel.job.group.Chunk;
 import org.trixel.model.result.ResultBlock;
@@ -201,11 +202,30 @@ final class MergePasses {
 
         void run(TileListing tiles) {
             expected.set(tiles.count());
-            Iterator<List<Tile>> waves = tiles.waves();
-            while (waves.hasNext()) {
-                scanWave(onCoreIf(tiles.count() > TILES_A_WAVE, () -> account.call(waves::next)));
+            if (order.plan().job().hasRunningValues()) {
+                scanInOrder(tiles);
+            } else {
+                forEachWave(tiles, this::scanWave);
             }
             checkState(covered.get() == expected.get(), "%s of %s tiles were merged", covered, expected);
+        }
+
+        private void scanInOrder(TileListing tiles) {
+            RunningOrder running = cpu.compute(
+                    share,
+                    () -> new RunningOrder(
+                            order.plan(), scans.chunk(), tiles.trixels().elementSet()));
+            IntStream.range(0, running.sweeps()).forEach(sweep -> {
+                merge.dropCarries();
+                forEachWave(tiles, listed -> running.rounds(sweep, listed).forEach(this::scanWave));
+            });
+        }
+
+        private void forEachWave(TileListing tiles, Consumer<List<Tile>> action) {
+            Iterator<List<Tile>> waves = tiles.waves();
+            while (waves.hasNext()) {
+                action.accept(onCoreIf(tiles.count() > TILES_A_WAVE, () -> account.call(waves::next)));
+            }
         }
 
         private void scanWave(List<Tile> tiles) {
@@ -213,7 +233,7 @@ final class MergePasses {
                 // Saves scanning the other tiles for a chunk that must move to another site anyway.
                 TilesUnanswered.throwIfAny(scans.withoutLiveHolder(tiles, account));
             }
-            ScatterGather<Tile> scatter = scans.scanning(quantileQuery, account, this::add)
+            ScatterGather<Tile> scatter = scans.scanning(quantileQuery, merge.carries(), account, this::add)
                     .spreadIf(merge.needsOnePass() && scans.isWorthSpreading())
                     .dividedBy(this::leavesOf);
             progress.scansAdvanced();
@@ -224,6 +244,10 @@ final class MergePasses {
         private List<Tile> leavesOf(Tile tile) {
             List<Tile> leaves = scans.leavesOf(tile);
             if (!leaves.equals(List.of(tile))) {
+                if (order.plan().job().hasRunningValues()) {
+                    // The leaves may belong to several rounds.
+                    throw new TileListing.ListingChanged();
+                }
                 expected.addAndGet(leaves.size() - 1);
                 bands.replace(tile, leaves);
             }

@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.compute.state.Carry;
 import org.trixel.compute.task.TooManyGroups;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
@@ -46,7 +47,9 @@ final class TileScans {
         this.chunk = chunk;
         this.traffic = traffic;
         plan = order.plan();
-        scansAtSite = order.staysAtSite() || plan.inputs().stream().anyMatch(JobPlan::isUnreduced);
+        scansAtSite = order.staysAtSite()
+                || plan.job().hasRunningValues()
+                || plan.inputs().stream().anyMatch(JobPlan::isUnreduced);
     }
 
     Chunk chunk() {
@@ -54,18 +57,19 @@ final class TileScans {
     }
 
     /** Prepares to have tiles scanned. Each is covered by exactly one of the partials that {@code use} is given. */
-    ScatterGather<Tile> scanning(byte[] quantileQuery, MemoryAccount account, BiConsumer<byte[], List<Tile>> use) {
+    ScatterGather<Tile> scanning(
+            byte[] quantileQuery, List<Carry> carries, MemoryAccount account, BiConsumer<byte[], List<Tile>> use) {
         ScanRequest template = request()
                 .setQuantileQuery(UnsafeByteOperations.unsafeWrap(quantileQuery))
                 .build();
-        return asking(template, replicas(account), order.timeout(), use)
+        return asking(template, carries, replicas(account), order.timeout(), use)
                 .balancedBy(
                         order.share().isSmall() ? node.smallJobRequests() : node.largeJobRequests(), Tile::hashCode);
     }
 
     /** Prepares to ask, for so long, until some node can scan each tile. */
     ScatterGather<Tile> probing(Duration time) {
-        return asking(request().setIsProbe(true).build(), replicas(this::batchesOf), time, (_, _) -> {})
+        return asking(request().setIsProbe(true).build(), List.of(), replicas(this::batchesOf), time, (_, _) -> {})
                 .dividedBy(this::leavesOf);
     }
 
@@ -94,6 +98,7 @@ final class TileScans {
         return order.share().isSmall()
                 && !plan.record().getDetached()
                 && plan.inputs().isEmpty()
+                && !plan.job().hasRunningValues()
                 && MultiSiteScanPolicy.pays(
                         plan.estimate(),
                         plan.job().driver().schema().geometry() instanceof RectilinearGrid,
@@ -103,15 +108,29 @@ final class TileScans {
     }
 
     private ScatterGather<Tile> asking(
-            ScanRequest template, ReplicaLocator<Tile> replicas, Duration timeout, BiConsumer<byte[], List<Tile>> use) {
-        ScatterGather.Task<Tile> task = (holder, tiles, answers) -> ask(holder, template, tiles, answer -> {
-            List<Integer> items = answer.getItemsList();
-            byte[] partial = answer.getContent().toByteArray();
-            answers.accept(items, () -> use.accept(partial, Lists.transform(items, tiles::get)));
-        });
+            ScanRequest template,
+            List<Carry> carries,
+            ReplicaLocator<Tile> replicas,
+            Duration timeout,
+            BiConsumer<byte[], List<Tile>> use) {
+        ScatterGather.Task<Tile> task =
+                (holder, tiles, answers) -> ask(holder, withCarries(template, carries, tiles), tiles, answer -> {
+                    List<Integer> items = answer.getItemsList();
+                    byte[] partial = answer.getContent().toByteArray();
+                    answers.accept(items, () -> use.accept(partial, Lists.transform(items, tiles::get)));
+                });
         Duration lateAfter = Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND);
         return new ScatterGather<>(node.network(), replicas, task, new IdleTimeout(timeout), traffic::countRetry)
                 .hedgedBy(new StragglerDetector(lateAfter, node.cpu()::isOverloaded));
+    }
+
+    private static ScanRequest withCarries(ScanRequest template, List<Carry> carries, List<Tile> tiles) {
+        return template.toBuilder()
+                .addAllCarries(carries.stream()
+                        .filter(carry -> tiles.stream().anyMatch(tile -> carry.overlaps(tile.trixel())))
+                        .map(carry -> UnsafeByteOperations.unsafeWrap(carry.bytes()))
+                        .toList())
+                .build();
     }
 
     private void ask(Member holder, ScanRequest template, List<Tile> tiles, Consumer<Answer> partials) {

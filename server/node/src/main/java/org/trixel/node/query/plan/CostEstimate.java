@@ -1,5 +1,6 @@
 package org.trixel.node.query.plan;
 
+import com.google.common.math.LongMath;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
@@ -102,6 +103,18 @@ public record CostEstimate(
         return estimate <= NEAR * limit && schema.geometry() instanceof RectilinearGrid grid
                 ? levels * cellsIn(grid, job.region()) * StoredSteps.countOf(plan) <= limit
                 : estimate <= limit;
+    }
+
+    /** The size of the running values that a job keeps for the cells in a box; for a curvilinear grid, for all cells. */
+    public static long runningBytes(Job job, Box box) {
+        long values =
+                (long) job.formulas().running().size() * job.formulas().loops().visits();
+        long positions = switch (job.driver().schema().geometry()) {
+            case RectilinearGrid grid -> values == 0 ? 0 : cellsIn(grid, box);
+            case Geometry.CurvilinearGrid grid -> (long) grid.rows() * grid.columns();
+            case Geometry.Swath _ -> 0;
+        };
+        return LongMath.saturatedMultiply(positions, Double.BYTES * values);
     }
 
     /** At most. By trixel, each place of a grid fills one group for each period. */

@@ -14,6 +14,7 @@ import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.placement.TileMap;
@@ -162,10 +163,11 @@ public final class JobPlan {
         return Stream.concat(Stream.of(job.driver()), job.joins().stream().map(Join::dataset));
     }
 
-    /** The size of all the job's stages, even of those that are only named as a {@code grid}. Saturates. */
-    public long stageBytes() {
-        return stagePlans.values().stream()
-                .mapToLong(each -> each.job.resultBytes(Long.MAX_VALUE))
+    /** The size of all the job's running values and stages, even those that are only named as a {@code grid}. Saturates. */
+    public long temporaryBytes() {
+        return LongStream.concat(
+                        stagePlans.values().stream().mapToLong(each -> each.job.resultBytes(Long.MAX_VALUE)),
+                        withInputs().stream().mapToLong(each -> CostEstimate.runningBytes(each.job, each.job.region())))
                 .reduce(0, LongMath::saturatedAdd);
     }
 

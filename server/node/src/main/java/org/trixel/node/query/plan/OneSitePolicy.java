@@ -9,7 +9,7 @@ import org.trixel.model.time.TimeRange;
  * Decides whether each chunk of a job should be computed within one site, and only its result cross a link. That is so
  * if what the nodes send each other on the way is, in effect, single cells: the summaries of a coarse {@code trixel}
  * join may be, and so are the partials of groups that span many buckets and have few cells in each. So are
- * the cells of stages.
+ * the cells of stages, and running values.
  */
 public final class OneSitePolicy {
     /** A partial of fewer groups holds many tiles before it is sent. */
@@ -24,7 +24,10 @@ public final class OneSitePolicy {
     private OneSitePolicy() {}
 
     public static boolean appliesTo(JobPlan plan) {
-        return !plan.inputs().isEmpty() || coarsestLevel(plan).isPresent() || hasThinPartials(plan);
+        return !plan.inputs().isEmpty()
+                || plan.job().hasRunningValues()
+                || coarsestLevel(plan).isPresent()
+                || hasThinPartials(plan);
     }
 
     /** Of the joins by a trixel that is larger than a base tile. Every node has all of a timeless partner. */

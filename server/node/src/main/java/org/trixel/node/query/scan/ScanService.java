@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.ChunkScan;
+import org.trixel.compute.state.Carry;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TileInput;
 import org.trixel.compute.task.TooManyGroups;
@@ -150,6 +151,7 @@ public final class ScanService {
         private final JobPlan plan;
         private final Chunk chunk;
         private final byte[] quantileQuery;
+        private final List<Carry> carries;
         private final boolean mayShareValues;
         private final boolean isProbe;
         private final JobShare share;
@@ -167,6 +169,9 @@ public final class ScanService {
             plan = plans.ofReference(request.getJob());
             chunk = plan.job().chunk(Longs.toArray(request.getChunkList()));
             quantileQuery = request.getQuantileQuery().toByteArray();
+            carries = request.getCarriesList().stream()
+                    .map(bytes -> Carry.of(bytes.toByteArray()))
+                    .toList();
             mayShareValues = network.isAtThisSite(caller);
             isProbe = request.getIsProbe();
             share = plan.share(request.getJobCells());
@@ -272,6 +277,7 @@ public final class ScanService {
             private Optional<Partial> add(TileInput input) {
                 if (scan == null) {
                     scan = new ChunkScan(plan.job(), chunk, quantileQuery, mayShareValues);
+                    scan.resumeFrom(carries);
                 }
                 ChunkScan current = scan;
                 boolean wasCold = DiskWaits.happenDuring(() -> load.measure(input.tile(), () -> current.add(input)));
