@@ -126,7 +126,8 @@ def test_other_grids_are_not_rectilinear(mirror, tmp_path, random, name, lat, lo
     mirror.load(name, write_grid(tmp_path / "a.nc", lat, lon, [0], {"x": random.random((1, *shape))}), halo_km=1)
     job = total(name, compute={"x": f"sum(p.x * {name}.x)"})
     mirror.check(job | {"join": {"p": {"dataset": name, "match": "nearest", "km": 1}}})
-    mirror.refuses(job | {"join": {"p": {"dataset": name, "match": "cell"}}})
+    mirror.check(job | {"join": {"p": {"dataset": name, "match": "cell"}}})
+    mirror.refuses(job | {"join": {"p": {"dataset": name, "match": "offset", "rows": 0, "columns": 0}}})
 
 
 def test_inspect_list_and_show_say_what_is_there(mirror, tmp_path, random):
