@@ -18,6 +18,7 @@ import org.trixel.simulation.jvm.SimulatedJvm;
 import org.trixel.simulation.oracle.Partners;
 import org.trixel.simulation.probe.OutsideInputs;
 import org.trixel.simulation.probe.StaticState;
+import org.trixel.simulation.scenario.Analyses;
 import org.trixel.simulation.scenario.HungDisks;
 import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Overlaps;
@@ -156,15 +157,20 @@ class SimulationTest {
     @Test
     @DisabledIfSystemProperty(named = "replay", matches = ".+")
     void stagesAndRunningValuesKeepThePromises() {
-    List<Outcome> outcomes = new Schedules(folder, jvm, Analyses.class).play(seeds(System.getProperty("seeds", "1-20")), JVMS);
-    assertThat(outcomes.stream().filter(outcome -> !outcome.failure().isEmpty())
-        .map(outcome -> "\n-Danalyses -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure()))).isEmpty();
-    assertThat(outcomes).flatMap(outcome -> outcome.tally().keySet()).contains("running values handed on", "job done after retries", "worst loss");
-}
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, Analyses.class).play(seeds(System.getProperty("seeds", "1-20")), JVMS);
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Danalyses -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("running values handed on", "job done after retries", "worst loss");
+    }
 
-@Test
-testing/simulation/src/test/java/org/trixel/simulationisabledIfSystemProperty(named = "replay", matches = ".+")
-void aSeedGivesTheSameTraceInAnotherJvmAndAfterOtherSchedules() throws IOException {
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void aSeedGivesTheSameTraceInAnotherJvmAndAfterOtherSchedules() throws IOException {
         assertThat(schedules.findDivergences(seeds(System.getProperty("twice", "1-12"))))
                 .isEmpty();
     }
@@ -192,8 +198,10 @@ void aSeedGivesTheSameTraceInAnotherJvmAndAfterOtherSchedules() throws IOExcepti
     @EnabledIfSystemProperty(named = "replay", matches = ".+")
     void replay() {
         Path trace = Path.of("target", "trace.txt").toAbsolutePath();
-        Class<?> script = Boolean.getBoolean("overlaps") ? Overlaps.class : Boolean.getBoolean("analyses") ? Analyses.class : Player.class;
-Schedules chosen = new Schedules(folder, jvm, script);
+        Class<?> script = Boolean.getBoolean("overlaps")
+                ? Overlaps.class
+                : Boolean.getBoolean("analyses") ? Analyses.class : Player.class;
+        Schedules chosen = new Schedules(folder, jvm, script);
 
         assertThat(chosen.replay(Long.getLong("replay"), trace).failure())
                 .as("See %s", trace)

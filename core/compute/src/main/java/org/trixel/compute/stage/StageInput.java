@@ -122,7 +122,7 @@ public record StageInput(List<Patch> patches, List<StagePage.Address> wanted, Ma
         }
     }
 
-    /** All that a join may read, unless the driving steps and the visits alone decide which. */
+    /** All that a join may read, unless the driving steps and the visits alone decide which. A join that searches reads all. */
     private static int[] layersRead(Job job, Chunk chunk, int join, List<Patch> driving) {
         JobFormulas formulas = job.formulas();
         List<Expression> coordinates = formulas.selections().stream()
@@ -130,6 +130,7 @@ public record StageInput(List<Patch> patches, List<StagePage.Address> wanted, Ma
                 .flatMap(selection -> selection.coordinates().stream())
                 .toList();
         if (coordinates.isEmpty()
+                || (join != Expression.Value.DRIVER && !(job.joins().get(join).match() instanceof Match.Cell))
                 || job.driver().schema().geometry() instanceof Geometry.Swath
                 || !coordinates.stream().allMatch(Expression::isUniform)) {
             return formulas.layersOf(join);

@@ -18,7 +18,14 @@ import org.trixel.simulation.world.Dice;
  * @param staged whether its total is of a stage that copies the driver's cells
  * @param running whether its total is of each position's sum so far
  */
-public record Question(Archive driver, Partners partners, boolean exchanges, boolean byTrixel, boolean median, boolean staged, boolean running) {
+public record Question(
+        Archive driver,
+        Partners partners,
+        boolean exchanges,
+        boolean byTrixel,
+        boolean median,
+        boolean staged,
+        boolean running) {
     private static final int GROUP_LEVEL = 2;
 
     /** @param groups by day and place, the entries of those that have cells */
@@ -49,12 +56,13 @@ public record Question(Archive driver, Partners partners, boolean exchanges, boo
 
     private static Question draw(Archive driver, Partners partners, Dice dice) {
         boolean exchanges = !partners.haloNeeded().equals(Halo.NONE) && dice.chance(0.7);
-        return new Question(driver, partners, exchanges, dice.chance(0.15), dice.chance(0.25), false, false); }
+        return new Question(driver, partners, exchanges, dice.chance(0.15), dice.chance(0.25), false, false);
+    }
 
-public Question asAnalysis(Dice dice) {
-    int form = driver == Archive.RAIN ? dice.pick(List.of(1, 2, 3)) : 0;
-    return new Question(driver, partners, exchanges, byTrixel, median, (form & 1) != 0, (form & 2) != 0);
-}
+    public Question asAnalysis(Dice dice) {
+        int form = driver == Archive.RAIN ? dice.pick(List.of(1, 2, 3)) : 0;
+        return new Question(driver, partners, exchanges, byTrixel, median, (form & 1) != 0, (form & 2) != 0);
+    }
 
     public JobText text() {
         return new JobText("""
@@ -67,27 +75,33 @@ public Question asAnalysis(Dice dice) {
                   joined: sum(%s.v)
                   picked: %s
                 """.formatted(
-                        driver.label(),
-                        joinsAndStages() + (running ? "running: {so_far: {start: 0, next: so_far + %s}}\n".formatted(summed()) : ""),
-                        exchanges ? "halo: exchange\n" : "",
-                        1 + Archive.DAYS,
-                        driver == Archive.LAND ? "" : "time: day, ",
-                        byTrixel ? "trixel: " + GROUP_LEVEL : "degrees: 90",
-                        running ? "so_far" : summed(), partners == Partners.NONE ? driver.label() : "p",
-                        (median ? "quantile(%s.v, 0.5)" : "max(%s.v)").formatted(driver.label())));
+                driver.label(),
+                joinsAndStages()
+                        + (running ? "running: {so_far: {start: 0, next: so_far + %s}}\n".formatted(summed()) : ""),
+                exchanges ? "halo: exchange\n" : "",
+                1 + Archive.DAYS,
+                driver == Archive.LAND ? "" : "time: day, ",
+                byTrixel ? "trixel: " + GROUP_LEVEL : "degrees: 90",
+                running ? "so_far" : summed(),
+                partners == Partners.NONE ? driver.label() : "p",
+                (median ? "quantile(%s.v, 0.5)" : "max(%s.v)").formatted(driver.label())));
     }
 
     private String joinsAndStages() {
-    if (!staged) { return partners.text(); }
-    String others = partners.text().isEmpty() ? "}\n" : partners.text().replace("join: {", ", ");
-    return """
+        if (!staged) {
+            return partners.text();
+        }
+        String others = partners.text().isEmpty() ? "}\n" : partners.text().replace("join: {", ", ");
+        return """
             with: {s: {from: rain, time: [1970-01-01, 1970-01-09], group: {grid: rain, time: step}, compute: {v: max(rain.v)}}}
             join: {s: {match: cell}""" + others;
-}
+    }
 
-private String summed() { return staged ? "s.v" : driver.label() + ".v"; }
+    private String summed() {
+        return staged ? "s.v" : driver.label() + ".v";
+    }
 
-public Answer answerAt(History history, long snapshot) {
+    public Answer answerAt(History history, long snapshot) {
         List<Cell> driving = history.cells(driver, snapshot).stream()
                 .filter(cell -> cell.time() >= 0)
                 .toList();
@@ -114,16 +128,22 @@ public Answer answerAt(History history, long snapshot) {
         int[] sorted = cells.stream().mapToInt(Cell::value).sorted().toArray();
         return List.of(
                 (double) cells.size(),
-                sum(running ? cells.stream().flatMap(cell -> upTo(cell, driving)).toList() : cells),
+                sum(
+                        running
+                                ? cells.stream()
+                                        .flatMap(cell -> upTo(cell, driving))
+                                        .toList()
+                                : cells),
                 sum(cells.stream().map(partnersOf).flatMap(List::stream).toList()),
                 (double) sorted[median ? (sorted.length - 1) / 2 : sorted.length - 1]);
     }
 
     private static Stream<Cell> upTo(Cell last, List<Cell> driving) {
-    return driving.stream().filter(cell -> cell.lat() == last.lat() && cell.lon() == last.lon() && cell.time() <= last.time());
-}
+        return driving.stream()
+                .filter(cell -> cell.lat() == last.lat() && cell.lon() == last.lon() && cell.time() <= last.time());
+    }
 
-private static double sum(List<Cell> cells) {
+    private static double sum(List<Cell> cells) {
         return cells.isEmpty()
                 ? Double.NaN
                 : cells.stream().mapToLong(Cell::value).sum();

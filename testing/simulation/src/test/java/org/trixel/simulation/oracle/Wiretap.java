@@ -5,6 +5,7 @@ import io.grpc.StatusException;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.simulation.network.Sockets;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
@@ -30,12 +31,13 @@ public record Wiretap(World world) implements Sockets.Tap {
                 world.note(from, "->", to, method, frame.getContentCase().name(), frame.getSerializedSize());
                 checkFrame(frame, !from.site().equals(to.site()));
             }
-            case ScanRequest request when request.getCarriesCount() > 0 -> {
-    world.note(from, "->", to, "running values", request.getSerializedSize());
-    world.check(from.site().equals(to.site()), "Running values crossed between sites");
-    world.count("running values handed on");
-}
-case MessageLite other -> {
+            case ScanRequest request
+            when request.getCarriesCount() > 0 -> {
+                world.note(from, "->", to, "running values", request.getSerializedSize());
+                world.check(from.site().equals(to.site()), "Running values crossed between sites");
+                world.count("running values handed on");
+            }
+            case MessageLite other -> {
                 world.note(from, "->", to, other.getClass().getSimpleName(), other.getSerializedSize());
                 if (other instanceof FetchRequest fetch) {
                     world.count((fetch.getIsResumed() ? "resumed fetch " : "fetch ") + fetch.getPart());

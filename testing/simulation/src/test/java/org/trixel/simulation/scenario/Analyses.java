@@ -1,7 +1,6 @@
 package org.trixel.simulation.scenario;
 
 import java.nio.file.Path;
-import org.trixel.piece.cut.Scenario;
 
 /** Plays the usual {@link Scenario}s, in which most jobs have stages or running values. */
 public final class Analyses {
@@ -9,6 +8,9 @@ public final class Analyses {
 
     static void main(String[] arguments) {
         Path folder = Path.of(arguments[0]);
-        Player.playEach(arguments, director -> new Scenario(director, folder, Growth::draw, (nemesis, _) -> nemesis.strike()).playWithAnalyses());
+        Player.playEach(
+                arguments,
+                director -> new Scenario(director, folder, Growth::draw, (nemesis, _) -> nemesis.strike())
+                        .playWithAnalyses());
     }
 }

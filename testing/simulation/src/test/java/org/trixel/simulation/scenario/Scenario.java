@@ -80,9 +80,12 @@ final class Scenario {
         log.onEntry(versions::check);
     }
 
-    void playWithAnalyses() { users.askForAnalyses(); play(); }
+    void playWithAnalyses() {
+        users.askForAnalyses();
+        play();
+    }
 
-void play() {
+    void play() {
         InterruptibleWaits.sleep(Duration.ofSeconds(2));
         TaskGroup.forEach(List.of(Archive.values()), archive -> {
             users.create(archive);

@@ -55,7 +55,7 @@ final class Users {
 
     private boolean asksForAnalyses;
 
-Users(World world, Requests requests, History history, Promises promises, FullDisks fullDisks) {
+    Users(World world, Requests requests, History history, Promises promises, FullDisks fullDisks) {
         this.world = world;
         this.dice = world.dice();
         this.requests = requests;
@@ -64,9 +64,11 @@ Users(World world, Requests requests, History history, Promises promises, FullDi
         this.fullDisks = fullDisks;
     }
 
-    void askForAnalyses() { asksForAnalyses = true; }
+    void askForAnalyses() {
+        asksForAnalyses = true;
+    }
 
-void doAnything() {
+    void doAnything() {
         switch (dice.between(0, 10)) {
             case 0, 1, 2, 3 -> change(Change.drawIngest(dice.pick(Archive.WITHOUT_BOUNDS), dice));
             case 4 -> change(Change.drawDelete(dice.pick(List.of(Archive.RAIN, Archive.CLOUD, Archive.TRACK)), dice));
@@ -110,7 +112,8 @@ void doAnything() {
         });
     }
 
-    void run(Question plain) { Question question = asksForAnalyses ? plain.asAnalysis(dice) : plain;
+    void run(Question plain) {
+        Question question = asksForAnalyses ? plain.asAnalysis(dice) : plain;
         long acknowledged = history.newestAcknowledged();
         OptionalLong pinned =
                 dice.chance(0.2) ? OptionalLong.of(dice.between(0, (int) acknowledged)) : OptionalLong.empty();
@@ -189,7 +192,8 @@ void doAnything() {
         fetchAny();
     }
 
-    private void submit(Question plain) { Question question = asksForAnalyses ? plain.asAnalysis(dice) : plain;
+    private void submit(Question plain) {
+        Question question = asksForAnalyses ? plain.asAnalysis(dice) : plain;
         requests.make(
                 "submit",
                 question,
