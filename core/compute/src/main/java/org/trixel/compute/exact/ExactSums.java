@@ -77,9 +77,16 @@ public final class ExactSums {
     /** As {@link #addEach}, for finite values that are not counted. */
     public void addTotals(int[] indexes, double[] values, int count) {
         for (int i = 0; i < count; i++) {
-            if (indexes[i] >= 0 && !addsToHigh(parts, indexes[i], values[i])) {
-                add(indexes[i], values[i]);
+            if (indexes[i] >= 0) {
+                addShort(indexes[i], values[i]);
             }
+        }
+    }
+
+    /** As {@link #add}, but quicker for a value with a short mantissa, and slower for others. */
+    public void addShort(int index, double value) {
+        if (!addsToHigh(parts, index, value)) {
+            add(index, value);
         }
     }
 

@@ -42,7 +42,7 @@ final class CellFilter {
      */
     record Kept(int[] cells, int count, int category, int @Nullable [] categories) {
         void addTo(GroupRouter router, LocalGroups groups, int period, List<GroupRouter.Inflow> inflows) {
-            router.enter(groups, period, category);
+            router.enterIfNew(groups, period, category);
             if (categories == null) {
                 router.add(cells, count, inflows);
             } else {

@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.scan.LocalGroups;
 import org.trixel.compute.scan.PatchGrouping;
+import org.trixel.compute.state.LongIndex;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Regridding;
 import org.trixel.model.work.MemoryAccount;
@@ -24,11 +25,8 @@ import org.trixel.piece.GridPatch;
 final class Memberships {
     private static final long BYTES_PER_ENTRY = 24;
 
-    /** Entry {@code i} is the only member of local group {@code i + 1}. The cells ascend, and may repeat. */
+    /** The local groups are by entry. The cells ascend, and may repeat. */
     record Batch(int[] cells, double[] weights, LocalGroups groups) {}
-
-    private static final List<int[]> EACH_ITS_OWN =
-            List.of(IntStream.rangeClosed(1, ExpressionProgram.LENGTH).toArray());
 
     private final List<Batch> batches = new ArrayList<>();
     private final int[] cells;
@@ -71,13 +69,18 @@ final class Memberships {
     private void cut(int[] members, long[] groups, double[] weights) {
         for (int from = 0; from < members.length; from += ExpressionProgram.LENGTH) {
             int to = Math.min(members.length, from + ExpressionProgram.LENGTH);
-            long[] local = new long[1 + to - from];
-            local[0] = PatchGrouping.OUTSIDE;
-            System.arraycopy(groups, from, local, 1, to - from);
+            LongIndex met = new LongIndex();
+            met.add(PatchGrouping.OUTSIDE);
+            int[] sheet = new int[to - from];
+            for (int entry = from; entry < to; entry++) {
+                sheet[entry - from] = met.add(groups[entry]);
+            }
+            long[] local = new long[met.size()];
+            Arrays.setAll(local, met::key);
             batches.add(new Batch(
                     Arrays.copyOfRange(members, from, to),
                     Arrays.copyOfRange(weights, from, to),
-                    new LocalGroups(EACH_ITS_OWN, local)));
+                    new LocalGroups(List.of(sheet), local)));
         }
     }
 

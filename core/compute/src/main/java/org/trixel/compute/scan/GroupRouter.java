@@ -55,6 +55,7 @@ public final class GroupRouter {
 
     private boolean knowsAllIndexes;
     private int feedsSincePause;
+    private long drainsAtEntry;
 
     public GroupRouter(ScanState state) {
         this.state = state;
@@ -89,11 +90,22 @@ public final class GroupRouter {
         enter(localGroups, period, 0);
     }
 
+    /** As {@link #enter}, but it keeps the translation if that still holds. The local groups must never be changed. */
+    @SuppressWarnings("ReferenceEquality") // Comparing their contents would cost as much as translating them.
+    public void enterIfNew(LocalGroups next, int period, int category) {
+        if (next != localGroups
+                || keyOffset != state.chunk().keyOf(period, category, 0)
+                || drainsAtEntry != state.drains()) {
+            enter(next, period, category);
+        }
+    }
+
     /** Says whose cells come next. It must be called anew after a drain. */
     public void enter(LocalGroups localGroups, int period, int category) {
         this.localGroups = localGroups;
         keyOffset = state.chunk().keyOf(period, category, 0);
         knowsAllIndexes = false;
+        drainsAtEntry = state.drains();
         int count = localGroups.groups().length;
         if (indexOfLocalGroup.length < count) {
             indexOfLocalGroup = new int[count];

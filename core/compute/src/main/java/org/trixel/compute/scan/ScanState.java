@@ -49,6 +49,7 @@ public final class ScanState {
     private final GroupTable groups;
     private final RunningTable running;
     private final WireWriter out = new WireWriter();
+    private long drains;
 
     public ScanState(Job job, Chunk chunk, byte[] queryBytes, boolean mayShareValues) {
         StatePlan plan = new StatePlan(job.aggregates());
@@ -125,7 +126,13 @@ public final class ScanState {
         return quantileQuery.isFirst() ? groups.add(key) : groups.find(key);
     }
 
+    /** Each makes all group indexes void. */
+    long drains() {
+        return drains;
+    }
+
     public Partial drain() {
+        drains++;
         out.clear();
         out.writeUnsigned(quantileQuery.pass());
         cellCounts.drain(out);

@@ -64,7 +64,9 @@ final class PairMoments implements PairState {
             int groupIndex = groupIndexes[i];
             double first = firsts[i];
             double second = seconds[i];
-            if (groupIndex != NO_GROUP && !Double.isNaN(first) && !Double.isNaN(second)) {
+            if (groupIndex != NO_GROUP && first == (float) first && second == (float) second) {
+                addFloats(groupIndex, first, second);
+            } else if (groupIndex != NO_GROUP && !Double.isNaN(first) && !Double.isNaN(second)) {
                 counts[groupIndex]++;
                 firstSums.add(groupIndex, first);
                 secondSums.add(groupIndex, second);
@@ -76,6 +78,20 @@ final class PairMoments implements PairState {
                     secondSquares.addProduct(groupIndex, second, second);
                 }
             }
+        }
+    }
+
+    /** The products of float32 values are exact in float64. */
+    private void addFloats(int groupIndex, double first, double second) {
+        counts[groupIndex]++;
+        firstSums.addShort(groupIndex, first);
+        secondSums.addShort(groupIndex, second);
+        products.addShort(groupIndex, first * second);
+        if (squaresFirsts) {
+            firstSquares.add(groupIndex, first * first);
+        }
+        if (squaresSeconds) {
+            secondSquares.add(groupIndex, second * second);
         }
     }
 

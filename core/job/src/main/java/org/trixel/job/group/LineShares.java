@@ -21,6 +21,11 @@ final class LineShares {
     private final int[] targets;
     private final double[] shares;
 
+    /** Most chunks have all the targets, and each of their tiles asks. */
+    private final IntSummaryStatistics linesInAll;
+
+    private final int targetCount;
+
     LineShares(int lines, int targetCount, IntFunction<List<RegridMethod.Share>> sharesIn) {
         MemoryAccount.current().add(MemoryUse.NEW_GRID, BYTES_PER_ENTRY * 2 * (lines + targetCount));
         starts = new int[lines + 1];
@@ -41,6 +46,8 @@ final class LineShares {
                 shares[next[each.line()]++] = each.share();
             }
         }
+        this.targetCount = targetCount;
+        linesInAll = findLinesIn(0, targetCount);
     }
 
     /** A line's entries run from its start up to the next line's. */
@@ -69,6 +76,10 @@ final class LineShares {
 
     /** The lines that share in any of a range of targets. If there is none, it gives the first, so that they have a box. */
     IntSummaryStatistics linesIn(int firstTarget, int endTarget) {
+        return firstTarget == 0 && endTarget == targetCount ? linesInAll : findLinesIn(firstTarget, endTarget);
+    }
+
+    private IntSummaryStatistics findLinesIn(int firstTarget, int endTarget) {
         IntSummaryStatistics lines = IntStream.range(0, starts.length - 1)
                 .filter(line -> entryFrom(line, firstTarget) < entryFrom(line, endTarget))
                 .summaryStatistics();
