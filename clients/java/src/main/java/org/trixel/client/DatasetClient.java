@@ -15,6 +15,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.EarlierRelease;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.CreateRequest;
@@ -136,13 +137,13 @@ final class DatasetClient {
         DatasetList list = nodes.call(
                 ClientsGrpc.getDescribeDatasetsMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),
+                reply -> {
+                    if (!request.getSnapshot().isEmpty() && !reply.hasSnapshot()) {
+                        throw EarlierRelease.cannot("describe a snapshot");
+                    }
+                },
                 timeout);
         nodes.noteVersion(list.getVersion());
-        if (!request.getSnapshot().isEmpty() && !list.hasSnapshot()) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT,
-                    "This node runs an older release, which cannot describe a snapshot. Upgrade it.");
-        }
         return list;
     }
 }

@@ -3,8 +3,10 @@ package org.trixel.client;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,6 +15,7 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.EarlierRelease;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.NodeConnection;
@@ -51,12 +54,16 @@ final class FailoverNodes implements AutoCloseable {
 
     /** @param request made anew for each try, from the milliseconds that the node may wait */
     <Q, R> R call(MethodDescriptor<Q, R> method, LongFunction<Q> request, Duration timeout) {
-        return call(method, request, deadline(timeout, ProgressListener.NONE));
+        return call(method, request, _ -> {}, timeout);
     }
 
-    private <Q, R> R call(MethodDescriptor<Q, R> method, LongFunction<Q> request, ProgressDeadline deadline) {
+    /** @param check may fail a reply, as its node could have */
+    <Q, R> R call(MethodDescriptor<Q, R> method, LongFunction<Q> request, Consumer<R> check, Duration timeout) {
         List<R> replies = new ArrayList<>();
-        withFailover(deadline, node -> node.call(method, request.apply(node.waitMillis()), replies::add));
+        withFailover(deadline(timeout, ProgressListener.NONE), node -> {
+            node.call(method, request.apply(node.waitMillis()), replies::add);
+            check.accept(replies.getLast());
+        });
         return replies.getLast();
     }
 
@@ -117,8 +124,9 @@ final class FailoverNodes implements AutoCloseable {
      */
     void withFailover(ProgressDeadline deadline, Consumer<NodeTry> attempt) {
         boolean isOwed = true;
+        Set<Integer> outdated = new HashSet<>();
         for (boolean isFirstTry = true; ; isFirstTry = false) {
-            Optional<Failure> failure = tryOnce(deadline, attempt, isOwed, isFirstTry);
+            Optional<Failure> failure = tryOnce(deadline, attempt, isOwed, isFirstTry, outdated);
             if (failure.isEmpty()) {
                 return;
             }
@@ -134,9 +142,17 @@ final class FailoverNodes implements AutoCloseable {
     /** @param wasUnfair whether the try took long, and yet says nothing of whether the request can be met */
     private record Failure(TrixelException error, String culprit, boolean wasUnfair) {}
 
-    /** Throws a failure that no other node would mend. */
+    /**
+     * Throws a failure that no other node would mend.
+     *
+     * @param outdated gathers the nodes whose release cannot serve the request
+     */
     private Optional<Failure> tryOnce(
-            ProgressDeadline deadline, Consumer<NodeTry> attempt, boolean isOwed, boolean isFirstTry) {
+            ProgressDeadline deadline,
+            Consumer<NodeTry> attempt,
+            boolean isOwed,
+            boolean isFirstTry,
+            Set<Integer> outdated) {
         Stopwatch tried = new Stopwatch();
         NodePool.Choice node;
         try {
@@ -155,6 +171,11 @@ final class FailoverNodes implements AutoCloseable {
             attempt.accept(nodeTry);
             return Optional.empty();
         } catch (TrixelException e) {
+            if (e.getCause() instanceof EarlierRelease release
+                    && outdated.add(node.node())
+                    && outdated.size() == pool.size()) {
+                throw release.refusal();
+            }
             boolean isCutOff = nodeTry.wasCutOff()
                     || (Remedy.of(e.code()) == Remedy.ANOTHER_SITE_IF_CUT_OFF
                             && !deadline.isGraceOver()

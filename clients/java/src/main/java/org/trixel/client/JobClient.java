@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.result.SnapshotName;
+import org.trixel.protocol.rpc.EarlierRelease;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Explanation;
@@ -26,29 +27,32 @@ final class JobClient {
 
     Explanation explain(JobText job, Optional<SnapshotName> snapshot) {
         SubmitRequest.Builder request = submission(job, snapshot);
-        Explanation reply = nodes.call(
+        return nodes.call(
                 ClientsGrpc.getExplainMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),
+                reply -> checkSnapshot(request, reply.getSnapshotId()),
                 timeout);
-        checkSnapshot(request, reply.getSnapshotId());
-        return reply;
     }
 
     Confirmation submit(JobText job, Optional<SnapshotName> snapshot) {
         SubmitRequest.Builder request = submission(job, snapshot).setDetached(true);
-        Confirmation reply = nodes.call(
+        return nodes.call(
                 ClientsGrpc.getSubmitMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),
+                reply -> checkSnapshot(request, reply.getSnapshotId()),
                 timeout);
-        checkSnapshot(request, reply.getSnapshotId());
-        return reply;
     }
 
     /** A node that has yet to be upgraded would read the version whatever its history. */
     static void checkSnapshot(SubmitRequestOrBuilder request, String answeredId) {
-        if (!request.getSnapshotId().isEmpty()) {
-            SnapshotName.parse(request.getSnapshotId()).checkIs(answeredId);
+        if (request.getSnapshotId().isEmpty()) {
+            return;
         }
+        SnapshotName asked = SnapshotName.parse(request.getSnapshotId());
+        if (asked.isFull() && answeredId.isEmpty()) {
+            throw EarlierRelease.cannot("check a snapshot's full name");
+        }
+        asked.checkIs(answeredId);
     }
 
     JobReport result(JobId job, ResultSink sink, ProgressListener progress) {

@@ -93,6 +93,10 @@ final class NodePool implements AutoCloseable {
                 ErrorCode.BAD_ARGUMENT, "'%s' in TRIXEL_URL is not of the form https://HOST:PORT.", text);
     }
 
+    int size() {
+        return urls.size();
+    }
+
     /** By how much this process, or its node, is short of processor time. */
     double stretch() {
         return Math.max(chosenStretch, dialer.health().factor());

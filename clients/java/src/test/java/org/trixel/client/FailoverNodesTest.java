@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.ClientsGrpc;
@@ -123,6 +126,27 @@ class FailoverNodesTest {
             });
         }
         assertThat(tries).hasValue(3);
+    }
+
+    @Test
+    void nodesOfAnEarlierReleaseArePassedOverAndIfThereAreNoOthersTheRequestIsRefused() {
+        Dialer dialer = (host, _) -> new ScriptedChannel(request -> request instanceof Empty
+                ? Pong.newBuilder().setReady(true).build()
+                : Confirmation.newBuilder()
+                        .setSnapshotId(host.equals("new") ? "1@0000000000000002" : "")
+                        .build());
+        Function<List<String>, Confirmation> submit = urls -> {
+            try (FailoverNodes nodes = new FailoverNodes(urls, dialer)) {
+                return new JobClient(nodes, Duration.ofMinutes(1), "")
+                        .submit(new JobText("", ""), Optional.of(SnapshotName.full(1, 2)));
+            }
+        };
+
+        assertThat(submit.apply(List.of("old:1", "old:2", "new:1")).getSnapshotId())
+                .isNotEmpty();
+        assertThatThrownBy(() -> submit.apply(List.of("old:1", "old:2")))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_ARGUMENT)
+                .hasMessageContaining("earlier release");
     }
 
     @Test

@@ -41,20 +41,10 @@ public record SnapshotName(long version, OptionalLong history) {
         return history.isPresent();
     }
 
-    /**
-     * Refuses ({@code UNKNOWN_SNAPSHOT}) a full name that differs from the federation's own for that version.
-     *
-     * @param actual empty if it comes from a node whose release has no full names. Another node may then do better
-     */
+    /** Refuses ({@code UNKNOWN_SNAPSHOT}) a full name that differs from the federation's own for that version. */
     public void checkIs(String actual) {
         if (!isFull() || toString().equals(actual)) {
             return;
-        }
-        if (actual.isEmpty()) {
-            throw new TrixelException(
-                    ErrorCode.NODE_UNREACHABLE,
-                    "The node runs an earlier release, which cannot check snapshot %s. Ask a node that has been upgraded.",
-                    this);
         }
         throw new TrixelException(
                 ErrorCode.UNKNOWN_SNAPSHOT,

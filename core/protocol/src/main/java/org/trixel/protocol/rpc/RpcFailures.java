@@ -78,10 +78,7 @@ public final class RpcFailures {
                     status.getDescription());
         }
         if (status.getCode() == Status.Code.UNIMPLEMENTED) {
-            return new TrixelException(
-                    ErrorCode.NODE_UNREACHABLE,
-                    "Node %s runs a release that lacks this request. Upgrade the nodes: see docs/upgrades.md.",
-                    node);
+            return EarlierRelease.cannot("serve this request");
         }
         String reason =
                 causes.isEmpty() ? status.getDescription() : causes.getLast().getMessage();
