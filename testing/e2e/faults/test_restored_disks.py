@@ -9,6 +9,7 @@ import pytest
 
 from harness.backup import Backup
 from harness.cluster import Cluster, eventually, trixel
+from harness.known import within
 from harness.mirror import Mirror
 from harness.weather import MAIN_JOB, Weather
 
@@ -91,6 +92,7 @@ def test_a_machine_restored_from_before_the_others_joined_does_not_lead_while_th
         cluster.start(first)
 
         assert f"lacks {others[0]}" in trixel("resume", folder=cluster.folder).failed()
+        assert not within(90, lambda: cluster.status(node=first)["catalog_available"]), "it leads alone"
         status = cluster.status(node=first)
         assert not status["catalog_available"]
         assert others[0] in status["nodes"][0]["waits_for"]

@@ -88,7 +88,8 @@ final class ReplicaPair implements AutoCloseable {
         if (!ProposalCodec.isKnown(entry.getProposal())) {
             assertThatThrownBy(() -> second.apply(entry)).hasMessageContaining("does not know");
             restartSecond();
-            return Optional.of(ErrorCode.IO_FAILURE);
+            ByteString known = Samples.withoutUnknownFields(command);
+            return known.equals(command) ? Optional.of(ErrorCode.IO_FAILURE) : apply(known);
         }
         writtenBytes = 0;
         long allocatedBytes = -THREADS.getCurrentThreadAllocatedBytes();

@@ -60,11 +60,9 @@ class CatalogReplicaTest {
                             .build();
                 }
                 try {
+                    // No leader appends any other, and only the replica's own refusals count.
                     if (ProposalCodec.isKnown(damaged)) {
                         log.append(damaged);
-                    } else {
-                        // No leader appends it.
-                        refused++;
                     }
                 } catch (TrixelException e) {
                     refused++;
