@@ -12,6 +12,8 @@ from google_crc32c import value as crc32c
 from harness.backup import lose_marks
 from harness.certificates import renew_certificate
 from harness.cluster import Cluster
+from harness.mirror import Mirror
+from upgrades import changed_rules
 from upgrades.record_release import JOBS, RELEASES, answer_in
 
 NAMES = sorted(archive.name.split(".")[0] for archive in RELEASES.iterdir())
@@ -44,14 +46,38 @@ def move_here(folder, release):
         renew_certificate(folder / "secrets" / f"{member['name']}.pem", days=1)
 
 
-@pytest.mark.parametrize("release", NAMES)
-def test_a_stored_cluster_gives_the_same_bits_and_goes_on(tmp_path, release):
-    old = tmp_path / "old"
+def unpack(release, old):
     with tarfile.open(RELEASES / f"{release}.tar.xz") as archive:
         archive.extractall(old, filter="data")
-    answers = json.loads((old / "answers.json").read_text())
-
     move_here(old / "cluster", release)
+    return old
+
+
+def finalize_and_see_that_versions_keep_their_rules(mirror):
+    cluster, job = mirror.cluster, changed_rules.JOB
+    mirror.load("ice", changed_rules.write_inputs(mirror.folder))
+    before = changed_rules.check(mirror, changed_rules.EARLIER_COUNTS)
+    assert ["upgrade finalize" in warning for warning in before["warnings"]] == [True, True]
+    daily = job | {"group": {"degrees": 90, "time": "day"}}
+    staged = {"with": {"daily": daily}, "from": "daily", "group": {"time": "day"}}
+    staged["compute"] = {"cells": "sum(daily.cells)"}
+    for newer in staged, job | {"group": {"regions": json.loads(changed_rules.ARCTIC)}}:
+        assert "upgrade finalize" in cluster.call("submit", mirror.write(newer)).failed()
+
+    cluster.json("upgrade", "finalize")
+
+    after = changed_rules.check(mirror, changed_rules.PRESENT_COUNTS)
+    assert (after["snapshot"], after["warnings"]) == (before["snapshot"] + 1, [])
+    again = changed_rules.check(mirror, changed_rules.EARLIER_COUNTS, snapshot=before["snapshot_id"])
+    assert again["warnings"] == before["warnings"]
+    changed_rules.check(mirror, [0, 72], staged, snapshot=before["snapshot"])
+    changed_rules.check(mirror, [72, 0], staged)
+
+
+@pytest.mark.parametrize("release", NAMES)
+def test_a_stored_cluster_gives_the_same_bits_and_goes_on(tmp_path, release):
+    old = unpack(release, tmp_path / "old")
+    answers = json.loads((old / "answers.json").read_text())
 
     with Cluster(old / "cluster", sites=1, nodes_per_site=4, heap="384m") as cluster:
 
@@ -66,7 +92,7 @@ def test_a_stored_cluster_gives_the_same_bits_and_goes_on(tmp_path, release):
         assert cluster.json("ingest", "air", old / "air-0.nc")["version"] == reports[-1]["snapshot"] + 1
         cluster.await_full_replication()
         (newcomer,) = cluster.add("tallgrass")
-        cluster.json("upgrade", "finalize")
+        finalize_and_see_that_versions_keep_their_rules(Mirror(cluster, tmp_path))
         cluster.json("dataset", "drop", "air", yes=True)
         cluster.json("dataset", "create", "air", like=old / "air-0.nc")
         assert cluster.json("ingest", "air", old / "air-2.nc")["replaced"] == 0

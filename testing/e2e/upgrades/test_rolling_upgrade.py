@@ -12,6 +12,7 @@ import pytest
 from harness.cluster import PATIENCE_SECONDS, Cluster, eventually
 from harness.mirror import Mirror, each_of
 from harness.weather import MAIN_JOB, Weather
+from upgrades import changed_rules
 
 EARLIER = os.environ.get("TRIXEL_EARLIER_RELEASE")
 SPREAD = {"median": "quantile(rain.rate, 0.5)", "spread": "std(rain.rate)"}
@@ -85,7 +86,8 @@ def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_pat
     assert started.returncode == 0, started.stderr
     with Cluster(tmp_path / "cluster", sites=3, nodes_per_site=2) as cluster:
         mirror, weather = Mirror(cluster, tmp_path), Weather(random, tmp_path)
-        for name, file in ("cloud", weather.cloud(day=0)), ("rain", weather.rain(day=0)):
+        ice = changed_rules.write_inputs(tmp_path)
+        for name, file in ("ice", ice), ("cloud", weather.cloud(day=0)), ("rain", weather.rain(day=0)):
             created = earlier("dataset", "create", name, "--like", file, env=cluster.env())
             assert created.returncode == 0, created.stderr
             mirror.reference.create(name, file)
@@ -93,6 +95,7 @@ def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_pat
         first = mirror.check(MAIN_JOB)
         submitted = cluster.json("submit", first["job_file"])
         *others, last = cluster.names()
+        assert "earlier release" in cluster.call("upgrade", "finalize").failed()
 
         with under_load(mirror, weather) as await_more_work:
 
@@ -101,6 +104,7 @@ def test_nodes_are_upgraded_one_by_one_and_can_go_back_until_it_is_final(tmp_pat
                     cluster.kill(name)
                     start(name)
                     cluster.await_full_replication()
+                    changed_rules.check(mirror, changed_rules.EARLIER_COUNTS, snapshot=first["snapshot"], node=name)
                     await_more_work()
 
             roll(others, cluster.start)

@@ -2,6 +2,7 @@ package org.trixel.job;
 
 import java.util.stream.Stream;
 import org.trixel.job.join.Join;
+import org.trixel.job.region.RegionFile;
 import org.trixel.job.text.JobField;
 
 /** Recognises the parts of the job language that came with the catalog's format 7. Older nodes refuse to bind them. */
@@ -23,6 +24,12 @@ final class AnalysisFeatures {
                 || group.get("time")
                         .optional()
                         .filter(time -> time.text().matches("step|season|\\d.*"))
+                        .isPresent()
+                || group.get("label").isPresent()
+                || group.get("regions")
+                        .optional()
+                        .map(JobField::text)
+                        .filter(RegionFile::isInline)
                         .isPresent()
                 || job.joins().stream().anyMatch(Join::isIndexToIndex)
                 || job.formulas().usesAnalyses();

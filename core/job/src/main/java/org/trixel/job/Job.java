@@ -146,7 +146,11 @@ public final class Job {
 
     /** Whether scans tell which of its regions hold a cell's centre. */
     public boolean notesOccupiedRegions() {
-        return spaceGroups() instanceof SpaceGroups.Regions && !spec.isOfFormat6();
+        return spaceGroups() instanceof SpaceGroups.Regions && formats().partialsNameRegions();
+    }
+
+    public JobFormats formats() {
+        return spec.formats();
     }
 
     JobSpec spec() {

@@ -70,7 +70,7 @@ final class JobBinder {
         JobFormulas formulas =
                 FormulaReader.read(spec.get("running"), spec.get("where"), by.keys(), spec.get("compute"), names);
 
-        StampRule stamps = spec.isOfFormat6()
+        StampRule stamps = spec.formats().hasEarlierRules()
                 ? StampRule.AS_STAMPED
                 : StampRule.of(driver.schema(), formulas.layersOf(Expression.Value.DRIVER));
         List<Join> joins = new ArrayList<>();
@@ -89,6 +89,7 @@ final class JobBinder {
                         spec.get("group"),
                         driver,
                         grid,
+                        spec.formats().hasEarlierRules(),
                         dataset -> Optional.ofNullable(inputs.get(dataset.name()))
                                 .map(stage -> stage.job().grouping()))
                 .read(spec.get("time"), spec.get("region"), regionsGeoJson, by, formulas, stamps);

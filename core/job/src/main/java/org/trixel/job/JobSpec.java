@@ -18,15 +18,11 @@ public final class JobSpec {
 
     private final String text;
     private final JobField root;
-    private final boolean isOfFormat6;
+    private final JobFormats formats;
     private final Map<String, JobSpec> stages = new LinkedHashMap<>();
 
-    private JobSpec(String text, JobField root) {
-        this(text, root, /* isOfFormat6= */ false);
-    }
-
-    private JobSpec(String text, JobField root, boolean isOfFormat6) {
-        this.isOfFormat6 = isOfFormat6;
+    private JobSpec(String text, JobField root, JobFormats formats) {
+        this.formats = formats;
         this.text = text;
         this.root = root;
     }
@@ -76,16 +72,18 @@ public final class JobSpec {
         root.get("from").required("Name the driving dataset, as in 'from: rain'.");
         root.get("compute").required("Say what to compute, as in 'compute: {total: sum(rain.rate)}'.");
         root.get("group").withKeys("degrees", "trixel", "regions", "label", "time", "grid", "keep", "by", "regrid");
-        return new JobSpec(text, root);
+        return new JobSpec(text, root, JobFormats.NEWEST);
     }
 
-    /** The same job as nodes of the catalog's format 6 run it, so that all agree while an upgrade is under way. */
-    public JobSpec asInFormat6() {
-        return new JobSpec(text, root, /* isOfFormat6= */ true);
+    /** The same job and stages, in other formats than the newest. */
+    public JobSpec in(JobFormats others) {
+        JobSpec spec = new JobSpec(text, root, others);
+        stages.forEach((name, stage) -> spec.stages.put(name, stage.in(others)));
+        return spec;
     }
 
-    boolean isOfFormat6() {
-        return isOfFormat6;
+    JobFormats formats() {
+        return formats;
     }
 
     String text() {

@@ -67,7 +67,13 @@ class UpgradeTest {
             nodes.start("c1");
             nodes.awaitReady(nodes.names());
             assertThat(nodes.catalog("c1").resolveSnapshot(early, TIMEOUT)).isEqualTo(1);
-            assertThat(nodes.catalog("c1").resolveSnapshot(late, TIMEOUT)).isEqualTo(2);
+            assertThat(nodes.catalog("c1").resolveSnapshot(late, TIMEOUT)).isEqualTo(3);
+            assertThat(nodes.catalog("c1").view().version())
+                    .as("a repeat takes no version")
+                    .isEqualTo(3);
+            assertThat(List.of(0, 1, 2, 3))
+                    .map(version -> nodes.catalog("c1").view().formatOf(version))
+                    .containsExactly(6, 6, StateFormat.NEWEST, StateFormat.NEWEST);
         }
     }
 

@@ -33,20 +33,24 @@ public final class GroupReader {
     private final JobField group;
     private final Dataset driver;
     private final Optional<Dataset> gridDataset;
+    private final boolean poleLiesNorth;
     private final Function<Dataset, Optional<Grouping>> ofStage;
 
     /**
      * @param gridDataset the one that {@code grid} names, if it names one
+     * @param poleLiesNorth whether a centre at 90 N belongs to the side north of it, as on any other level edge
      * @param ofStage gives a dataset's own grouping, if it is a stage
      */
     public GroupReader(
             JobField group,
             Dataset driver,
             Optional<Dataset> gridDataset,
+            boolean poleLiesNorth,
             Function<Dataset, Optional<Grouping>> ofStage) {
         this.group = group;
         this.driver = driver;
         this.gridDataset = gridDataset;
+        this.poleLiesNorth = poleLiesNorth;
         this.ofStage = ofStage;
     }
 
@@ -149,7 +153,8 @@ public final class GroupReader {
                     regriddedDriver(), RegionFile.readPoints(regions, fileContent, label), sha256, region, method);
         }
         RegionFile file = RegionFile.read(regions, fileContent, label);
-        return new SpaceGroups.Regions(file.names(), file.index(), sha256);
+        return new SpaceGroups.Regions(
+                file.names(), poleLiesNorth ? file.index().withPoleToTheNorth() : file.index(), sha256);
     }
 
     private SpaceGroups regridded(SpaceGroups target) {

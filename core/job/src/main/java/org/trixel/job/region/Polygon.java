@@ -8,10 +8,9 @@ import org.trixel.model.work.YieldPoint;
 
 /**
  * An outer ring less its holes, in microdegrees, with edges that are straight in latitude and longitude. A position on
- * an edge belongs to the side east of it, or north of it if the edge is level. One at the north pole belongs to the side south of it.
+ * an edge belongs to the side east of it, or north of it if the edge is level.
  */
 final class Polygon {
-    private static final int NORTH_POLE = 90_000_000;
 
     private final int region;
     /** Four numbers an edge: latitude and longitude of its southern end, then of its northern end. None is level. */
@@ -59,30 +58,26 @@ final class Polygon {
         return north;
     }
 
-    /** The southern edge of the strip, a microdegree high, to which positions at this latitude are counted. */
-    static int stripOf(int latitude) {
-        return Math.min(latitude, NORTH_POLE - 1);
-    }
-
-    boolean contains(int latitude, int longitude) {
+    /** @param strip the southern edge of the strip, a microdegree high, to which the position is counted */
+    boolean contains(int strip, int latitude, int longitude) {
         if (longitude < west || longitude >= east) {
             return false;
         }
         boolean inside = false;
-        for (int edge : byLatitude.candidatesAt(stripOf(latitude))) {
-            inside ^= passesEastOf(4 * edge, latitude, longitude);
+        for (int edge : byLatitude.candidatesAt(strip)) {
+            inside ^= passesEastOf(4 * edge, strip, latitude, longitude);
         }
         return inside;
     }
 
     /** An edge has its southern end but not its northern, and does not pass east of a position that lies on it. */
-    private boolean passesEastOf(int at, int latitude, long longitude) {
+    private boolean passesEastOf(int at, int strip, int latitude, long longitude) {
         int fromLatitude = edges[at];
         int fromLongitude = edges[at + 1];
         int toLatitude = edges[at + 2];
         int toLongitude = edges[at + 3];
-        return stripOf(latitude) >= fromLatitude
-                && stripOf(latitude) < toLatitude
+        return strip >= fromLatitude
+                && strip < toLatitude
                 && (longitude - fromLongitude) * (toLatitude - fromLatitude)
                         < ((long) latitude - fromLatitude) * (toLongitude - fromLongitude);
     }

@@ -41,6 +41,9 @@ public interface CatalogView {
      */
     int format();
 
+    /** The format in which a version was made, whose rules its jobs keep. Refuses as {@link #snapshotId} does. */
+    int formatOf(long version);
+
     /** The datasets, in order of name. */
     List<Dataset> datasets();
 

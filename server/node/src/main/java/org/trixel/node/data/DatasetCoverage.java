@@ -8,6 +8,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.job.JobFormats;
 import org.trixel.job.group.StampRule;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.model.dataset.CentreBox;
@@ -88,7 +89,7 @@ final class DatasetCoverage {
                 .over(new TimeRange(hint.end() - 1, TimeRange.ALWAYS.end()));
         boolean reaches = ends.first().isPresent() && span(ends).contains(hint);
         if (reaches) {
-            addTimes(description, dataset.schema(), ends);
+            addTimes(description, dataset.schema(), ends, snapshot);
         }
         return reaches;
     }
@@ -118,7 +119,7 @@ final class DatasetCoverage {
         CoverageProto.Builder coverage = found.getCoverageBuilder();
         all.boxOfTiles().map(ModelWire::encode).ifPresent(coverage::setBox);
         if (units.length > 0 && !schema.isTimeless()) {
-            addTimes(found, schema, all);
+            addTimes(found, schema, all, key.snapshot());
             if (!(schema.geometry() instanceof Geometry.Swath)) {
                 Cadence.of(units, schema.calendar()).ifPresent(cadence -> addGaps(coverage, cadence, units));
                 if (key.hasSteps()) {
@@ -135,10 +136,11 @@ final class DatasetCoverage {
     }
 
     /** Jobs take some steps as a millisecond before their stamps, depending on which variables they read. */
-    private static void addTimes(DatasetDescription.Builder description, Schema schema, DatasetSurvey survey) {
+    private void addTimes(DatasetDescription.Builder description, Schema schema, DatasetSurvey survey, long snapshot) {
+        boolean mayMove = !JobFormats.hasEarlierRules(catalog.view().formatOf(snapshot));
         TimeRange stamps = span(survey);
         List<Boolean> moves = schema.variables().stream()
-                .map(variable -> StampRule.isStatistic(variable, schema))
+                .map(variable -> mayMove && StampRule.isStatistic(variable, schema))
                 .toList();
         boolean firstMayMove =
                 moves.contains(true) && isStampedAtEnd(survey.first().orElseThrow(), schema);

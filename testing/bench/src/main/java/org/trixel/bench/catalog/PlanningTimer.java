@@ -2,6 +2,7 @@ package org.trixel.bench.catalog;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.util.OptionalLong;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
@@ -69,9 +70,9 @@ final class PlanningTimer {
     private long plan(String text) {
         JobRecord record = JobRecord.newBuilder()
                 .setText(text)
-                .setSnapshot(catalog.view().version())
+                
                 .build();
-        JobPlan plan = plans.draft(plans.check(record, NO_WAIT));
+        JobPlan plan = plans.draft(plans.check(record, OptionalLong.empty(), NO_WAIT));
         checkState(plan.estimate().resultBytes() >= 0);
         long holders = 0;
         for (Chunk chunk : plan.chunks()) {

@@ -15,6 +15,9 @@ import org.trixel.model.federation.Member;
 /**
  * Applies the command that raises the {@link StateFormat}. Like any entry, it is one atomic write, so a crash leaves a
  * replica wholly before it or wholly after. Every row of format 6 is a valid row of format 7, so none is rewritten.
+ *
+ * <p>It takes a version, which has the same cells as the one before. A format may bring new rules for jobs, and they must
+ * not change what an earlier version reads.
  */
 final class UpgradeCommands {
     private UpgradeCommands() {}
@@ -26,7 +29,10 @@ final class UpgradeCommands {
             if (command.getFormat() > StateFormat.NEWEST) {
                 throw new UnknownEntry("format " + command.getFormat());
             }
-            transition.head().setFormat(command.getFormat());
+            transition
+                    .head()
+                    .putFormatEnds(transition.head().getFormat(), transition.nextVersion())
+                    .setFormat(command.getFormat());
         }
         return transition.head().getFormat();
     }

@@ -221,7 +221,19 @@ public final class StateView implements CatalogView {
 
     @Override
     public int format() {
-        Head head = head();
+        return formatAt(head());
+    }
+
+    @Override
+    public int formatOf(long version) {
+        Head head = headAt(version);
+        return head.getFormatEndsMap().entrySet().stream()
+                .filter(end -> version < end.getValue())
+                .map(Map.Entry::getKey)
+                .reduce(formatAt(head), Math::min);
+    }
+
+    private int formatAt(Head head) {
         return head.getIndex() < 0 ? foundingFormat.getAsInt() : head.getFormat();
     }
 

@@ -36,6 +36,7 @@ final class CoverageWarnings implements Consumer<ResultFrame> {
     private static final int MAX_NAME_LENGTH = 60;
 
     private final Job job;
+    private final List<String> ofEarlierRules;
     private final CatalogView catalog;
     private final Consumer<ResultFrame> client;
     private final int chunkCount;
@@ -45,6 +46,7 @@ final class CoverageWarnings implements Consumer<ResultFrame> {
 
     CoverageWarnings(JobPlan plan, CatalogView catalog, FetchRequest request, Consumer<ResultFrame> client) {
         this.job = plan.job();
+        this.ofEarlierRules = EarlierRules.warningsFor(plan);
         this.catalog = catalog;
         this.client = client;
         this.chunkCount = plan.chunks().size();
@@ -61,7 +63,10 @@ final class CoverageWarnings implements Consumer<ResultFrame> {
         }
         client.accept(
                 isNew && hasAllCounts && chunksDone.size() == chunkCount
-                        ? frame.toBuilder().addAllWarnings(warnings()).build()
+                        ? frame.toBuilder()
+                                .addAllWarnings(warnings())
+                                .addAllWarnings(ofEarlierRules)
+                                .build()
                         : frame);
     }
 

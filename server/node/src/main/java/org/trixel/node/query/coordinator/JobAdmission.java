@@ -76,17 +76,19 @@ public final class JobAdmission {
         OptionalLong snapshot = askedSnapshot(request, timeout);
         // A repeat keeps the first confirmation, whatever has been dropped or has expired since.
         while (!plans.isConfirmed(new JobId(request.getId()))) {
-            JobPlanner.Checked checked = plans.check(record(request), timeout);
+            JobPlanner.Checked checked = plans.check(record(request), snapshot, timeout);
             JobRecord record = checked.record();
             try (var _ = plans.hold(checked)) {
-                JobPlanner.Checked guess = checked.at(snapshot.orElseGet(catalog.view()::version));
-                refuseIfTooLargeForClient(request, guess);
-                beforeWrite.accept(guess);
+                refuseIfTooLargeForClient(request, checked);
+                beforeWrite.accept(checked);
                 catalog.confirm(record, snapshot, timeout);
             } catch (TrixelException e) {
                 // If this node was behind on a drop, it is no longer, and the name may stand for a new dataset.
                 if (e.code() != ErrorCode.UNKNOWN_DATASET
-                        || plans.check(record, timeout).record().equals(record)) {
+                        || plans.check(record, snapshot, timeout)
+                                .record()
+                                .getDatasetsList()
+                                .equals(record.getDatasetsList())) {
                     throw e;
                 }
             }
@@ -224,8 +226,7 @@ public final class JobAdmission {
     public Explanation explain(SubmitRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         catalog.sync(timeout);
-        long snapshot = askedSnapshot(request, timeout).orElseGet(catalog.view()::version);
-        JobPlanner.Checked checked = plans.check(record(request), timeout).at(snapshot);
+        JobPlanner.Checked checked = plans.check(record(request), askedSnapshot(request, timeout), timeout);
         catalog.retention().check(checked.record());
         try (var _ = plans.hold(checked)) {
             JobPlan plan = plans.draft(checked);

@@ -30,6 +30,7 @@ import org.trixel.job.join.Join;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
+import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.result.JobId;
@@ -204,6 +205,13 @@ public final class JobPlan {
         return memory.step(
                 record.getUser(),
                 () -> cost.readsAtMost(source, 2.0 * job.grouping().count()));
+    }
+
+    /** Whether any of the driver's first steps in the job's time is stamped at its end. It may wait for a core. */
+    public boolean beginsWithEndStamps() {
+        return memory.step(
+                record.getUser(),
+                () -> StoredSteps.firstPageOf(this).stream().anyMatch(IngestUnit.Step::isStampedAtEnd));
     }
 
     /** Whether a peer learns all of the record from a request, and need not find it in the catalog. */

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.job.Job;
+import org.trixel.job.JobFormats;
 import org.trixel.job.JobSpec;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
@@ -54,12 +56,10 @@ public final class JobPlanner {
 
     private static final long BYTES_PER_GRID_LINE = 24;
 
-    /** A job, and its record with the ids of its datasets, which fix what its names mean from now on. */
-    public record Checked(JobRecord record, Job job) {
-        public Checked at(long snapshot) {
-            return new Checked(record.toBuilder().setSnapshot(snapshot).build(), job);
-        }
-    }
+    /**
+     * A job by the rules of its record's snapshot. The record has the ids of its datasets, which fix what its names mean from now on.
+     */
+    public record Checked(JobRecord record, Job job) {}
 
     /** All of a confirmed job's record that may be kept before there is memory for its text. */
     private record Synopsis(JobRecord reference, String user, List<DatasetId> datasets, int bytes) {
@@ -147,18 +147,22 @@ public final class JobPlanner {
         return memory.hold(checked.job(), bytesOf(record, checked.job()));
     }
 
-    /** Refuses a job that makes no sense, or reaches past a halo, by the newest datasets. */
-    public Checked check(JobRecord record, Duration timeout) {
-        Checked checked = checkAgainstNewest(record, timeout);
+    /**
+     * Refuses a job that makes no sense, or reaches past a halo, by the newest datasets.
+     *
+     * @param snapshot empty for the newest that this node has seen
+     */
+    public Checked check(JobRecord record, OptionalLong snapshot, Duration timeout) {
+        Checked checked = checkAgainstNewest(record, snapshot, timeout);
         if (checked.job().usesAnalyses()) {
-            catalog.requireFormat(7, "A job that uses the features of docs/analyses.md", timeout);
+            catalog.requireFormat(7, "A job with inline regions, 'label' or the features of docs/analyses.md", timeout);
         }
         return checked;
     }
 
-    private Checked checkAgainstNewest(JobRecord record, Duration timeout) {
+    private Checked checkAgainstNewest(JobRecord record, OptionalLong snapshot, Duration timeout) {
         try {
-            return checkNow(record);
+            return checkNow(record, snapshot);
         } catch (TrixelException e) {
             if (!e.code().isRefusal() || e.code() == ErrorCode.LIMIT_EXCEEDED) {
                 throw e;
@@ -166,12 +170,13 @@ public final class JobPlanner {
             // Through another node, a halo may just have been widened, or a dataset created, or dropped and created
             // anew.
             catalog.sync(timeout);
-            return checkNow(record);
+            return checkNow(record, snapshot);
         }
     }
 
-    private Checked checkNow(JobRecord submitted) {
+    private Checked checkNow(JobRecord submitted, OptionalLong snapshot) {
         JobRecord record = submitted.toBuilder()
+                .setSnapshot(snapshot.orElseGet(catalog.view()::version))
                 .setHasFormat7(catalog.view().format() >= 7)
                 .build();
         Job job =
@@ -295,9 +300,9 @@ public final class JobPlanner {
         }
     }
 
-    private static Job bind(JobRecord record, Function<String, Optional<Dataset>> datasets) {
-        JobSpec spec = JobSpec.parse(record.getText());
-        return Job.bind(record.getHasFormat7() ? spec : spec.asInFormat6(), record.getRegions(), datasets);
+    private Job bind(JobRecord record, Function<String, Optional<Dataset>> datasets) {
+        var formats = new JobFormats(catalog.view().formatOf(record.getSnapshot()), record.getHasFormat7() ? 7 : 6);
+        return Job.bind(JobSpec.parse(record.getText()).in(formats), record.getRegions(), datasets);
     }
 
     private TrixelException unknown(JobId id) {

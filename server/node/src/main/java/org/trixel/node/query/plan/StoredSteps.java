@@ -63,6 +63,11 @@ public final class StoredSteps {
         return count;
     }
 
+    /** The first of the steps that drive a job, as many as the catalog lists at once. */
+    static Collection<IngestUnit.Step> firstPageOf(JobPlan plan) {
+        return Iterables.tryFind(pagesOf(plan), page -> !page.isEmpty()).or(List.of());
+    }
+
     private static Iterable<Collection<IngestUnit.Step>> pagesOf(JobPlan plan) {
         Job job = plan.job();
         Optional<Stage> stage = plan.planOf(job.driver()).flatMap(JobPlan::stage);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.model.tile.Tiling;
@@ -28,7 +29,7 @@ class PlanCacheTest {
             JobRecord record = JobRecord.newBuilder()
                     .setText("{from: swath, time: [1970-01-01, 1970-01-02], compute: {n: count(swath.v)}}")
                     .build();
-            JobPlanner.Checked job = plans.check(record, Duration.ZERO);
+            JobPlanner.Checked job = plans.check(record, OptionalLong.empty(), Duration.ZERO);
             WeakReference<JobPlan> cached = new WeakReference<>(plans.of(job));
             assertThat(cached.refersTo(plans.of(job))).isTrue();
 

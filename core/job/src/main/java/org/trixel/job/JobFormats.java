@@ -1,0 +1,25 @@
+package org.trixel.job;
+
+/**
+ * The catalog's formats that bear on a job. A snapshot keeps the rules under which it was made, so that it has one
+ * answer, whichever release a node runs.
+ *
+ * @param ofSnapshot the format in which the job's snapshot was made
+ * @param ofPartials one that every node could run when the job was submitted
+ */
+public record JobFormats(int ofSnapshot, int ofPartials) {
+    static final JobFormats NEWEST = new JobFormats(Integer.MAX_VALUE, Integer.MAX_VALUE);
+
+    /** Whether a snapshot of this format takes every step as stamped, and gives a centre at 90 N to the side north of it. */
+    public static boolean hasEarlierRules(int format) {
+        return format < 7;
+    }
+
+    public boolean hasEarlierRules() {
+        return hasEarlierRules(ofSnapshot);
+    }
+
+    boolean partialsNameRegions() {
+        return ofPartials >= 7;
+    }
+}

@@ -1,0 +1,41 @@
+package org.trixel.node.query.coordinator;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.trixel.job.Job;
+import org.trixel.job.group.SpaceGroups;
+import org.trixel.job.group.StampRule;
+import org.trixel.node.query.plan.JobPlan;
+
+/** Warns of a job whose snapshot is from before an upgrade, where that release's rules bear on the answer. */
+final class EarlierRules {
+    private EarlierRules() {}
+
+    static List<String> warningsFor(JobPlan plan) {
+        if (!plan.job().formats().hasEarlierRules()) {
+            return List.of();
+        }
+        return plan.withInputs().stream()
+                .flatMap(EarlierRules::differences)
+                .distinct()
+                .map(difference -> ("Version %d keeps the rules of the earlier release, so %s. Versions from"
+                                + " 'trixel upgrade finalize' on have the present rules.")
+                        .formatted(plan.snapshot(), difference))
+                .toList();
+    }
+
+    private static Stream<String> differences(JobPlan plan) {
+        Job job = plan.job();
+        Stream.Builder<String> found = Stream.builder();
+        if (StampRule.of(job.driver().schema(), job.driverLayers()) != StampRule.AS_STAMPED
+                && plan.beginsWithEndStamps()) {
+            found.add("the means and sums of '%s' that are stamped at their end count in the period after it"
+                    .formatted(job.driver().name()));
+        }
+        if (job.spaceGroups() instanceof SpaceGroups.Regions regions
+                && regions.index().reachesNorthPole()) {
+            found.add("a region that ends at 90 N lacks the cells at the pole");
+        }
+        return found.build();
+    }
+}
