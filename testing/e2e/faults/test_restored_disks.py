@@ -117,6 +117,25 @@ def test_a_federation_from_a_cold_backup_is_resumed_and_then_gives_no_version_tw
         mirror.check(MAIN_JOB)
 
 
+def test_a_cluster_that_needs_a_recovery_is_left_running_and_then_refuses_the_lost_names(tmp_path, seed):
+    with loaded(tmp_path, seed, sites=3) as (cluster, mirror, weather):
+        cluster.await_full_replication()
+        kept = mirror.check(MAIN_JOB)
+        backups = [Backup(cluster, name) for name in cluster.names()]
+        cluster.json("ingest", "rain", weather.rain(day=1))
+        lost = mirror.run(MAIN_JOB)
+        cluster.kill(*cluster.names())
+        for backup in backups:
+            backup.restore(reboot=False)
+
+        assert "trixel recover" in trixel("cluster", "up", dir=cluster.folder).failed(3)
+
+        cluster.json("recover", restored=True)
+        mirror.ingest("rain", weather.rain(day=1))
+        mirror.verify(mirror.run(MAIN_JOB, snapshot=kept["snapshot_id"]))
+        assert "recovered" in cluster.call("submit", lost["job_file"], snapshot=lost["snapshot_id"]).failed()
+
+
 def test_nodes_that_have_all_lost_the_catalog_keep_their_pieces_for_a_backup_of_it(tmp_path, seed):
     with loaded(tmp_path, seed, sites=3) as (cluster, mirror, _):
         cluster.await_full_replication()

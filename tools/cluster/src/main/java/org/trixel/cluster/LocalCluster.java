@@ -97,15 +97,17 @@ public final class LocalCluster {
 
     /**
      * Starts the nodes that are stopped, and returns when all serve. If that fails, those are stopped again,
-     * unless they wait for the recovery of a lost catalog.
+     * unless they wait for the recovery of their catalog.
      *
      * @param readyCount is told how many nodes serve so far, from any thread
      */
     public void start(LongConsumer readyCount) {
         Map<String, Process> started = processes.start(names());
         StartupMonitor monitor = new StartupMonitor(this, folder, started);
+        Optional<String> obstacle;
         try {
-            if (!isCatalogLost(monitor.resumeAll(nodes()))) {
+            obstacle = obstacleToServing(monitor);
+            if (obstacle.isEmpty()) {
                 monitor.awaitAllReady(nodes(), readyCount);
                 return;
             }
@@ -115,15 +117,25 @@ public final class LocalCluster {
             processes.stop(started.keySet());
             throw e;
         }
-        throw new TrixelException(
-                ErrorCode.CATALOG_UNAVAILABLE,
-                "The nodes hold pieces, but none has their catalog. They run, and keep the pieces. Restore the catalog from a backup, or"
-                        + " to begin anew, take the cluster down and empty the nodes' folders.");
+        throw new TrixelException(ErrorCode.CATALOG_UNAVAILABLE, "%s", obstacle.get());
     }
 
-    private static boolean isCatalogLost(List<ResumeReply> replies) {
-        return replies.stream().noneMatch(ResumeReply::getHasCatalog)
-                && replies.stream().anyMatch(ResumeReply::getHoldsPieces);
+    private Optional<String> obstacleToServing(StartupMonitor monitor) {
+        List<ResumeReply> replies = monitor.resumeAll(nodes());
+        if (replies.stream().noneMatch(ResumeReply::getHoldsPieces)) {
+            return Optional.empty();
+        }
+        if (replies.stream().noneMatch(ResumeReply::getHasCatalog)) {
+            return Optional.of(
+                    "The nodes hold pieces, but none has their catalog. They run, and keep the pieces. Restore the catalog from a backup, or"
+                            + " to begin anew, take the cluster down and empty the nodes' folders.");
+        }
+
+        return monitor.awaitLeader(nodes())
+                ? Optional.empty()
+                : Optional.of(
+                        "The nodes run, but have elected no leader: see 'trixel status'. If most have lost their catalog, run"
+                                + " 'trixel recover', and add --restored if they come from a backup.");
     }
 
     /** Starts a node unless it runs. Returns true when it serves, or false if it answers but the catalog is down. */

@@ -8,6 +8,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.v1.ResumeReply;
 import org.trixel.client.TrixelClient;
@@ -36,6 +37,9 @@ final class StartupMonitor {
 
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(90);
 
+    /** From when all nodes answer. After a reboot the voters wait some ten seconds before they elect. */
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(45);
+
     private final LocalCluster cluster;
     private final ClusterFolder folder;
     private final Map<String, Process> started;
@@ -51,6 +55,17 @@ final class StartupMonitor {
         List<ResumeReply> replies = new CopyOnWriteArrayList<>();
         TaskGroup.forEach(nodes, node -> replies.add(resume(node)));
         return replies;
+    }
+
+    /** Whether nodes that have all answered come to have a leader. If not, most have probably lost their seats. */
+    boolean awaitLeader(List<LocalNode> nodes) {
+        Predicate<ResumeReply> isLed =
+                reply -> reply.getReady() || !reply.getLeader().isEmpty();
+        LocalNode first = nodes.getFirst();
+        try (ResumeCall call = cluster.resumeCall(first)) {
+            return await(first, LEADER_TIMEOUT, () -> call.send().filter(isLed).isPresent())
+                    || resumeAll(nodes).stream().anyMatch(isLed);
+        }
     }
 
     /** Of nodes that have answered. */

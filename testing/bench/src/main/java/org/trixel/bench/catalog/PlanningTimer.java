@@ -2,12 +2,12 @@ package org.trixel.bench.catalog;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.OptionalLong;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.trixel.bench.run.Percentiles;
 import org.trixel.catalog.Catalog;
@@ -68,10 +68,8 @@ final class PlanningTimer {
     }
 
     private long plan(String text) {
-        JobRecord record = JobRecord.newBuilder()
-                .setText(text)
-                
-                .build();
+        JobRecord record = JobRecord.newBuilder().setText(text).build();
+
         JobPlan plan = plans.draft(plans.check(record, OptionalLong.empty(), NO_WAIT));
         checkState(plan.estimate().resultBytes() >= 0);
         long holders = 0;
