@@ -30,3 +30,9 @@ A ping's answer says whether the node knows a leader. A client that has waited f
 - `explain`, `submit` and `status` now end at their timeout, even if their node is still working.
 - Older nodes do not say that they lack the catalog. A new client leaves such a node only when its call fails.
 - A node that hears the leader, but cannot reach it, is not seen to be cut off. Its own limits end the call.
+
+## What an independent check found
+
+With ten frozen nodes listed first, on an overloaded machine, `result --timeout 10s` took 26 s. No live node had the catalog, so the search waited out every frozen node's ping, for up to 10 s.
+The layout then counted as progress, and the node waited for the whole timeout. The search now settles for a lesser node 2.5 s after it has asked the last.
+A layout is progress only if it confirms the job, and once a node has named an obstacle, time that was lost before its try comes off the grace.

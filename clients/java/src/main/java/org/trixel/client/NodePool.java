@@ -171,7 +171,8 @@ final class NodePool implements AutoCloseable {
 
     /**
      * Hedged pings: asks the nodes in the order listed, and ever more at once while they are silent or of no use. Prefers
-     * a node that has caught up with the catalog, and is in contact with it.
+     * a node that has caught up with the catalog, and is in contact with it, but does not wait long for one if another has
+     * answered.
      */
     private Choice firstToAnswer(Runnable whenWaiting) {
         BlockingQueue<PingOutcome> outcomes = new LinkedBlockingQueue<>();
@@ -179,10 +180,16 @@ final class NodePool implements AutoCloseable {
         int asked = 0;
         int more = 1;
         Duration hedgeDelay = hedgeDelay();
-        while (passedOver.size() < urls.size()) {
+        Stopwatch sinceAsked = new Stopwatch();
+        while (passedOver.size() < urls.size()
+                && !(asked == urls.size()
+                        && sinceAsked.elapsed().compareTo(MAX_HEDGE_DELAY) > 0
+                        && outcomes.isEmpty()
+                        && passedOver.stream().anyMatch(Choice.class::isInstance))) {
             for (int last = Math.min(urls.size(), asked + more); asked < last; asked++) {
                 int node = (first + asked) % urls.size();
                 NodeConnection connection = connection(node);
+                sinceAsked.restart();
                 var _ = connection
                         .ping()
                         .whenComplete((pong, failure) -> outcomes.add(

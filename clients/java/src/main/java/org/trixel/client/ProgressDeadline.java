@@ -1,5 +1,6 @@
 package org.trixel.client;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Objects;
@@ -80,6 +81,12 @@ final class ProgressDeadline {
         overdue = null;
     }
 
+    /** The search was waiting, whatever work follows. */
+    synchronized void foundNode() {
+        lost = waited();
+        sinceWork.restart();
+    }
+
     /** This try has done so much of the request. */
     synchronized void reached(double fraction) {
         if (fraction > furthest) {
@@ -143,7 +150,9 @@ final class ProgressDeadline {
         if (overdue == null && isOver()) {
             overdue = new Stopwatch();
         }
-        return overdue != null && overdue.elapsed().compareTo(LocalHealth.stretch(grace, stretch.getAsDouble())) >= 0;
+        // A node that has named its obstacle began to wait later than the client, so its own error would come too late.
+        Duration left = obstacle == null ? grace : Comparators.max(grace.minus(lost), grace.dividedBy(3));
+        return overdue != null && overdue.elapsed().compareTo(LocalHealth.stretch(left, stretch.getAsDouble())) >= 0;
     }
 
     /** To be called at least once a second while the request waits. */

@@ -150,8 +150,9 @@ final class ResultDownload {
     }
 
     private synchronized void accept(ResultFrame frame, Optional<ResultBlock> block, ProgressDeadline deadline) {
+        // A layout is progress only as the confirmation of a job.
         boolean isNews = frame.hasLayout()
-                ? snapshot.isEmpty()
+                ? unconfirmed.isPresent()
                 : frame.hasDone() && !doneChunks.contains(frame.getDone().getChunk());
         usage = UsageCounters.max(UsageCounters.sum(usage, bytesOf(frame)), frame.getTotal());
         warnings.addAll(frame.getWarningsList());

@@ -106,6 +106,21 @@ class JobTimeoutTest {
         assertThat(timeout.isGraceOver()).isFalse();
     }
 
+    @Test
+    void theSearchForANodeCountsAgainstTheTimeoutAndItsGrace() {
+        ProgressDeadline deadline =
+                new ProgressDeadline(Duration.ofSeconds(2), Duration.ofSeconds(3), () -> 1, _ -> {});
+        InterruptibleWaits.sleep(Duration.ofSeconds(2));
+        deadline.foundNode();
+        deadline.worked();
+        deadline.waitsFor(LACKS_CELLS.getProgress().getObstacle());
+
+        assertThat(deadline.isOver()).isTrue();
+        assertThat(deadline.isGraceOver()).isFalse();
+        InterruptibleWaits.sleep(Duration.ofSeconds(1));
+        assertThat(deadline.isGraceOver()).isTrue();
+    }
+
     private static void fetch(Supplier<Object> coordinator) {
         Dialer dialer = (_, _) -> new ScriptedChannel(request -> switch (request) {
             case Empty _ -> Pong.newBuilder().setReady(true).build();
