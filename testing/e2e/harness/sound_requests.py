@@ -44,6 +44,9 @@ SOUND_REQUESTS = {
     "SetSplitting": lambda: tile_map.SplittingRequest(**TIMEOUT),
     "Explain": submission,
     "Submit": submission,
+    "ListJobs": lambda: client.ListJobsRequest(**TIMEOUT),
+    "ShowJob": lambda: client.JobRequest(job=new_id(), **TIMEOUT),
+    "CancelJob": lambda: client.JobRequest(job=new_id(), **TIMEOUT),
     "Fetch": lambda: client.FetchRequest(submission=submission(), **TIMEOUT),
 }
 

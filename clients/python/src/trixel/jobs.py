@@ -7,7 +7,7 @@ import warnings
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
-from typing import Any
+from typing import Any, Final, Literal
 
 import xarray as xr
 
@@ -24,10 +24,12 @@ from trixel.result.labels import labelled
 from trixel.result.lazy import lazy_dataset
 from trixel.rpc.failover import Federation
 from trixel.rpc.fetch import Download
-from trixel.v1.job_pb2 import Confirmation, Explanation, SubmitRequest
+from trixel.v1.common_pb2 import Empty
+from trixel.v1.job_pb2 import Confirmation, Explanation, JobList, JobRequest, JobStatus, ListJobsRequest, SubmitRequest
 from trixel.v1.result_pb2 import BlockProto, LayoutProto
 
 MAX_BYTES = 2**30
+_STATES: Final = ("running", "done", "failed", "cancelled")
 _MAX_INLINE_CHARACTERS = 100_000
 
 
@@ -88,6 +90,7 @@ class Job:
         self.id = id
         self.snapshot = snapshot
         self._federation = federation
+        self._is_cancelled = False
         self._result = _Result(federation, id, regions)
 
     def report(self) -> dict[str, Any]:
@@ -101,14 +104,47 @@ class Job:
         """Streams the result into a `.nc`, `.zarr` or `.csv` file, which appears only when it is whole."""
         return self._result.in_file(path)
 
-    def status(self) -> str:
-        raise bad_argument("These nodes cannot tell a job's state. Its report() waits for its end.")
+    def status(self) -> Literal["running", "done", "failed", "cancelled"]:
+        """Of a failed job, `report` raises the error. One that waits for nodes to come back is still running."""
+        return (
+            "cancelled"
+            if self._is_cancelled
+            else _STATES[self._federation.call("ShowJob", self._request, JobStatus).state]
+        )
 
     def cancel(self) -> None:
-        raise bad_argument("These nodes cannot cancel a submitted job. Interrupting compute() does cancel its job.")
+        """Stops the job's work on every node. Its result can then no longer be fetched."""
+        self._federation.call("CancelJob", self._request, Empty)
+        self._is_cancelled = True
+
+    def _request(self, millis: int) -> JobRequest:
+        return JobRequest(job=self.id, user=self._federation.user, timeout_millis=millis)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Job) and other.id == self.id
+
+    def __hash__(self) -> int:
+        return hash(self.id)
 
     def __repr__(self) -> str:
         return f"<trixel.Job {self.id} at snapshot {self.snapshot}>"
+
+
+def find(federation: Federation, job_id: str) -> Job:
+    if not job_id or not isinstance(job_id, str):
+        raise bad_argument(f"{job_id!r} is not the id of a job.")
+    (found,) = federation.call("ListJobs", lambda ms: ListJobsRequest(job=job_id, timeout_millis=ms), JobList).jobs
+    return Job(federation, found.job, found.snapshot)
+
+
+def submitted(federation: Federation) -> list[Job]:
+    def next_page(millis: int) -> ListJobsRequest:
+        return ListJobsRequest(user=federation.user, after=found[-1].job if found else "", timeout_millis=millis)
+
+    found: list[JobList.Entry] = []
+    while page := federation.call("ListJobs", next_page, JobList).jobs:
+        found += page
+    return [Job(federation, each.job, each.snapshot) for each in sorted(found, key=lambda each: each.index)]
 
 
 def _texts(job: dict[str, Any]) -> tuple[str, str]:

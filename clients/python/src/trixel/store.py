@@ -12,7 +12,7 @@ from typing import Any, Self
 
 import pandas as pd
 
-from trixel import command, ingest, times
+from trixel import command, ingest, jobs, times
 from trixel.api.arrays import Dataset
 from trixel.catalog import EDGES, Catalog
 from trixel.errors import NotFound, Refused, bad_argument
@@ -20,8 +20,7 @@ from trixel.jobs import Job
 from trixel.query import compiler
 from trixel.query.model import Query
 from trixel.query.written import WrittenJob
-from trixel.rpc.failover import Federation
-from trixel.rpc.fetch import Download
+from trixel.rpc.failover import Federation, IdleTimeout
 from trixel.times import Duration
 from trixel.v1.retention_pb2 import RetainRequest, RetentionStatus
 
@@ -72,14 +71,11 @@ class Store:
 
     def job(self, id: str) -> Job:
         """Reattaches to a job that was submitted at most a day ago."""
-        return Job(
-            self._catalog.federation,
-            id,
-            Download(self._catalog.federation, id, only=(), on_layout=lambda _: None).run().report()["snapshot"],
-        )
+        return jobs.find(self._catalog.federation, id)
 
     def jobs(self) -> list[Job]:
-        raise bad_argument("These nodes cannot list jobs. Keep each job's id, and give it to store.job.")
+        """The jobs that you submitted in the last day, oldest first. You are `TRIXEL_USER`, or else your login."""
+        return jobs.submitted(self._catalog.federation)
 
     def export(self, name: str, folder: str | os.PathLike[str], *, time: Any = None, region: Any = None) -> list[Path]:
         raise bad_argument(
@@ -158,4 +154,7 @@ def _federation(url: str | None, token: str | None, timeout: Duration) -> Federa
     if not (millis := times.duration_millis(timeout)):
         raise bad_argument("The timeout must be longer than 0s.")
     token = os.environ.get("TRIXEL_TOKEN", "") if token is None else token
-    return Federation(urls, token, millis / times.SECOND, os.environ.get("TRIXEL_USER") or getpass.getuser())
+    federation = Federation(urls, token, millis / times.SECOND, os.environ.get("TRIXEL_USER") or getpass.getuser())
+    # A wrong address or token should show here, and not at some later line.
+    federation.attempt(lambda node: node, IdleTimeout(federation.timeout_seconds))
+    return federation

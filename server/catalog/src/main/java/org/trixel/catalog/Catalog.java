@@ -8,6 +8,7 @@ import java.util.UUID;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.CompactionRegistry;
 import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.state.JobRegistry;
 import org.trixel.catalog.state.MemberWriter;
 import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TileMapWriter;
@@ -142,6 +143,9 @@ public interface Catalog extends AutoCloseable {
 
     /** The retention policy, and the writes that drop datasets and collect what has expired. */
     RetentionRegistry retention();
+
+    /** Each user's submitted jobs, and the write that cancels one. */
+    JobRegistry jobs();
 
     /** The settings of compaction, and the write that commits a compacted batch. */
     CompactionRegistry compactions();

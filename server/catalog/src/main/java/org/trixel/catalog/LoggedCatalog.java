@@ -11,6 +11,7 @@ import org.trixel.catalog.peer.JobWriteBatcher;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.CompactionRegistry;
 import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.state.JobRegistry;
 import org.trixel.catalog.state.MemberWriter;
 import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TileMapWriter;
@@ -180,6 +181,11 @@ public abstract class LoggedCatalog implements Catalog {
     @Override
     public CompactionRegistry compactions() {
         return replica().compactions(this::write);
+    }
+
+    @Override
+    public JobRegistry jobs() {
+        return replica().jobs(this::write);
     }
 
     @Override

@@ -13,6 +13,8 @@ public enum ErrorCode {
     BAD_PIECE(ErrorKind.BAD_INPUT),
     UNKNOWN_DATASET(ErrorKind.NOT_FOUND),
     UNKNOWN_JOB(ErrorKind.NOT_FOUND),
+    /** Its user cancelled the job, for good. */
+    JOB_CANCELLED(ErrorKind.NOT_FOUND),
     UNKNOWN_SNAPSHOT(ErrorKind.NOT_FOUND),
     /** The version is no longer kept, or is older than a dataset that was dropped and created again. */
     EXPIRED_SNAPSHOT(ErrorKind.NOT_FOUND),

@@ -113,6 +113,10 @@ public final class CatalogReplica implements AutoCloseable {
         return new CompactionRegistry(store, view, log);
     }
 
+    public JobRegistry jobs(CommandLog log) {
+        return new JobRegistry(store, log);
+    }
+
     public RetentionRegistry retention(CommandLog log) {
         return new RetentionRegistry(store, view, log);
     }

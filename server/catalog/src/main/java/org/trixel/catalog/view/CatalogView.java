@@ -11,6 +11,8 @@ import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
@@ -56,6 +58,14 @@ public interface CatalogView {
     long horizon();
 
     Optional<JobRecord> job(JobId id);
+
+    boolean isCancelled(JobId id);
+
+    default void checkNotCancelled(JobId id) {
+        if (isCancelled(id)) {
+            throw new TrixelException(ErrorCode.JOB_CANCELLED, "Job %s was cancelled. Submit it again.", id);
+        }
+    }
 
     /** The disk incarnation that a node registered last. */
     Optional<String> diskOf(Member member);

@@ -65,6 +65,7 @@ final class ValidCommands {
                     .put("begin widening", (it, command) -> command.setBeginWidening(it.widen()))
                     .put("finish widening", (it, command) -> command.setFinishWidening(it.widen()))
                     .put("confirm", ValidCommands::confirm)
+                    .put("cancel a job", (it, command) -> command.setCancelJob(it.newId()))
                     .put("retain", ValidCommands::retain)
                     .put("splitting", (_, command) -> command.setSplitting(SplitSettings.DEFAULT.encode()))
                     .put(

@@ -74,7 +74,7 @@ public final class JobQueue {
     }
 
     /**
-     * Nobody waits for a job that is computed ahead, or can cancel it. So only a few may compete with the others at
+     * Nobody waits for a job that is computed ahead, so only a few may compete with the others at
      * once.
      */
     public void runAhead(String user, Runnable job) {

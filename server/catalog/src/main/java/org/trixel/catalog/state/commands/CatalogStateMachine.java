@@ -26,6 +26,7 @@ import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
+import org.trixel.model.result.JobId;
 
 /**
  * The catalog's replicated state machine: from a state and a log entry, it computes the next state. It advances the
@@ -125,6 +126,7 @@ public final class CatalogStateMachine {
             case COMMIT -> CommitCommands.commit(transition, datasets, command.getCommit());
             case DELETE -> CommitCommands.delete(transition, datasets, command.getDelete());
             case SPLITTING -> SettingsCommands.setSplitting(transition, command.getSplitting());
+            case CANCEL_JOB -> JobCommands.cancel(transition, new JobId(command.getCancelJob()));
             case CONFIRM -> JobCommands.confirm(transition, datasets.byName(), command.getConfirm());
             case CHANGE_RETENTION -> VersionHorizon.changeRetention(transition, command.getChangeRetention());
             case COLLECT ->

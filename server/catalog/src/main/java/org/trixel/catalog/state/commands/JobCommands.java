@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.JobTable;
@@ -25,6 +26,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.model.time.RetentionPolicy;
+import org.trixel.protocol.v1.JobList;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
@@ -99,6 +101,9 @@ public final class JobCommands {
                     && JobTable.named(transition.store(), id).isEmpty()
                     && isAllowed(transition, datasets, record)) {
                 transition.pendingWrites().put(CatalogTable.JOBS.key.and(id), record);
+                if (record.getDetached() && head.getFormat() >= 7) {
+                    list(transition, record);
+                }
                 head.setBytesOfLargeJobs(head.getBytesOfLargeJobs() + bytesIfLarge(record));
                 ReserveQuotas.chargeJobs(head, ReserveQuotas.bytesOf(record));
                 pins(record).forEach(pin -> transition.pendingWrites().put(pin, new byte[0]));
@@ -116,6 +121,25 @@ public final class JobCommands {
         }
         forgetOld(transition, named, named.size() + FORGOTTEN_AT_ONCE);
         return head.getVersion();
+    }
+
+    private static void list(StateTransition transition, JobRecord job) {
+        JobList.Entry.Builder entry =
+                JobList.Entry.newBuilder().setJob(job.getId()).setSnapshot(job.getSnapshot());
+        transition
+                .pendingWrites()
+                .put(listing(job), entry.setIndex(transition.head().getIndex()).build());
+    }
+
+    private static StoreKey listing(JobRecord job) {
+        return CatalogTable.SUBMITTED_JOBS.key.and(job.getUser()).and(job.getId());
+    }
+
+    static long cancel(StateTransition transition, JobId id) {
+        if (transition.store().get(CatalogTable.JOBS.key.and(id)).isPresent()) {
+            transition.pendingWrites().put(CatalogTable.CANCELLED_JOBS.key.and(id), new byte[0]);
+        }
+        return transition.head().getVersion();
     }
 
     /** Forgets expired jobs, up to a limit. Returns whether any job was due. */
@@ -184,6 +208,10 @@ public final class JobCommands {
     private static void forget(StateTransition transition, JobId id) {
         JobTable.named(transition.store(), id).ifPresent(job -> {
             pins(job).forEach(transition.pendingWrites()::remove);
+            Stream.of(listing(job), CatalogTable.CANCELLED_JOBS.key.and(id))
+                    .filter(row -> transition.head().getFormat() >= 7
+                            && transition.store().get(row).isPresent())
+                    .forEach(transition.pendingWrites()::remove);
             ReserveQuotas.chargeJobs(transition.head(), -ReserveQuotas.bytesOf(job));
             transition.head().setBytesOfLargeJobs(transition.head().getBytesOfLargeJobs() - bytesIfLarge(job));
         });

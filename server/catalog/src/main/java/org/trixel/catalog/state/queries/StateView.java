@@ -342,6 +342,11 @@ public final class StateView implements CatalogView {
     }
 
     @Override
+    public boolean isCancelled(JobId id) {
+        return store.get(CatalogTable.CANCELLED_JOBS.key.and(id)).isPresent();
+    }
+
+    @Override
     public Optional<String> diskOf(Member member) {
         return DiskTable.of(store, member.name()).map(Registration::getDisk);
     }

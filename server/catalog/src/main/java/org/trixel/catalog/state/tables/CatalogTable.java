@@ -72,6 +72,10 @@ public enum CatalogTable {
     SPENT_JOB_IDS(40),
     /** Clock when it was forgotten, job id → job id. */
     SPENT_JOB_AGES(41),
+    /** User, job id → {@code JobList.Entry}, for each detached job that is kept. */
+    SUBMITTED_JOBS(45),
+    /** Job id → nothing, for each cancelled job that is kept. */
+    CANCELLED_JOBS(46),
     /** Dataset, start of a bucket → {@code BucketStatisticsRecord}. */
     BUCKET_STATISTICS(50),
     /** Dataset, version → the {@code DeleteRequest}'s units. See {@code WriteConflicts}. */

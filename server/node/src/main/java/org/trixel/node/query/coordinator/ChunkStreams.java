@@ -2,11 +2,13 @@ package org.trixel.node.query.coordinator;
 
 import com.google.common.math.LongMath;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.OneAtATime;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.JobShare;
@@ -34,13 +36,13 @@ record ChunkStreams(
     private static final long MAX_RELAY_BYTES = 2 << 20;
 
     /** Nobody waits for a job that is computed ahead. */
-    private static final Duration AHEAD_TIMEOUT = Duration.ofDays(1);
+    static final Duration AHEAD_TIMEOUT = Duration.ofDays(1);
 
     /** Until then some nodes may answer a call for a few chunks with all of them. */
     private static final int FORMAT_WITH_STRIPES = 7;
 
-    /** Has every chunk computed and cached by its owner. */
-    void computeAhead(JobPlan plan) {
+    /** Has every chunk computed and cached by its owner, and returns those that could be. */
+    BitSet computeAhead(JobPlan plan) {
         MergeRequest template = MergeRequest.newBuilder()
                 .setJob(plan.reference())
                 .setKeepOnly(true)
@@ -53,11 +55,18 @@ record ChunkStreams(
                 new JobTrafficCounter(network, plan.record().getId()));
         ChunkSelection all = new ChunkSelection(
                 FetchRequest.getDefaultInstance(), plan.chunks().size());
-        queue.runAhead(plan.record().getUser(), () -> {
-            try (var _ = leases.begin(plan.id())) {
-                queue.run(shareOf(plan), AHEAD_TIMEOUT, () -> dispatcher.mergeAll(all, template, _ -> _ -> {}));
+        BitSet kept = new BitSet();
+        Consumer<JobFrame> note = new OneAtATime<>(frame -> {
+            if (frame.hasDone()) {
+                kept.set(frame.getDone().getChunk());
             }
         });
+        queue.runAhead(plan.record().getUser(), () -> {
+            try (var _ = leases.begin(plan.id())) {
+                queue.run(shareOf(plan), AHEAD_TIMEOUT, () -> dispatcher.mergeAll(all, template, _ -> note));
+            }
+        });
+        return kept;
     }
 
     /** Sends the chunks that a call asks for, or else some of them and the stripes for the rest. */

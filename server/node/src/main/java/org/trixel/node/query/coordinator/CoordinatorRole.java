@@ -16,6 +16,7 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.JobRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.SubmitRequest;
 
@@ -25,6 +26,7 @@ public final class CoordinatorRole implements AutoCloseable {
     private final JobLeaseRenewer leases;
     private final JobAdmission admission;
     private final JobCoordinator coordinator;
+    private final SubmittedJobs submitted;
 
     public CoordinatorRole(
             PeerNetwork network,
@@ -53,6 +55,7 @@ public final class CoordinatorRole implements AutoCloseable {
                 new JobQueue(cpu.cores()),
                 siteOffload,
                 memory.relays());
+        submitted = new SubmittedJobs(catalog, plans, coordinator);
     }
 
     public void route(RpcRoutes routes, CrashGuard guard) {
@@ -85,6 +88,17 @@ public final class CoordinatorRole implements AutoCloseable {
                                 request -> Duration.ofMillis(request.getAgeMillis()),
                                 (_, request, replies) -> coordinator.fetch(request, replies)))
                 .limitedAs(RequestClass.JOB)
+                .checkedBy(JobRequests::check);
+        routes.stream(
+                        ClientsGrpc.getShowJobMethod(),
+                        CLIENT,
+                        guard.guard(
+                                JobRequest::getJob,
+                                _ -> CrashGuard.MAX_CRASH_AGE,
+                                (_, request, replies) -> replies.accept(submitted.show(request))))
+                .checkedBy(JobRequests::check);
+        routes.unary(ClientsGrpc.getListJobsMethod(), CLIENT, submitted::list).checkedBy(JobRequests::check);
+        routes.unary(ClientsGrpc.getCancelJobMethod(), CLIENT, submitted::cancel)
                 .checkedBy(JobRequests::check);
         routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);
     }

@@ -147,6 +147,7 @@ public final class JobAdmission {
      */
     JobPlan admitted(JobId id, Duration timeout) {
         JobPlan plan = plans.ofId(id, timeout);
+        catalog.view().checkNotCancelled(id);
         checkLimits(plan);
         return plan;
     }

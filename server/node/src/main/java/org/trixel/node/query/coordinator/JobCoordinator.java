@@ -1,6 +1,9 @@
 package org.trixel.node.query.coordinator;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -20,6 +23,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.JobQueue;
+import org.trixel.node.scheduler.WatchedWork;
 import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.Confirmation;
@@ -54,6 +58,14 @@ public final class JobCoordinator {
     /** A stripe's node hears of the job within moments, and many that all asked the catalog would each write to its log. */
     private static final Duration STRIPE_WAIT = Duration.ofSeconds(1);
 
+    private static final Duration CANCELLATION_CHECK = Duration.ofMillis(500);
+    private static final int MAX_JOBS_REMEMBERED = 4096;
+
+    private final Set<JobId> computedAhead = Collections.newSetFromMap(Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_JOBS_REMEMBERED)
+            .<JobId, Boolean>build()
+            .asMap());
     private final PeerNetwork network;
     private final CatalogView catalog;
     private final JobAdmission admission;
@@ -94,12 +106,56 @@ public final class JobCoordinator {
     private void computeAhead(JobPlan plan) {
         try (var _ = admission.admitAhead(plan);
                 var _ = admission.hold(plan)) {
-            streams.computeAhead(plan);
+            watch(plan, () -> {}, () -> {
+                if (streams.computeAhead(plan).cardinality() == plan.chunks().size()) {
+                    computedAhead.add(plan.id());
+                }
+            });
         } catch (TrixelException e) {
             LOG.info(
                     "Job {} will be computed when it is fetched: {}",
                     plan.record().getId(),
                     e.getMessage());
+        }
+    }
+
+    /** Whether this node took the job's submission, and saw all its chunks kept. */
+    boolean hasComputedAhead(JobId id) {
+        return computedAhead.contains(id);
+    }
+
+    /**
+     * Returns once a fetch of the job would succeed, or throws what that would. The chunks that cannot be kept are
+     * fetched, and dropped. Someone waits for this, so a plan that is too large to be computed ahead is taken too.
+     *
+     * @param check runs now and then, and ends the work by throwing
+     */
+    void computeToEnd(JobId id, Duration timeout, Runnable check) {
+        JobPlan plan = admission.admitted(id, timeout);
+        try (var _ = admission.hold(plan)) {
+            watch(plan, check, () -> {
+                FetchRequest.Builder rest =
+                        FetchRequest.newBuilder().setTimeoutMillis(ChunkStreams.AHEAD_TIMEOUT.toMillis());
+                streams.computeAhead(plan).stream()
+                        .limit(JobRequests.MAX_LISTED_CHUNKS)
+                        .forEach(rest::addDoneChunks);
+                queue.runAhead(
+                        plan.record().getUser(),
+                        () -> streams.deliver(plan, rest.build(), new JobTrafficCounter(network, id.text()), _ -> {}));
+            });
+        }
+    }
+
+    /** Does some of a job's work, unless the job is cancelled meanwhile, or the check throws. */
+    private void watch(JobPlan plan, Runnable check, Runnable work) {
+        try (var watched = new WatchedWork<>(() -> {
+            work.run();
+            return true;
+        })) {
+            do {
+                catalog.checkNotCancelled(plan.id());
+                check.run();
+            } while (watched.await(CANCELLATION_CHECK).isEmpty());
         }
     }
 
@@ -147,7 +203,13 @@ public final class JobCoordinator {
                 signs.follow(ChunkStreams.shareOf(plan)::steps);
                 if (!early.finish(plan.record())) {
                     early.close();
-                    streams.deliver(plan, request, traffic, replies);
+                    Runnable delivery = () -> streams.deliver(plan, request, traffic, replies);
+                    // Any other job is cancelled by the end of its call, and is spared the extra thread.
+                    if (plan.record().getDetached()) {
+                        watch(plan, () -> {}, delivery);
+                    } else {
+                        delivery.run();
+                    }
                 }
                 sendTotal(plan, request, traffic, replies);
             }

@@ -7,6 +7,8 @@ import static org.trixel.node.rpc.RequestChecks.checkId;
 import static org.trixel.node.rpc.RequestChecks.checkTimeout;
 
 import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.JobRequest;
+import org.trixel.protocol.v1.ListJobsRequest;
 import org.trixel.protocol.v1.SubmitRequest;
 
 /** Validates the form of clients' requests about jobs. */
@@ -18,6 +20,15 @@ final class JobRequests {
     static void check(SubmitRequest request) {
         checkTimeout(request.getTimeoutMillis());
         checkId("id", request.getId());
+    }
+
+    static void check(JobRequest request) {
+        checkTimeout(request.getTimeoutMillis());
+        checkId("job", request.getJob());
+    }
+
+    static void check(ListJobsRequest request) {
+        checkTimeout(request.getTimeoutMillis());
     }
 
     static void check(FetchRequest request) {

@@ -1,5 +1,6 @@
 package org.trixel.node.query.merge;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -11,16 +12,19 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.scheduler.WatchedWork;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
  * Caching around a {@link ChunkTask}, for submitted jobs: it computes each chunk once, into the {@link
- * ChunkResultCache}. That work outlives a caller that goes away, and nobody can cancel it, so it gives up if it makes no
+ * ChunkResultCache}. That work outlives a caller that goes away, so it gives up if its job is cancelled, or if it makes no
  * progress. It never waits for a tile either: how long to wait is for whoever fetches to say. Thread-safe.
  */
 final class AheadChunks {
+    private static final Duration CANCELLATION_CHECK = Duration.ofSeconds(1);
+
     /**
      * @param kept empty if the chunk could not be computed or kept, for any reason
      * @param lack that reason, if it was for lack of tiles
@@ -78,7 +82,8 @@ final class AheadChunks {
         try (var _ = plans.hold(order.plan());
                 var work = new WatchedWork<>(task::run)) {
             do {
-                var ending = work.await(standstill.left());
+                node.catalog().checkNotCancelled(order.plan().id());
+                var ending = work.await(Comparators.min(standstill.left(), CANCELLATION_CHECK));
                 if (ending.isPresent()) {
                     return ending.get();
                 }

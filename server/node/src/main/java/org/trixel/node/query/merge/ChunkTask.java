@@ -17,6 +17,7 @@ import org.trixel.model.work.MemoryAccount;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.ScatterGather;
 import org.trixel.node.scheduler.JobShare;
+import org.trixel.node.scheduler.WatchedWork;
 import org.trixel.protocol.ChunkCounts;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ChunkDone;

@@ -9,6 +9,7 @@ import org.trixel.compute.task.TooManyGroups;
 import org.trixel.job.Job;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
+import org.trixel.node.scheduler.WatchedWork;
 import org.trixel.node.scheduler.memory.Preemption;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.Stopwatch;

@@ -15,6 +15,7 @@ import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.v1.ChunkDone;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.MergeRequest;
 
@@ -61,7 +62,11 @@ public final class MergeService {
             MergeOrder order = MergeOrder.of(plans.ofReference(request.getJob()), request);
             try (var _ = plans.hold(order.plan())) {
                 if (request.getKeepOnly()) {
-                    var _ = aheadChunks.computeOnce(order, () -> {});
+                    aheadChunks
+                            .computeOnce(order, () -> {})
+                            .kept()
+                            .ifPresent(_ -> out.accept(JobFrame.newBuilder()
+                                    .setDone(ChunkDone.newBuilder().setChunk(order.index()))));
                 } else {
                     send(order, traffic, out, signs).ifPresent(lack -> {
                         throw lack.cause().errorAfter(order.timeout());

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.trixel.job.group.Chunk;
 import org.trixel.node.query.stage.StageStore;
 import org.trixel.node.rpc.ProgressSigns;
+import org.trixel.node.scheduler.WatchedWork;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.BlockProto;

@@ -83,7 +83,7 @@ public final class PlanMemory {
                                 + " again later, run fewer at once, or allow a longer --timeout."));
     }
 
-    /** Nobody can cancel a job that is computed ahead, so such jobs get only a small part of the plans' memory. */
+    /** Nobody waits for a job that is computed ahead, so such jobs get only a small part of the plans' memory. */
     MemoryPool.Hold admitAhead(Job job, long bytes) {
         return aheadPlans
                 .tryHold(job, bytes)

@@ -46,7 +46,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.SubmitRequest;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
-/** Nobody can cancel the work that is done ahead for a submitted job, so it must limit itself. */
+/** Nobody waits for the work that is done ahead for a submitted job, so it must limit itself. */
 @Timeout(120)
 class AheadLimitsTest {
     private static final Duration FOR_EVER = Duration.ofDays(1);

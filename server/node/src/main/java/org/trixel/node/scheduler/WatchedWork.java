@@ -1,4 +1,4 @@
-package org.trixel.node.query.merge;
+package org.trixel.node.scheduler;
 
 import java.time.Duration;
 import java.util.Optional;
@@ -9,12 +9,12 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 
 /** Work on a thread of its own, so that its owner can look at it now and then, and stop it wherever it waits. */
-final class WatchedWork<T> implements AutoCloseable {
+public final class WatchedWork<T> implements AutoCloseable {
     private final TaskGroup thread = new TaskGroup(1);
     private final Semaphore ended = new Semaphore(0);
     private final Future<T> result;
 
-    WatchedWork(Supplier<T> work) {
+    public WatchedWork(Supplier<T> work) {
         result = thread.compute(() -> {
             try {
                 return work.get();
@@ -25,7 +25,7 @@ final class WatchedWork<T> implements AutoCloseable {
     }
 
     /** Returns empty if the work still runs after so long. Throws what it threw. Gives its result only once. */
-    Optional<T> await(Duration time) {
+    public Optional<T> await(Duration time) {
         return InterruptibleWaits.tryAcquire(ended, time)
                 ? Optional.of(InterruptibleWaits.join(result))
                 : Optional.empty();
