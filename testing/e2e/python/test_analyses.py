@@ -8,6 +8,7 @@ import pytest
 import xarray as xr
 
 import trixel as tx
+from harness.notebook_data import BASINS
 
 MAP = ["lat", "lon"]
 pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
@@ -44,9 +45,9 @@ ANALYSES = {
     "a correlation": ("obs", lambda d: d.tas.corr(d.pr, "time"), lambda d: xr.corr(d.tas, d.pr, "time")),
     "classes": (
         "model",
-        lambda d: d.u.sel(plev=85000).groupby(tx.by("v", d.v, bins=[0, 4, 8])).count(["time", "plev"]),
+        lambda d: d.u.sel(plev=85000).groupby(tx.by("v", d.v, bins=[0, 8, np.inf])).count(["time", "plev"]),
         lambda d: xr.concat(
-            [d.u[:, 0].where((d.v >= v) & (d.v < v + 4)).count().assign_coords(v=v) for v in (0, 4)], "v"
+            [d.u[:, 0].where((d.v >= v) & (d.v < v + 8)).count().assign_coords(v=v) for v in (0, 8)], "v"
         ),
     ),
     "hours of months": (
@@ -59,6 +60,50 @@ ANALYSES = {
             .reindex(hour=range(24))
             .expand_dims(time=[np.datetime64("2015-02-01", "ns")])
         ),
+    ),
+}
+
+
+def anomalies(d):
+    normal = d.tas.sel(time=slice("2000", "2001")).groupby("time.month").mean()
+    return (d.tas.groupby("time.month") - normal).resample(time="YS").mean()
+
+
+def yearly(d):
+    return d.tas.resample(time="YS").mean()
+
+
+def change(d):
+    first, last = (d.tas.sel(time=year).mean("time") for year in ("2000", "2002"))
+    return last - (first.match_cell(last) if isinstance(d, tx.Dataset) else first)
+
+
+# These take stages.
+ANALYSES |= {
+    "anomalies": ("obs", anomalies),
+    "an index": ("obs", lambda d: anomalies(d).sel(lat=slice(-5, 15), lon=slice(170, 190)).mean(MAP)),
+    "a mean of means": ("rain", lambda d: d.rate.resample(time="1D").mean().resample(time="MS").mean()),
+    "a part of a result": ("obs", lambda d: yearly(d.sel(time=slice("2000-03", None))).sel(time=slice(None, "2001"))),
+    "one month": ("obs", lambda d: d.groupby("time.month").max().sel(month=7)),
+    "a cycle that is kept": ("obs", lambda d: d.tas.groupby("time.dayofyear").mean().max(MAP)),
+    "a cycle that is pooled": ("obs", lambda d: d.pr.groupby("time.month").mean().std("month")),
+    "levels that are kept": ("model", lambda d: d.u.mean("lon").max("time")),
+    "columns that are kept": ("obs", lambda d: d.tas.mean("lat").max("time")),
+    "a change": ("obs", change),
+    "eddies": (
+        "model",
+        lambda d: ((d.u - d.u.mean("lon").match_cell(d)) ** 2).mean("time"),
+        lambda d: ((d.u - d.u.mean("lon")) ** 2).mean("time"),
+    ),
+    "a trend": (
+        "obs",
+        lambda d: yearly(d).slope(yearly(d).time.dt.year, "time"),
+        lambda d: (yearly(d)[2] - yearly(d)[0]) / 2,
+    ),
+    "a rolling mean": (
+        "obs",
+        lambda d: d.tas.mean(MAP).match_window(d.tas.mean(MAP), rows=0, columns=0, within="2D", reduce="mean"),
+        lambda d: d.tas.mean(MAP).rolling(time=5, center=True, min_periods=1).mean(),
     ),
 }
 
@@ -95,3 +140,28 @@ def test_no_steps_give_an_empty_result(store, tmp_path):
         assert result.rate.values.shape == (0, 20)
     assert lazy.download(tmp_path / "none.csv").read_text() == "time,lat,rate\n"
     assert xr.open_zarr(lazy.download(tmp_path / "none.zarr"), consolidated=False).rate.shape == (0, 20)
+
+
+def test_a_written_job_is_a_stage_too(store, data):
+    written = store.query(anomalies(store["obs"]).to_job())
+    np.testing.assert_allclose(written.tas.max("time").compute(), anomalies(data["obs"]).max("time"), atol=1e-12)
+
+
+def test_regions_keep_their_labels_through_a_stage(store):
+    daily = store["rain"].rate.groupby(tx.regions(BASINS), time="1D").mean()
+    for pick in ({}, {"region": ["=Rhône"]}):
+        xr.testing.assert_equal(
+            daily.sel(pick).max("time").compute(), daily.compute().sel(pick).max("time").reset_coords(drop=True)
+        )
+
+
+def test_regridding_to_a_grid_and_to_points(store, data):
+    result = store["cloud"].mask.regrid(store["rain"], "bilinear").compute()
+    np.testing.assert_allclose(result, data["cloud"].mask.interp(lat=data["rain"].lat, lon=data["rain"].lon))
+    paris = {
+        "type": "Feature",
+        "properties": {"name": "Paris"},
+        "geometry": {"type": "Point", "coordinates": [2.35, 48.85]},
+    }
+    at_station = store["rain"].rate.regrid(paris, "nearest").compute().sel(region="Paris")
+    np.testing.assert_array_equal(at_station, data["rain"].rate.sel(lat=48.85, lon=2.35, method="nearest"))

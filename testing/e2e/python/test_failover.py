@@ -4,27 +4,35 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
+import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 
 import trixel as tx
-from harness.cluster import eventually
-from harness.notebook_data import datasets
+from harness.cluster import PATIENCE_SECONDS, eventually
+from harness.notebook_data import datasets, grid
 from harness.protocol import PYTHON_CLIENT
 from trixel.rpc.fetch import Download
 from trixel.rpc.node import Node
 
-ENDLESS = """
+ENDLESS_JOB = {
+    "from": "rain",
+    "time": ["2015-01-01", "2016-01-01"],
+    "for_each": {"k": "1..1000000"},
+    "compute": {"x": "sum(sin(exp(cos(k * rain.rate))))"},
+}
+ENDLESS = f"""
 import sys, trixel as tx
 sys.stderr.isatty = lambda: True
-job = {"from": "rain", "time": ["2015-01-01", "2016-01-01"], "for_each": {"k": "1..1000000"}}
 store = tx.connect()
 try:
-    store.query(job | {"compute": {"x": "sum(sin(exp(cos(k * rain.rate))))"}}).compute()
+    store.query({ENDLESS_JOB}).compute()
 except KeyboardInterrupt:
     # A notebook's kernel lives on, and so do its connections.
     print("Interrupted", file=sys.stderr, flush=True)
@@ -39,7 +47,9 @@ def cluster_options():
 
 @pytest.fixture(scope="module")
 def data():
-    return {"rain": datasets()["rain"]}
+    """Nodes hand out stripes only for over four million cells."""
+    axis = np.arange(1050) / 100 + 0.005
+    return {"rain": datasets()["rain"], "fine": grid(1, ["rate"], axis, axis, time=pd.date_range("2015", periods=4))}
 
 
 @pytest.fixture
@@ -56,13 +66,16 @@ def coordinator(cluster, store):
 
 
 @pytest.mark.parametrize(("fault", "remedy"), [("freeze", "thaw"), ("kill", "start")])
-def test_a_download_resumes_at_another_node(cluster, store, monkeypatch, fault, remedy):
-    lazy = store["rain"].rate.groupby(tx.degrees(0.01), time="1D").agg(mean="mean", samples="count")
+@pytest.mark.parametrize("name", ["rain", "fine"])
+def test_a_download_resumes_at_another_node(cluster, store, data, monkeypatch, name, fault, remedy):
+    lazy = store[name].rate.groupby(tx.degrees(0.01), time="1D").agg(mean="mean", samples="count")
     expected, struck, accept = lazy.compute(), [], Download._accept
+
+    first = threading.Lock()
 
     def accept_and_strike(download, frame):
         accept(download, frame)
-        if frame.HasField("done") and not struck:
+        if frame.HasField("done") and first.acquire(blocking=False):
             struck.extend([coordinator(cluster, store), download])
             getattr(cluster, fault)(struck[0])
 
@@ -72,7 +85,23 @@ def test_a_download_resumes_at_another_node(cluster, store, monkeypatch, fault, 
     finally:
         getattr(cluster, remedy)(struck[0])
     report = struck[1].report()
-    assert report["retried_tasks"] > 0 and report["cells_scanned"] == 24 * 20 * 26
+    assert report["retried_tasks"] > 0 and report["cells_scanned"] == data[name].rate.size
+
+
+def test_a_large_result_comes_from_every_node_that_can_be_reached(store, monkeypatch):
+    lazy = store["fine"].rate.groupby(tx.degrees(0.01), time="1D").agg(mean="mean", samples="count")
+    expected, stream, asked = lazy.open().load(), Node.stream, []
+
+    def stream_but_for_one_stripe(node, method, request, *rest):
+        if method == "Fetch" and request.part == request.STRIPE:
+            asked.append(node.address)
+            if node.address == asked[0]:
+                raise tx.Unavailable("NODE_UNREACHABLE", "A firewall is in the way.")
+        stream(node, method, request, *rest)
+
+    monkeypatch.setattr(Node, "stream", stream_but_for_one_stripe)
+    xr.testing.assert_equal(lazy.compute(), expected)
+    assert asked and expected.samples.sum() == store["fine"].rate.count().compute()
 
 
 @pytest.mark.parametrize("step", ["accepted", "staged", "committed"])
@@ -107,7 +136,7 @@ def test_without_a_majority_or_any_node_the_error_is_unavailable(cluster):
             cluster.thaw(*cluster.names())
 
 
-def test_ctrl_c_ends_the_progress_bar_and_the_nodes_work(cluster, store):
+def await_idle_nodes(cluster):
     def cores_in_use():
         def ticks():
             stats = [open(f"/proc/{node['pid']}/stat").read().split() for node in cluster.nodes()]
@@ -117,6 +146,36 @@ def test_ctrl_c_ends_the_progress_bar_and_the_nodes_work(cluster, store):
         time.sleep(2)
         return (ticks() - before) / 2
 
+    eventually(lambda: cores_in_use() < 0.3, "the nodes are idle", seconds=60)
+
+
+def test_a_cancelled_job_stops_and_stays_cancelled_at_every_node(cluster, store, monkeypatch, tmp_path):
+    job = store.query(ENDLESS_JOB).submit()
+    with ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(job.report)
+        assert job.status() == "running"
+        with monkeypatch.context() as other, pytest.raises(tx.Refused, match="another user's"):
+            other.setenv("TRIXEL_USER", "someone else")
+            tx.connect(cluster.env()["TRIXEL_URL"], cluster.env()["TRIXEL_TOKEN"]).job(job.id).cancel()
+        job.cancel()
+        assert waiting.exception(PATIENCE_SECONDS).code == "JOB_CANCELLED"
+    await_idle_nodes(cluster)
+    for node in cluster.nodes():
+        assert tx.connect(node["url"], cluster.env()["TRIXEL_TOKEN"]).jobs()[-1].status() == "cancelled"
+    assert "cancelled" in cluster.call("result", job.id, "-o", tmp_path / "out.nc").failed()
+
+
+def test_a_job_comes_to_its_end_though_its_coordinator_is_killed(cluster, store):
+    job = store.query(ENDLESS_JOB | {"for_each": {"k": "1..3000"}}).submit()
+    cluster.kill(lost := coordinator(cluster, store))
+    try:
+        assert eventually(lambda: (state := job.status()) != "running" and state, "the job has ended") == "done"
+        assert job.report()["cells_scanned"] == 24 * 20 * 26
+    finally:
+        cluster.start(lost)
+
+
+def test_ctrl_c_ends_the_progress_bar_and_the_nodes_work(cluster, store):
     env = os.environ | cluster.env() | {"PYTHONPATH": str(PYTHON_CLIENT / "src")}
     # A shell makes what it runs in the background ignore Ctrl-C.
     program = "import signal; signal.signal(signal.SIGINT, signal.default_int_handler)" + ENDLESS
@@ -125,7 +184,7 @@ def test_ctrl_c_ends_the_progress_bar_and_the_nodes_work(cluster, store):
             assert any("Computing" in line for line in user.stderr)
             user.send_signal(signal.SIGINT)
             assert any("Interrupted" in line for line in user.stderr)
-            eventually(lambda: cores_in_use() < 0.3, "the nodes are idle", seconds=60)
+            await_idle_nodes(cluster)
         finally:
             user.kill()
 

@@ -137,3 +137,15 @@ def test_sums_that_are_stamped_at_their_end_are_all_covered(store):
     result = store["stamped"].pr.resample(time="MS").sum().compute()
     assert result.time.dt.month.values.tolist() == [1, 2, 3]
     np.testing.assert_array_equal(result, data.pr)
+
+
+def test_a_curvilinear_result_has_the_grids_own_positions(cluster, store, tmp_path):
+    store.ingest("ocean", data := curvilinear(), create=True)
+    lazy = store["ocean"].sst.resample(time="step").max()
+    np.testing.assert_array_equal(lazy.open().sst[1:, ::2, 3], data.sst[1:, ::2, 3])
+    cluster.json("result", lazy.submit().id, "-o", tmp_path / "command.nc")
+    xr.testing.assert_identical(
+        xr.load_dataset(lazy.download(tmp_path / "a.nc")), xr.load_dataset(tmp_path / "command.nc")
+    )
+    cluster.json("result", lazy.submit().id, "-o", tmp_path / "command.csv")
+    pd.testing.assert_frame_equal(pd.read_csv(lazy.download(tmp_path / "a.csv")), pd.read_csv(tmp_path / "command.csv"))

@@ -8,6 +8,7 @@ import pytest
 import xarray as xr
 
 import trixel as tx
+from harness.cluster import eventually
 from harness.notebook_data import BASINS, box
 from trixel.boxes import hyperslabs
 from trixel.rpc.fetch import Download
@@ -132,6 +133,19 @@ def test_a_job_that_finds_little_warns_at_the_callers_line(store, tmp_path):
     with pytest.warns(tx.CoverageWarning, match="no partner in 'cloud'"):
         store["cloud"].mask.match_cell(rain).mean().download(tmp_path / "out.nc")
     assert caught[0].filename == __file__
+
+
+def test_jobs_are_listed_in_order_and_tell_how_they_ended(store):
+    overlapping = {"type": "FeatureCollection", "features": [box(40, 50, -5, 8)] * 9000}
+    rain = store["rain"].rate
+    jobs = [rain.mean().submit(), rain.groupby(tx.regions(overlapping)).var("time").submit()]
+    assert store.jobs()[-2:] == jobs and store.job(jobs[0].id).snapshot == store.version
+    eventually(lambda: "running" not in [job.status() for job in jobs], "both have ended", seconds=120)
+    assert [job.status() for job in jobs] == ["done", "failed"]
+    with pytest.raises(tx.Refused, match="memory"):
+        jobs[1].report()
+    with pytest.raises(tx.Refused):
+        store.job("123e4567-e89b-42d3-a456-426614174000")
 
 
 def test_a_result_that_is_too_large_is_refused(store):

@@ -9,6 +9,8 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import TYPE_CHECKING, Any, TypeAlias
 
+import numpy as np
+
 from trixel.api.operators import Operators, R
 from trixel.api.reductions import Formula, Reductions, aggregate
 from trixel.errors import bad_job
@@ -65,11 +67,17 @@ def by(name: str, array: Array, *, values: Iterable[float] | None = None, bins: 
     if not isinstance(given, Iterable) or (values is not None and bins is not None):
         raise bad_job("Give tx.by either its values or the edges of its bins, as a list of numbers.")
     members = given if isinstance(given, range) and given.step == 1 and kind == "values" else tuple(given)
-    if not members or not all(isinstance(member, numbers.Real) and math.isfinite(member) for member in members):
-        raise bad_job(f"The {kind} of tx.by must be finite numbers, and there must be some.")
+    if not members or not all(isinstance(member, numbers.Real) and not math.isnan(member) for member in members):
+        raise bad_job(f"The {kind} of tx.by must be numbers, and there must be some.")
     if len(_query_of(array, "tx.by").entries) != 1:
         raise bad_job("tx.by needs one variable.")
-    return By(name, array, kind, members if isinstance(members, range) else tuple(map(float, members)))
+    # A job has no infinities, and the largest number serves as well for an outer edge.
+    return By(
+        name,
+        array,
+        kind,
+        members if isinstance(members, range) else tuple(np.nan_to_num(np.array(members, float)).tolist()),
+    )
 
 
 def _query_of(value: object, user: str) -> Query:

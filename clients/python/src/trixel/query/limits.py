@@ -64,7 +64,7 @@ def region_of(reduction: Reduction, coverage: Coverage) -> dict[str, float] | No
     """None where the whole globe gives the same result."""
     (source, area), space = _picking(reduction), reduction.space
     # The coverage keeps empty boxes out of a result, and a grid that crosses the antimeridian in one piece.
-    is_map = isinstance(space, Degrees) or (isinstance(space, Grid) and source.shape.axes is not None)
+    is_map = isinstance(space, Degrees) or (isinstance(space, Grid) and (isinstance(source, Stage) or source.box))
     box = box_of(source, area.bounded() if is_map else area, coverage)
     if area != Area() or not is_map:
         is_whole = box == Box()
@@ -89,12 +89,16 @@ def _picking(reduction: Reduction) -> tuple[Source, Area]:
 def _covered_box(source: Source, coverage: Coverage) -> Box:
     if isinstance(source, Stored):
         return source.box or coverage.box(source.name) or Box()
-    if isinstance(source.reduction, WrittenJob) or not source.shape.space:
+    if not source.shape.space:
         return Box()
-    picked_from, area = _picking(source.reduction)
-    box = box_of(picked_from, area.bounded(), coverage)
-    if isinstance(source.reduction.space, Degrees):
-        box = box.group_centres(source.reduction.space.microdegrees)
-    elif source.shape.axes:
-        box = box.around(source.shape.axes)
+    reduction = source.reduction
+    box = reduction.box() if isinstance(reduction, WrittenJob) else _box_of_groups(reduction, coverage)
     return {("lat",): Box(box.south, box.north), ("lon",): Box(arc=box.arc), MAP: box}[source.shape.space]
+
+
+def _box_of_groups(reduction: Reduction, coverage: Coverage) -> Box:
+    picked_from, area = _picking(reduction)
+    box = box_of(picked_from, area.bounded(), coverage)
+    if isinstance(reduction.space, Degrees):
+        return box.group_centres(reduction.space.microdegrees)
+    return box.around(reduction.shape.axes) if reduction.shape.axes else box

@@ -101,6 +101,9 @@ def _narrowed(level: Level, values: list[float]) -> Level:
 
 def _value_of(level: Level, label: Any) -> float:
     labels = labels_of(level)
+    if isinstance(label, float) and label not in labels and float(np.float32(label)) in labels:
+        # The file kept its levels as float32.
+        label = float(np.float32(label))
     if labels.count(label) != 1:
         listed = ", ".join(map(repr, labels[:40])) + (", ..." if len(labels) > 40 else "")
         raise bad_job(f"'{public_name(level.dimension)}' has no single value {label!r}. It has: {listed}.")

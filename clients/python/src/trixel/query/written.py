@@ -12,6 +12,7 @@ import yaml
 
 from trixel.errors import bad_job
 from trixel.query import regions
+from trixel.query.area import MICRO, POLE, TURN, Arc, Box
 from trixel.query.expression import Level
 from trixel.query.frames import CYCLES, MAP, Shape, Stage
 from trixel.query.regions import Regions
@@ -99,6 +100,15 @@ class WrittenJob:
     @property
     def shape(self) -> Shape:
         return self._schema().shape
+
+    def box(self) -> Box:
+        """Its `region`."""
+        try:
+            edges = {"south": -90, "north": 90, "west": -180, "east": 180} | self.document().get("region", {})
+            south, north, west, east = (round(float(edge) * MICRO) for edge in edges.values())
+        except (OverflowError, TypeError, ValueError):
+            raise bad_job("The job's region is malformed. Its explain() says how.") from None
+        return Box(south, north - (north < POLE), Arc() if east - west == TURN else Arc.between(west, east - 1))
 
     def levels(self, kept: tuple[Level, ...]) -> tuple[Level, ...]:
         return tuple(self._schema().levels.values())

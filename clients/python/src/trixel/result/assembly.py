@@ -9,6 +9,7 @@ from contextlib import ExitStack
 from typing import IO, Protocol
 
 import numpy as np
+import zstandard
 
 from trixel.errors import Refused
 from trixel.result.header import Header, Values
@@ -46,7 +47,19 @@ def is_sparse(layout: LayoutProto) -> bool:
 
 
 def values_of(block: BlockProto) -> list[Values]:
-    return [np.frombuffer(values, "<f8") for values in block.values]
+    if not block.packed_groups:
+        return [np.frombuffer(values, "<f8") for values in block.values]
+    return [_unpacked(*entry, block.packed_groups) for entry in zip(block.values, block.packings, strict=True)]
+
+
+def _unpacked(packed: bytes, packing: BlockProto.Packing, groups: int) -> Values:
+    if packing == BlockProto.CONSTANT:
+        return np.frombuffer(packed, "<f8").repeat(groups)
+    plain = zstandard.decompress(packed, 8 * groups)
+    if packing == BlockProto.ZSTD:
+        return np.frombuffer(plain, "<f8")
+    planes = np.frombuffer(plain, np.uint8).reshape(4, groups)
+    return np.stack(tuple(planes), axis=1).view("<i4").reshape(groups).astype(np.float64)
 
 
 class Assembly(ExitStack):

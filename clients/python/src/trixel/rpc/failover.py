@@ -11,7 +11,6 @@ from google.protobuf.message import Message
 from trixel.errors import Error, Refused, Unavailable, bad_argument
 from trixel.rpc.node import Node, Reply
 from trixel.rpc.trust import Trust
-from trixel.v1.retention_pb2 import RetainRequest, RetentionStatus
 
 T = TypeVar("T")
 
@@ -91,10 +90,8 @@ class Federation:
 
     def is_cut_off(self, node: Node) -> bool:
         """Whether this node cannot reach the catalog, while another can."""
-        if len(self.nodes) == 1 or _reaches_catalog(node):
-            return False
-        with ThreadPoolExecutor(len(self.nodes)) as pool:
-            return any(pool.map(_reaches_catalog, self.nodes)) and not _reaches_catalog(node)
+        others = (ping.result() for ping in _hedged_pings(self.nodes) if not ping.exception())
+        return node.ping().pong.lacks_catalog and any(map(_is_sound, others)) and node.ping().pong.lacks_catalog
 
     def close(self) -> None:
         self._is_closed = True
@@ -126,11 +123,11 @@ class Federation:
             except Error as error:
                 failures.append(error)
                 continue
-            if node.pong.ready and node.pong.site != self._avoided_site:
+            if _is_sound(node) and node.pong.site != self._avoided_site:
                 return node
             passed_over.append(node)
         if passed_over:
-            return max(passed_over, key=lambda node: node.pong.ready)
+            return max(passed_over, key=lambda node: (_is_sound(node), node.pong.ready))
         message = f"None of the {len(self.nodes)} nodes answers. {failures[0]} Check that the federation is running."
         raise next((e for e in failures if isinstance(e, Refused)), Unavailable("NODE_UNREACHABLE", message))
 
@@ -157,10 +154,5 @@ def _tells_more(latest: Error, earlier: Error, was_slow: bool) -> bool:
     return latest.code != "NODE_UNREACHABLE" and (not was_hurried or earlier.code == "NODE_UNREACHABLE")
 
 
-def _reaches_catalog(node: Node) -> bool:
-    try:
-        # Any read that must be up to date will do, and this is the smallest.
-        node.call("Retain", RetainRequest(timeout_millis=int(1000 * _MIN_TRY_SECONDS * node.stretch)), RetentionStatus)
-    except Error:
-        return False
-    return True
+def _is_sound(node: Node) -> bool:
+    return node.pong.ready and not node.pong.lacks_catalog

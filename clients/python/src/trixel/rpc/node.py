@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import grpc
 from google.protobuf.message import Message
 
-from trixel.errors import Error, Refused, Unavailable, bad_argument
+from trixel.errors import Error, Refused, Unavailable, bad_argument, older_release
 from trixel.rpc.trust import Trust
 from trixel.v1.common_pb2 import Empty
 from trixel.v1.status_pb2 import Pong
@@ -121,6 +121,8 @@ class Node:
         # A node cancels its work only when it stops, which is no reason for its caller to give up.
         if code not in ("", "CANCELLED"):
             return _ERRORS.get(failure.code(), Error)(code, failure.details() or code)
+        if failure.code() == grpc.StatusCode.UNIMPLEMENTED:
+            return older_release()
         if failure.code() == grpc.StatusCode.RESOURCE_EXHAUSTED:
             return Refused("LIMIT_EXCEEDED", f"A message to {self.address} is too large: {failure.details()}")
         return Unavailable("NODE_UNREACHABLE", f"Node {self.address} does not answer ({failure.details()}).")

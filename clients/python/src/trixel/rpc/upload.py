@@ -48,6 +48,7 @@ class Upload:
 
     def _attempt(self, node: Node, source: SlabSourceProto, slabs: Iterator[Slab]) -> IngestReply.Committed:
         self._start.earlier_attempt = self._staged.attempt
+        self._start.waited_millis = int(1000 * (self._timeout.seconds - max(0, self._timeout.left())))
         start, outcome = IngestRequest(start=self._start), IngestReply.Committed()
         # The node's replies pass to gRPC's thread, which sends the requests. None ends them.
         replies: queue.SimpleQueue[IngestReply | None] = queue.SimpleQueue()
