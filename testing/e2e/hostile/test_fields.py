@@ -21,6 +21,7 @@ def absurd_values(field):
         field.CPPTYPE_INT64: [-(2**63), -1, 0, 2**50, 2**63 - 1],
         field.CPPTYPE_DOUBLE: [float("nan"), float("inf"), -1.0],
         field.CPPTYPE_BOOL: [True],
+        field.CPPTYPE_ENUM: [-1, 1, 2, 3, 99],
         field.CPPTYPE_STRING: [b"", b"\xff" * 99] if field.type == field.TYPE_BYTES else ["", "../%s\0", "é" * 300_000],
     }[field.cpp_type]
 
