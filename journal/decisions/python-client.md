@@ -1,7 +1,7 @@
 # The Python client
 
 Scientists work in notebooks, and every step used to be YAML, a subprocess and a file. The client had to need no Java, add at most 20 ms
-to a small job, and give the very results that the command writes.
+to a small job, and give the very results that the command writes. [Its measurements](../measurements/python-client.md) have a page of their own.
 
 ## It speaks gRPC itself
 
