@@ -60,6 +60,24 @@ class RestoredFederationTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"c1", "c"})
+    void aVoterThatWasRevokedAfterTheBackupCanBeNamedAsLost(String lost) throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {
+            nodes.found();
+            nodes.ingest("a1", 0);
+            nodes.stop("c1");
+            List<String> others = nodes.allBut("c1");
+            each(others, name -> nodes.node(name).revocations.addAll(TestFederation.revocationOf("c1")));
+            each(others, nodes::stop);
+            each(others, nodes::reboot);
+            each(others, nodes::start);
+
+            assertThat(RecoveryTest.recover(nodes, "a1", List.of(lost)).getVersion())
+                    .isEqualTo(1);
+        }
+    }
+
     @Test
     void aRecoveryDespiteALeaderKeepsEveryWriteThatIsAcknowledgedMeanwhile() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1, 1, 1)) {

@@ -130,7 +130,7 @@ public final class RecoveryCoordinator {
         long applied = node.replica().index();
         Map<Member, Standing> answers = surveyWithoutLeader(survey.build());
         checkWellInformed(own, request.getRestored() ? catchUpWith(answers.values()) : applied, answers.values());
-        Set<String> lost = namesOf(request.getLostList());
+        Set<String> lost = namesOf(request.getLostList(), silentNodes(own, answers, Set.of()));
         List<String> silent = silentNodes(own, answers, lost);
         if (!silent.isEmpty()) {
             throw new TrixelException(
@@ -153,9 +153,7 @@ public final class RecoveryCoordinator {
         if (fenced.values().stream().anyMatch(answer -> answer.getLatestRecovery() >= number)) {
             throw unfinished("another recovery is under way");
         }
-        if (!request.getRestored()
-                && fenced.values().stream()
-                        .anyMatch(answer -> !answer.getLeader().isEmpty())) {
+        if (fenced.values().stream().anyMatch(RecoveryCoordinator::keepsItsLeader)) {
             throw unfinished("a leader has been elected meanwhile");
         }
         checkWellInformed(own, catchUpWith(fenced.values()), fenced.values());
@@ -204,6 +202,13 @@ public final class RecoveryCoordinator {
     private Map<Member, Standing> surveyWithoutLeader(SurveyRequest survey) throws InterruptedException {
         for (int tries = 1; ; tries++) {
             Map<Member, Standing> answers = peers.survey(node.known(), survey);
+            if (survey.getDespiteLeader() && answers.values().stream().anyMatch(RecoveryCoordinator::keepsItsLeader)) {
+                throw new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "Nothing was changed, since these nodes run an earlier release, which lacks --restored: %s. Upgrade them first.",
+                        Maps.filterValues(answers, RecoveryCoordinator::keepsItsLeader)
+                                .keySet());
+            }
             Set<String> fenceable = survey.getDespiteLeader()
                     ? answers.keySet().stream().map(Member::name).collect(Collectors.toSet())
                     : Set.of();
@@ -216,6 +221,10 @@ public final class RecoveryCoordinator {
                 throw hasLeaderError();
             }
         }
+    }
+
+    private static boolean keepsItsLeader(Standing answer) {
+        return !answer.getLeader().isEmpty() && !answer.getDespiteLeader();
     }
 
     /** A catalog with a leader goes on while it is surveyed. Returns how far this node has come after a short wait. */
@@ -266,15 +275,18 @@ public final class RecoveryCoordinator {
                 .orElseThrow(() -> unfinished("no node that answers has any of the catalog's log"));
     }
 
-    private Set<String> namesOf(List<String> nodesOrSites) {
-        Set<String> names = new HashSet<>();
+    /** @param silent may be named even if their keys are revoked, or only the log knows of them */
+    private Set<String> namesOf(List<String> nodesOrSites, List<String> silent) {
+        Set<String> names = new HashSet<>(nodesOrSites);
+        Federation federation = node.federation();
         for (String name : nodesOrSites) {
-            List<String> named = Stream.concat(node.known().stream(), node.federation().formerMembers().stream())
+            List<String> named = Stream.of(node.known(), federation.members(), federation.formerMembers())
+                    .flatMap(Collection::stream)
                     .filter(member ->
                             member.name().equals(name) || member.site().equals(name))
                     .map(Member::name)
                     .toList();
-            if (named.isEmpty()) {
+            if (named.isEmpty() && !silent.contains(name)) {
                 throw new TrixelException(
                         ErrorCode.BAD_ARGUMENT,
                         "The federation has no node or site '%s'. 'trixel status' lists them.",

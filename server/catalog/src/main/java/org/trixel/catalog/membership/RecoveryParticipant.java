@@ -65,8 +65,11 @@ final class RecoveryParticipant {
             return Standing.getDefaultInstance();
         }
         long promised = Math.max(node.identity().fencedBy(), own.getRecovery().getNumber());
-        Standing.Builder standing =
-                Standing.newBuilder().setBootstrap(own).setLeader(node.leader()).setLatestRecovery(promised);
+        Standing.Builder standing = Standing.newBuilder()
+                .setBootstrap(own)
+                .setLeader(node.leader())
+                .setLatestRecovery(promised)
+                .setDespiteLeader(request.getDespiteLeader());
         if (request.getFence() > promised
                 && (request.getDespiteLeader() || standing.getLeader().isEmpty())) {
             LOG.warn("{} gives up its seat, if it has one, since an operator is recovering the catalog.", node.self());
