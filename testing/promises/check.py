@@ -10,8 +10,9 @@ import time
 import traceback
 from pathlib import Path
 
-import bad_disks  # noqa: F401 (these five add their scenarios)
+import bad_disks  # noqa: F401 (these six add their scenarios)
 import bad_requests  # noqa: F401
+import large_results  # noqa: F401
 import long_ingests  # noqa: F401
 import second_events  # noqa: F401
 import upkeep  # noqa: F401

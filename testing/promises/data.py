@@ -113,3 +113,18 @@ def _fill(file, name, units, tag):
     else:
         variable("time", ("time",), [step_time(name, unit) for unit in units], units=since)
         variable("v", ("time", "lat", "lon"), [_as_in_file(name, unit, tag)[3] for unit in units], units="1")
+
+
+def write_daily_grid(path, values: np.ndarray) -> None:
+    """A large file for a dataset that the judge does not follow: the globe at half a degree, daily from START."""
+    coordinates = [
+        ("time", np.arange(len(values)), f"days since {START}"),
+        ("lat", np.arange(-89.75, 90, 0.5), "degrees_north"),
+        ("lon", np.arange(-179.75, 180, 0.5), "degrees_east"),
+    ]
+    with NETCDF, netCDF4.Dataset(path, "w") as file:
+        for name, points, units in coordinates:
+            file.createDimension(name, len(points))
+            file.createVariable(name, "f8", (name,))[:] = points
+            file[name].units = units
+        file.createVariable("v", "f4", ("time", "lat", "lon"))[:] = values

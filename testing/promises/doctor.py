@@ -6,7 +6,7 @@ from judge import Judge
 
 
 def _last(history, op, fits=lambda command: True):
-    return [r for r in history if r.get("op") == op and r["exit"] == 0 and fits(r)][-1]
+    return [r for r in history if r["type"] == "command" and r["op"] == op and r["exit"] == 0 and fits(r)][-1]
 
 
 def _read(history, kind, audit=False):
@@ -106,6 +106,11 @@ def _outwaits_a_hung_disk(history):
     history.append(dict(type="outage", node=job["via"][0], state="disk", **times))
 
 
+def _two_answers(history):
+    history.append(copy.deepcopy(_read(history, "census")) | dict(type="lost"))
+    _add_one(history[-1])
+
+
 def _also(op, expect, **reply):
     """A command that succeeds at the end."""
     return lambda history: history.append(
@@ -138,6 +143,9 @@ LIES = [
     ("P73", "one site has six seats", _piled_seats),
     ("P74", "a recovery drops versions", _also("recover", "may fail", version=1)),
     ("P74", "a recovery passes over a silent voter", _also("recover", "fails P74", version=0)),
+    ("P79", "a file names another snapshot", lambda h: _read(h, "census")["output"].update(snapshot_id="1@00")),
+    ("P79", "a full name had another answer before a restore", _two_answers),
+    ("P80", "a stage is wrong", lambda h: _add_one(_read(h, "stage"))),
 ]
 
 

@@ -307,9 +307,9 @@ class Faults:
                 for thread in threads:
                     thread.join()
 
-    def cut_off(self, site):
+    def cut_off(self, site, only_from=None):
         with self._harming("cut", "cut off", self.of(site)):
-            for other in {node["site"] for node in self.lab.nodes().values()} - {site}:
+            for other in [only_from] if only_from else {node["site"] for node in self.lab.nodes().values()} - {site}:
                 self.lab.must("cluster", "partition", "--dir", self.lab.cluster, site, other)
 
     def heal(self):

@@ -21,6 +21,7 @@ def _census(name):
 
 
 # The partner's alias is always `x`. `stored` says that its halo covers the join from the start.
+# With `stage`, the partner is a stage on that dataset's grid: each cell's maximum over "all" steps, or each "step".
 KINDS = {f"census-{name}": _census(name) for name in DATASETS} | {
     "clear-sky": dict(
         driver="a",
@@ -65,13 +66,29 @@ KINDS = {f"census-{name}": _census(name) for name in DATASETS} | {
         time="day",
         of=[("quantile", "x"), (COUNT, "x")],
     ),
+    "stage-of-peaks": dict(
+        driver="a",
+        join=dict(dataset="a", match="cell"),
+        stage="all",
+        degrees=30,
+        time="day",
+        of=[(SUM, "a"), (SUM, "x"), (COUNT, "x")],
+    ),
+    "stage-of-steps": dict(
+        driver="a",
+        join=dict(dataset="b", match="radius", km=1000, within="12h", reduce=SUM),
+        stage="step",
+        degrees=30,
+        time="day",
+        of=[(SUM, "x"), (COUNT, "x")],
+    ),
     "maps": dict(driver="a", degrees=6, time="day", of=[("mean", "a")]),
 }
 ONLY_IN_SCENARIOS = ("census-p", "maps")
 
 
 def job(kind, days=(0, data.DAYS), exchange=None):
-    needs = "join" in KINDS[kind] and not KINDS[kind].get("stored")
+    needs = "join" in KINDS[kind] and not KINDS[kind].keys() & {"stored", "stage"}
     return dict(kind=kind, days=list(days), exchange=needs if exchange is None else exchange)
 
 
@@ -87,6 +104,11 @@ def text(job):
         "group": group,
         "compute": {f"{f}_{alias}": f"{f}({alias}.v{', 0.5' * (f == 'quantile')})" for f, alias in kind["of"]},
     }
+    if "stage" in kind:
+        source = kind["join"]["dataset"]
+        cells = {"grid": source} | ({"time": "step"} if kind["stage"] == "step" else {})
+        stage = {"from": source, "time": parts["time"], "group": cells, "compute": {"v": f"max({source}.v)"}}
+        parts |= {"with": {"staged": stage}, "join": {"x": kind["join"] | {"dataset": "staged"}}}
     return json.dumps({key: value for key, value in parts.items() if value})
 
 
@@ -159,6 +181,13 @@ def _aggregate(function, group, value, groups):
     return result
 
 
+def _staged(stage: str, steps: list[data.Cells], driver: data.Cells) -> list[data.Cells]:
+    """A timeless stage is given the driver's time, so that it matches."""
+    if stage == "step":
+        return steps
+    return [steps[0]._replace(time=driver.time, value=np.fmax.reduce([step.value for step in steps]))]
+
+
 def answer(job, state):
     """The entries' values in row-major order, `cells_scanned`, and `unmatched`."""
     kind = KINDS[job["kind"]]
@@ -168,11 +197,17 @@ def answer(job, state):
     def units(dataset):
         return [data.cells(dataset, unit, tag) for unit, tag in state[dataset].items()]
 
+    def partners(driver):
+        stored = units(join["dataset"])
+        if "stage" in kind:
+            return _staged(kind["stage"], [step for step in stored if start <= step.time[0] < end], driver)
+        return stored
+
     visited = [[np.zeros(0, int)] * 5 + [np.zeros(0, bool)]]
     for driver in units(name):
         inside = (driver.time >= start) & (driver.time < end) | (DATASETS[name].geometry == "timeless")
         if inside.any():
-            joined = _match(join, driver, units(join["dataset"])) if join else (driver.value, inside)
+            joined = _match(join, driver, partners(driver)) if join else (driver.value, inside)
             visited.append([column[inside] for column in (driver.lat, driver.lon, driver.time, driver.value, *joined)])
     lat, lon, time, own, partner, matched = map(np.concatenate, zip(*visited, strict=False))
 

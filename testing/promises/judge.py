@@ -9,6 +9,7 @@ A command's `expect` says what the recorder knew in advance:
 
 import bisect
 import itertools
+import json
 import re
 from collections import Counter, namedtuple
 
@@ -76,7 +77,7 @@ class Judge:
     def __init__(self, history):
         self.records = {
             kind: [r for r in history if r["type"] == kind]
-            for kind in ("command", "fault", "outage", "beyond", "measure", "mishap")
+            for kind in ("command", "lost", "fault", "outage", "beyond", "measure", "mishap")
         }
         self.commands = self.records["command"]
         self.done = [c for c in self.commands if c["exit"] == 0]
@@ -93,6 +94,7 @@ class Judge:
         self.check_order()
         self.states = self.build_timeline()
         self.check_answers()
+        self.check_full_names()
         for command in self.commands:
             self.check_ending(command)
         self.check_status()
@@ -221,6 +223,7 @@ class Judge:
                 self.broken("P34", read, f"it succeeded, but its output is {output or 'untouched'}")
                 continue
             self.totals["answers compared"] += 1
+            self.totals["of those, with a stage"] += "stage" in jobs.KINDS[job["kind"]]
             values, scanned, unmatched = jobs.answer(job, self.states[reply["snapshot"]])
             wrong = [
                 name
@@ -233,6 +236,8 @@ class Judge:
                     if read["expect"] == "saved"
                     else "P20"
                     if read["op"] == "run" and read["asked"]
+                    else "P80"
+                    if "stage" in jobs.KINDS[job["kind"]]
                     else "P28"
                     if "join" in jobs.KINDS[job["kind"]]
                     else "P25"
@@ -252,6 +257,22 @@ class Judge:
                 self.broken("P43", read, f"{cross['raw']} raw bytes crossed sites")
             if jobs.KINDS[job["kind"]].get("stored") and cross["halo"] + within["halo"] + within["raw"]:
                 self.broken("P45", read, f"a join within its halo moved cells: {reply['bytes']}")
+
+    def check_full_names(self):
+        """A version has one full name in the present history, and a full name has one answer in any history."""
+        names, answers = {}, {}
+        for job in (c for c in self.records["lost"] + self.done if "job" in c and c["exit"] == 0):
+            version, name, output = job["reply"]["snapshot"], job["reply"].get("snapshot_id"), job.get("output") or {}
+            if not re.fullmatch(rf"{version}@\w+", name or "") or output.get("snapshot_id", name) != name:
+                self.broken("P79", job, f"its report names {name}, and its file {output.get('snapshot_id')}")
+            elif job["type"] == "command" and names.setdefault(version, name) != name:
+                self.broken("P79", job, f"{name} was {names[version]} before")
+            elif "values" in output:
+                question = name, jobs.text(job["job"])
+                self.totals["questions repeated under one full name"] += question in answers
+                values = [output["values"].get(entry) for entry in json.loads(question[1])["compute"]]
+                if answers.setdefault(question, values) != values:
+                    self.broken("P79", job, f"{name} had another answer before")
 
     def must_go_on(self, command):
         """It had the default timeout, no more than a covered loss was out, and it knew a node that was not."""

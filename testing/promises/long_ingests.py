@@ -4,7 +4,6 @@ import csv
 import json
 import time
 
-import netCDF4
 import numpy as np
 
 import data
@@ -27,17 +26,7 @@ class LongIngest:
         self.recorder, self.path = recorder, recorder.lab.dir / "long.nc"
         values = np.random.default_rng(0).integers(2**24, size=(DAYS, 360, 720), dtype="i4")
         self.sums = values.sum(axis=(1, 2), dtype="i8").tolist()
-        axes = [
-            ("time", np.arange(DAYS), f"days since {data.START}"),
-            ("lat", np.arange(-89.75, 90, 0.5), "degrees_north"),
-            ("lon", np.arange(-179.75, 180, 0.5), "degrees_east"),
-        ]
-        with data.NETCDF, netCDF4.Dataset(self.path, "w") as file:
-            for name, points, units in axes:
-                file.createDimension(name, len(points))
-                file.createVariable(name, "f8", (name,))[:] = points
-                file[name].units = units
-            file.createVariable("v", "f4", ("time", "lat", "lon"))[:] = values
+        data.write_daily_grid(self.path, values)
         if recorder.command("dataset", "create", "long", "--like", self.path)["exit"] != 0:
             raise SetupFailed("the dataset was not created")
 

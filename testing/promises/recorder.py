@@ -44,6 +44,7 @@ class Recorder:
         self.history, self.lock, self.numbers = [], threading.Lock(), itertools.count(1)
         self.zero, self.scenario = time.monotonic(), "set-up"
         self.versions, self.submitted, self.widened = [], [], False
+        self.kind = "command"
         self.oldest = 0  # earlier versions have expired, and were read before that
 
     def now(self):
@@ -73,7 +74,7 @@ class Recorder:
         began = self.now()
         reply = self.lab.run(*arguments, "--timeout", f"{timeout}s", env=env, limit=kill_after or timeout + GRACE)
         return dict(
-            type="command",
+            type=self.kind,
             op=op,
             arguments=list(map(str, arguments)),
             via=via,
@@ -154,6 +155,23 @@ class Recorder:
     def run(self, job, snapshot=None, **how):
         return self._fetch("run", self._job_arguments(job, snapshot), how, job=job, asked=snapshot)
 
+    def run_again(self, earlier, **how):
+        """Asks an earlier job's question again, by its snapshot's full name."""
+        job, reply = earlier["job"], earlier["reply"]
+        return self._fetch("run", self._job_arguments(job, reply["snapshot_id"]), how, job=job, asked=reply["snapshot"])
+
+    def answers(self):
+        return [r for r in self.history if r["type"] == "command" and r.get("output") and r["exit"] == 0]
+
+    @contextmanager
+    def history_to_be_lost(self):
+        """A restore will undo these commands, so they are no part of the timeline. The clients must be paused."""
+        self.kind, versions = "lost", list(self.versions)
+        try:
+            yield
+        finally:
+            self.kind, self.versions = "command", versions
+
     def run_over(self, job, path, **how):
         """Runs a job onto a path that may hold an earlier result, in the format of its ending."""
         before = _digest(path)
@@ -188,11 +206,12 @@ class Recorder:
         newest = self.run(jobs.job("census-m"), expect="goes on P3")["reply"].get("snapshot")
         if newest is None:
             return
+        done = [r for r in self.history if r["type"] == "command" and r["exit"] == 0]
         writes = sorted(
-            (r for r in self.history if r.get("op") in ("ingest", "delete") and r["exit"] == 0),
+            (r for r in done if r["op"] in ("ingest", "delete")),
             key=lambda write: write["reply"]["version"],
         )
-        replies = [record["reply"] for record in self.history if record.get("exit") == 0]
+        replies = [record["reply"] for record in done]
         versions, leaps = versions_around(reply.get("version") or reply.get("snapshot") or 0 for reply in replies)
         for low, high in leaps:
             for outward in (range(low + 1, high), range(high - 1, low, -1)):
@@ -235,7 +254,8 @@ def _read_result(path):
         if path.suffix == ".zarr":
             group = zarr.open_group(path, mode="r")
             values = {name: _numbers(array[...]) for name, array in group.arrays()}
-            return dict(values=values, snapshot=int(group.attrs["snapshot"]), job=group.attrs["job"])
+            named = {key: group.attrs[key] for key in ("snapshot_id", "job")}
+            return dict(values=values, snapshot=int(group.attrs["snapshot"]), **named)
         with data.NETCDF, netCDF4.Dataset(path) as file:
             file.set_auto_mask(False)
             values = {
@@ -243,7 +263,7 @@ def _read_result(path):
                 for name, variable in file.variables.items()
                 if name not in file.dimensions
             }
-            return dict(values=values, snapshot=int(file.snapshot), job=file.job)
+            return dict(values=values, snapshot=int(file.snapshot), snapshot_id=file.snapshot_id, job=file.job)
     except Exception as failure:  # each library has its own
         return dict(unreadable=repr(failure))
 
@@ -311,14 +331,16 @@ class Clients:
         snapshot = draw.choice(recorder.versions) if draw.random() < 0.25 else None
 
         action = draw.choices(
-            ["ingest", "delete", "run", "submit", "result", "status", "bad"], [30, 5, 35, 8, 10, 7, 3]
+            ["ingest", "delete", "run", "submit", "result", "status", "bad", "again"], [30, 5, 35, 8, 10, 7, 3, 6]
         )[0]
         if action == "delete" and name != "m":
             recorder.delete(name, [first] if name == "s" else list(units[first : first + 2]), **how)
         elif action in ("ingest", "delete"):
             chosen = sorted({first, *draw.choices(units, k=draw.randrange(4))})
             recorder.ingest(name, chosen, **how)
-        elif action == "run":
+        elif action == "again" and not recorder.oldest and (answers := recorder.answers()):
+            recorder.run_again(draw.choice(answers), **how)
+        elif action in ("run", "again"):
             recorder.run(job, snapshot, **how)
         elif action == "result" and recorder.submitted:
             recorder.result(draw.choice(recorder.submitted[-draw.choice([3, 1000]) :]), **how)
@@ -332,6 +354,7 @@ class Clients:
                     lambda: recorder.ingest(name, [first], spoil="truncated", expect="refused P22", **how),
                     lambda: recorder.ingest(name, [first], spoil="twice", expect="refused P22", **how),
                     lambda: recorder.run(job, 10**9, expect="refused P40", **how),
+                    lambda: recorder.run(job, f"{recorder.versions[-1]}@{'5a' * 8}", expect="refused P79", **how),
                     lambda: recorder.run(jobs.job("quantile", exchange=False), expect="refused P29", **how),
                     lambda: recorder.command("result", uuid.uuid4(), "-o", "unknown.nc", expect="refused P23", **how),
                 ]

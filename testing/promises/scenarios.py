@@ -189,6 +189,31 @@ def result_at_lost_site(faults, recorder, clients):
 
 
 @scenario
+def too_few_holders(faults, recorder, clients):
+    """One link is cut, and three nodes stop at the third site, which leads. An ingest's first site then reaches the
+    catalog, but too few nodes for its copies. The leader reaches enough. This is more than a covered loss."""
+
+    def ingest(unit, via, expect):
+        write = recorder.ingest("a", [unit], via=via, timeout=20, expect=expect)
+        print(f"    via {' '.join(via)}: exit {write['exit']} after {write['ended'] - write['began']:.0f} s")
+
+    with clients.paused(), faults.beyond_the_promise():
+        leader = faults.leader()
+        middle = faults.lab.nodes()[leader]["site"]
+        home, far = (site for site in faults.sites() if site != middle)
+        faults.cut_off(home, only_from=far)
+        for harm in (faults.freeze, faults.kill):
+            harm(*[name for name in faults.of(middle) if name != leader][:3])
+            asked = [
+                (0, faults.of(home), "fails P5"),
+                (1, [*faults.of(home), leader], "in time"),
+                (2, [leader], "in time"),
+            ]
+            in_parallel(lambda arguments: ingest(*arguments), asked)
+        faults.mend_all()
+
+
+@scenario
 def link_bytes(faults, recorder, clients):
     """The links carry what the jobs' counters say: when idle, with two nodes of their site out, and after a rebuild."""
 

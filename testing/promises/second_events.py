@@ -196,6 +196,38 @@ def lost_voter_then_restored(faults, recorder, clients):
 
 
 @scenario
+def cold_backup(faults, recorder, clients):
+    """All nodes go back to a cold backup, and a lost version's number is given again. Its full name must be refused,
+    before `recover --restored` and after it, and one from before the backup must keep its answer."""
+    everyone, job = list(faults.lab.nodes()), jobs.job("census-a")
+
+    def ask_by_names():
+        for site in faults.sites():
+            recorder.run_again(lost, via=faults.of(site), expect="refused P79")
+            recorder.run_again(kept, via=faults.of(site), expect="goes on P79")
+
+    with clients.paused(), faults.beyond_the_promise():
+        settle(faults, clients)
+        kept = recorder.run(job, expect="goes on P7")
+        faults.kill(*everyone)
+        faults.back_up(*everyone)
+        faults.start(*everyone)
+        with recorder.history_to_be_lost():
+            written, lost = recorder.ingest("a", [0, 1]), recorder.run(job)
+        faults.roll_back(*everyone)
+        faults.power_off(*everyone)
+        faults.start(*everyone)
+        if written["exit"] != 0 or lost["exit"] != 0:
+            raise SetupFailed(f"there is no history to lose: {written['reply']}, {lost['reply']}")
+        recorder.ingest("a", [0, 1], expect="goes on P6")
+        ask_by_names()
+        recorder.command("recover", "--restored", expect="goes on P82")
+        recorder.ingest("a", [0, 1], expect="goes on P82")
+        ask_by_names()
+        faults.whole_within(60)
+
+
+@scenario
 def blackout(faults, recorder, clients):
     """Every machine loses power just after an acknowledgement, and a site and two more lose their disks."""
     site, two = faults.site_and_two(faults.leader())

@@ -138,7 +138,7 @@ def wiped_founders(faults, recorder, clients):
     faults.wipe(*faults.of(site))
     faults.start(*faults.of(site))
     sample = data.write_files(recorder.lab.dir / f"like-{next(recorder.numbers)}", "m", [0], 0)[0]
-    create = ["dataset", "create", "second", "--like", sample]
+    create = ["dataset", "create", "second", "--like", sample, "--timeless"]
     in_parallel(lambda name: recorder.command(*create, via=[name], timeout=8, expect="fails P10"), faults.of(site))
 
 
