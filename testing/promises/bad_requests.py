@@ -32,7 +32,7 @@ def ordinary_token(faults, recorder, clients):
         ]
 
     sample = data.write_files(recorder.lab.dir / f"like-{next(recorder.numbers)}", "m", [0], 0)[0]
-    recorder.command("dataset", "create", "spare", "--like", sample, expect="may fail")
+    recorder.command("dataset", "create", "spare", "--like", sample, "--timeless", expect="may fail")
     node = faults.draw.choice(faults.of(*faults.sites()))
     changes = [
         ["retention", "--keep-versions", "6d"],

@@ -118,7 +118,7 @@ def python_client() -> ModuleType:
 
 @scenario
 def lazy_result(faults, recorder, clients):
-    """The Python client opens a large result, whose data is then replaced. It reads days at random, as its nodes fail."""
+    """The Python client opens a large result, whose data is then replaced. It reads random days as nodes fail."""
     values, (via, harms) = load_grid(faults, recorder, "lazy"), harms_at_a_site(faults)
     urls = ",".join(faults.lab.nodes()[name]["url"] for name in via)
     trixel = python_client()
