@@ -3,6 +3,7 @@
 import importlib
 import json
 import os
+import shutil
 import sys
 import time
 from collections.abc import Callable
@@ -12,6 +13,7 @@ from types import ModuleType
 
 import netCDF4
 import numpy as np
+import zarr
 
 import data
 from lab import TRIXEL, SetupFailed, system
@@ -37,40 +39,53 @@ def every_cell(name: str) -> dict:
 
 
 def harms_at_a_site(faults) -> tuple[list[str], list[Callable]]:
-    """The nodes as a client of one site lists them, and faults at that site, none beyond a covered loss."""
+    """The nodes as a client of one site lists them, and faults that its job meets, none beyond a covered loss."""
     home, *others = faults.sites()
     site, rest = faults.of(home), faults.of(*others)
     return site + rest, [
         lambda: faults.kill(*faults.draw.sample(site[1:], 2)),
         lambda: faults.freeze(site[0], faults.draw.choice(site[1:])),
+        lambda: faults.freeze(*faults.of(others[0]), *faults.draw.sample(site[1:], 2)),
         lambda: (faults.kill(*site[2:]), faults.cut_off(home)),
         lambda: faults.kill(*site, *faults.draw.sample(rest, 2)),
     ]
 
 
+def take_values(output: Path) -> np.ndarray:
+    """Reads a result and removes it, so that it cannot pass for the next one."""
+    if output.is_dir():
+        values = zarr.open_group(output, mode="r")["r"][...]
+        shutil.rmtree(output)
+    else:
+        with data.NETCDF, netCDF4.Dataset(output) as file:
+            file.set_auto_mask(False)
+            values = file["r"][:]
+        output.unlink()
+    return values
+
+
 def fetch_under_faults(faults, recorder, job: dict, right: np.ndarray, promise: str) -> None:
     """For each fault, times the job undisturbed, and inflicts the fault part of the way through the next run."""
-    text, output = recorder.lab.dir / "large.json", recorder.lab.dir / "large-result.nc"
+    text = recorder.lab.dir / "large.json"
     text.write_text(json.dumps(job))
 
-    def fetch(via: list[str]) -> dict:
+    def fetch(ending: str) -> dict:
+        output = recorder.lab.dir / f"large-result.{ending}"
         run = recorder.command("run", text, "-o", output, via=via, expect="goes on P7")
         if run["exit"] == 0:
-            with data.NETCDF, netCDF4.Dataset(output) as file:
-                file.set_auto_mask(False)
-                wrong = int((file["r"][:] != right).sum())
+            wrong = int((take_values(output) != right).sum())
             recorder.measure(promise, f"wrong values after {run['ended'] - run['began']:.0f} s", wrong, 0)
             recorder.measure("P33", "error of `cells_scanned`", abs(run["reply"]["cells_scanned"] - right.size), 0)
             recorder.measure("P43", "raw bytes between sites", run["reply"]["bytes"]["cross_site"]["raw"], 0)
-            output.unlink()
         return run
 
     via, harms = harms_at_a_site(faults)
-    fetch(via)
+    fetch("nc")
     caught = 0
     for harm in harms:
-        usual = fetch(via)
-        running = meanwhile(fetch, via)
+        ending = faults.draw.choice(["nc", "nc", "zarr"])
+        usual = fetch(ending)
+        running = meanwhile(fetch, ending)
         time.sleep((usual["ended"] - usual["began"]) * faults.draw.uniform(0.35, 0.7))
         harmed_at = recorder.now()
         harm()
@@ -84,7 +99,7 @@ def fetch_under_faults(faults, recorder, job: dict, right: np.ndarray, promise: 
 
 @scenario
 def large_result(faults, recorder, clients):
-    """Every cell of a grid is fetched, while workers are killed, and its node is frozen, cut off or killed."""
+    """Every cell of a grid is fetched, as its workers, another site or its own node are killed, frozen or cut off."""
     values = load_grid(faults, recorder, "big")
     fetch_under_faults(faults, recorder, every_cell("big"), values, "P26")
 

@@ -41,14 +41,19 @@ class LongIngest:
             raise SetupFailed("the ingest was not caught on its way")
         return ingest
 
-    def check(self, promise):
-        """Compares each day's sum."""
-        job, result = self.recorder.lab.dir / "long.json", self.recorder.lab.dir / "long.csv"
+    def run(self, promise):
+        """Asks for each day's sum."""
+        job = self.recorder.lab.dir / "long.json"
         times = [data.iso(0), data.iso(DAYS * data.DAY)]
         job.write_text(
             json.dumps({"from": "long", "time": times, "group": {"time": "day"}, "compute": {"s": "sum(long.v)"}})
         )
-        if self.recorder.command("run", job, "-o", result, expect=f"goes on {promise}")["exit"] == 0:
+        return self.recorder.command("run", job, "-o", "long.csv", expect=f"goes on {promise}")
+
+    def check(self, promise):
+        """Compares each day's sum."""
+        result = self.recorder.lab.dir / "long.csv"
+        if self.run(promise)["exit"] == 0:
             sums = [float(row["s"] or "nan") for row in csv.DictReader(result.read_text().splitlines())]
             right = sum(got == wanted for got, wanted in zip(sums, self.sums, strict=False))
             self.recorder.measure(promise, "days of the long ingest whose sums are wrong", DAYS - right, 0)
@@ -115,3 +120,22 @@ def long_ingest_cut_off(faults, recorder, clients):
         if ingest.result()["exit"] == 0:
             faults.heal()
             long.check("P7")
+
+
+@with_links_of(25)
+def long_ingest_too_few_holders(faults, recorder, clients):
+    """As `too-few-holders`, a third of the way through a long ingest. It may fail, but must then leave no cell."""
+    long, leader = LongIngest(recorder), faults.leader()
+    middle = faults.lab.nodes()[leader]["site"]
+    home, far = (site for site in faults.sites() if site != middle)
+    with clients.paused(), faults.beyond_the_promise():
+        ingest = long.begin([*faults.of(home), leader])
+        faults.cut_off(home, only_from=far)
+        faults.kill(*[name for name in faults.of(middle) if name != leader][:3])
+        harmed_at, ingest = recorder.now(), ingest.result()
+        print(f"    exit {ingest['exit']}, {ingest['ended'] - harmed_at:.0f} s after the fault: {ingest['reply']}")
+        faults.mend_all()
+        if ingest["exit"] == 0:
+            long.check("P5")
+        elif ingest["reply"]["error"]["code"] == "TOO_FEW_COPIES":
+            recorder.measure("P17", "cells that the failed ingest left", long.run("P7")["reply"]["cells_scanned"], 0)
