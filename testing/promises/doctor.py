@@ -1,7 +1,9 @@
 """Shows that the judge can fail: each lie is put into a copy of a real history, and must break its promise."""
 
 import copy
+import json
 
+import jobs
 from judge import Judge
 
 
@@ -24,7 +26,7 @@ def _read(history, kind, audit=False):
 
 
 def _add_one(read):
-    values = next(iter(read["output"]["values"].values()))
+    values = read["output"]["values"][next(iter(json.loads(jobs.text(read["job"]))["compute"]))]
     values[next(i for i, value in enumerate(values) if value)] += 1
 
 
@@ -38,7 +40,8 @@ def _needless_failure(history):
 
 
 def _version_twice(history):
-    _last(history, "ingest")["reply"]["version"] -= 1
+    last = _last(history, "ingest")
+    last["reply"]["version"] = _last(history, "ingest", lambda r: r is not last)["reply"]["version"]
 
 
 def _stale_snapshot(history):

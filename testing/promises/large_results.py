@@ -16,7 +16,7 @@ import numpy as np
 import zarr
 
 import data
-from lab import TRIXEL, SetupFailed, system
+from lab import TRIXEL, SetupFailed, system, wait_for
 from scenarios import meanwhile, scenario
 
 DAYS = 48
@@ -68,13 +68,17 @@ def fetch_under_faults(faults, recorder, job: dict, right: np.ndarray, promise: 
     """For each fault, times the job undisturbed, and inflicts the fault part of the way through the next run."""
     text = recorder.lab.dir / "large.json"
     text.write_text(json.dumps(job))
+    # The client fetches from many nodes at once only if it can resolve the members' names, as on real machines.
+    hosts = recorder.lab.dir / "client-hosts"
+    hosts.write_text(f"127.0.0.1 localhost {' '.join(f'{site}.localhost' for site in faults.sites())}\n")
 
     def fetch(ending: str) -> dict:
         output = recorder.lab.dir / f"large-result.{ending}"
-        run = recorder.command("run", text, "-o", output, via=via, expect="goes on P7")
+        run = recorder.command("run", text, "-o", output, via=via, expect="goes on P7", hosts=hosts)
         if run["exit"] == 0:
             wrong = int((take_values(output) != right).sum())
-            recorder.measure(promise, f"wrong values after {run['ended'] - run['began']:.0f} s", wrong, 0)
+            took = f"{run['ended'] - run['began']:.0f} s and {run['reply']['retried_tasks']} retries"
+            recorder.measure(promise, f"wrong values after {took}", wrong, 0)
             recorder.measure("P33", "error of `cells_scanned`", abs(run["reply"]["cells_scanned"] - right.size), 0)
             recorder.measure("P43", "raw bytes between sites", run["reply"]["bytes"]["cross_site"]["raw"], 0)
         return run
@@ -86,7 +90,9 @@ def fetch_under_faults(faults, recorder, job: dict, right: np.ndarray, promise: 
         ending = faults.draw.choice(["nc", "nc", "zarr"])
         usual = fetch(ending)
         running = meanwhile(fetch, ending)
-        time.sleep((usual["ended"] - usual["began"]) * faults.draw.uniform(0.35, 0.7))
+        if not wait_for(lambda: any(recorder.lab.dir.glob("*large-result*")), 60, 0.02):
+            raise SetupFailed("the client never began its file")
+        time.sleep((usual["ended"] - usual["began"]) * faults.draw.uniform(0.05, 0.35))
         harmed_at = recorder.now()
         harm()
         caught += running.result()["ended"] > harmed_at

@@ -63,7 +63,7 @@ class Recorder:
         print(f"    {what}: {value:.6g} (limit {limit:.6g})", flush=True)
         self.note(type="measure", promise=promise, what=what, value=value, limit=limit, ended=self.now())
 
-    def _send(self, op, arguments, via=None, timeout=TIMEOUT, kill_after=None, expect=None, tokens=None):
+    def _send(self, op, arguments, via=None, timeout=TIMEOUT, kill_after=None, expect=None, tokens=None, hosts=None):
         nodes = self.lab.nodes()
         via = [name for name in via or nodes if name in nodes]
         env = {"TRIXEL_URL": ",".join(nodes[name]["url"] for name in via), "TRIXEL_TOKEN": self.tokens["TRIXEL_TOKEN"]}
@@ -71,6 +71,8 @@ class Recorder:
             env["TRIXEL_OPERATOR_TOKEN"] = self.tokens["TRIXEL_OPERATOR_TOKEN"]
         if tokens is not None:
             env = {key: env[key] for key in ("TRIXEL_URL", "TRIXEL_TOKEN")} | tokens
+        if hosts:
+            env["JDK_JAVA_OPTIONS"] = f"-Djdk.net.hosts.file={hosts}"
         began = self.now()
         reply = self.lab.run(*arguments, "--timeout", f"{timeout}s", env=env, limit=kill_after or timeout + GRACE)
         return dict(
