@@ -17,10 +17,19 @@ The list is frozen. These were found by comparing it with the amended contract a
 | P76 | A federation survives more as it grows, and never less. | growth | Join and drain with nodes down; read `survives`, and inflict that loss. |
 | P77 | Every format, filter and layout that the documents list is read. P31 allows a refusal. | README; datasets | Ingest sound files of each kind. |
 | P78 | A result has the same values as NetCDF, Zarr or CSV. | C3 | Compare each with the reference. A difference is reported as a wrong answer. |
+| P79 | Reports and result files give a snapshot's full name, and `--snapshot` checks it. No restore or recovery gives one full name two answers. | C1; guarantees 2 | Repeat jobs by full name. Go back to a backup, write again, and ask for a lost name. |
+| P80 | A job with all its stages reads one snapshot, and is exact. A lost part of a stage is computed again, and an unreduced stage never crosses between sites. | analyses | Compare with numpy, while the data is replaced and the stage's nodes fail. |
+| P81 | Any node serves any part of a confirmed job, always at its snapshot. The Python client skips dead and frozen nodes, and resumes at another. | C4; python | Open a result lazily, replace its data, and read parts while nodes fail. |
+| P82 | `recover --restored` is allowed despite a leader, and keeps all that the backup held. No version's number is given twice after it. | C4; recovery | Restore a cold backup. |
+| P83 | In a federation under three sites of five, voters that cannot tell a reboot from a restore wait for `resume`. | C4; recovery | Restore the first machine to a time before the others joined. |
+| P84 | Nodes that hold pieces never found an empty catalog, nor join another federation. | recovery | Erase every node's `catalog`, and watch the pieces. |
+| P85 | A federation is upgraded one node at a time, while work goes on, and every version keeps its bits. Until it is finalized, any node can go back. A node that cannot apply an entry stops. | C1; upgrades | Mix two releases under load. |
+| P86 | Once a removal has completed, the removed member's key gets nothing from any member. This takes away the limit of P58. | C1; guarantees | Start the removed node beside a wiped one. |
+| P87 | A granule that has a stored one's name, but does not meet its times, is refused without `--replace`. | C2 | Ingest such a file. |
 
 ## Runs
 
-Counts are of faults inflicted, writes acknowledged, and answers compared bit for bit.
+The runs on release 0.2.0 have [a page of their own](promise-check-of-0-2.md). Counts are of faults inflicted, writes acknowledged, and answers compared bit for bit.
 
 | commit | seed | scenarios | faults, writes, answers | verdict |
 |---|---|---|---|---|
