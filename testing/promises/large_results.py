@@ -66,14 +66,15 @@ def take_values(output: Path) -> np.ndarray:
 
 def fetch_under_faults(faults, recorder, job: dict, right: np.ndarray, promise: str) -> None:
     """For each fault, times the job undisturbed, and inflicts the fault part of the way through the next run."""
-    text = recorder.lab.dir / "large.json"
+    text, folder = recorder.lab.dir / "large.json", recorder.lab.dir / "large-results"
+    folder.mkdir(exist_ok=True)
     text.write_text(json.dumps(job))
     # The client fetches from many nodes at once only if it can resolve the members' names, as on real machines.
     hosts = recorder.lab.dir / "client-hosts"
     hosts.write_text(f"127.0.0.1 localhost {' '.join(f'{site}.localhost' for site in faults.sites())}\n")
 
     def fetch(ending: str) -> dict:
-        output = recorder.lab.dir / f"large-result.{ending}"
+        output = folder / f"result.{ending}"
         run = recorder.command("run", text, "-o", output, via=via, expect="goes on P7", hosts=hosts)
         if run["exit"] == 0:
             wrong = int((take_values(output) != right).sum())
@@ -90,7 +91,7 @@ def fetch_under_faults(faults, recorder, job: dict, right: np.ndarray, promise: 
         ending = faults.draw.choice(["nc", "nc", "zarr"])
         usual = fetch(ending)
         running = meanwhile(fetch, ending)
-        if not wait_for(lambda: any(recorder.lab.dir.glob("*large-result*")), 60, 0.02):
+        if not wait_for(lambda: any(folder.glob("*/*")), 60, 0.02):
             raise SetupFailed("the client never began its file")
         time.sleep((usual["ended"] - usual["began"]) * faults.draw.uniform(0.05, 0.35))
         harmed_at = recorder.now()
