@@ -42,11 +42,18 @@ def harms_at_a_site(faults) -> tuple[list[str], list[Callable]]:
     """The nodes as a client of one site lists them, and faults that its job meets, none beyond a covered loss."""
     home, *others = faults.sites()
     site, rest = faults.of(home), faults.of(*others)
+
+    def cut_off() -> None:
+        faults.freeze(*site)  # or the job would end while the links are being cut
+        faults.cut_off(home)
+        faults.kill(*site[2:])
+        faults.thaw(*site[:2])
+
     return site + rest, [
+        cut_off,
         lambda: faults.kill(*faults.draw.sample(site[1:], 2)),
         lambda: faults.freeze(site[0], faults.draw.choice(site[1:])),
         lambda: faults.freeze(*faults.of(others[0]), *faults.draw.sample(site[1:], 2)),
-        lambda: (faults.kill(*site[2:]), faults.cut_off(home)),
         lambda: faults.kill(*site, *faults.draw.sample(rest, 2)),
     ]
 
