@@ -26,7 +26,8 @@ JOB = {
 def loaded(tmp_path_factory):
     folder = tmp_path_factory.mktemp("large")
     axes = np.arange(-89.75, 90, 0.5), np.arange(-179.75, 180, 0.5), [24 * day for day in range(DAYS)]
-    with Cluster(folder / "cluster", sites=3, nodes_per_site=2, processors=1, no_compaction=True) as cluster:
+    options = {"sites": 3, "nodes_per_site": 2, "processors": 1, "round_trip_ms": [10, 10, 10]}
+    with Cluster(folder / "cluster", no_compaction=True, **options) as cluster:
         load(cluster, "rain", write_grid(folder / "rain.nc", *axes, {"v": VALUES}))
         yield Mirror(cluster, folder)
 

@@ -35,7 +35,7 @@ record StripePlan(ChunkSet own, List<Stripe> others) {
             return Optional.empty();
         }
         List<Stripe.Builder> stripes = nodes.stream()
-                .map(node -> Stripe.newBuilder().setHost(node.host()).setPort(node.port()))
+                .map(node -> Stripe.newBuilder().setHost(hostOf(node)).setPort(node.port()))
                 .toList();
         Iterator<Stripe.Builder> inTurn = Iterators.cycle(stripes);
         chunks.missing().forEach(chunk -> {
@@ -51,5 +51,10 @@ record StripePlan(ChunkSet own, List<Stripe> others) {
                         .filter(Stripe.Builder::hasChunks)
                         .map(Stripe.Builder::build)
                         .toList()));
+    }
+
+    /** A name under {@code localhost} is this machine (RFC 6761), but few resolvers know that. */
+    private static String hostOf(Member node) {
+        return node.host().endsWith(".localhost") ? "127.0.0.1" : node.host();
     }
 }
