@@ -1,6 +1,6 @@
 # Whole analyses against xarray
 
-The aim was ten times the speed of idiomatic xarray with Dask and flox, on the same 8 cores. **It was missed.**
+The aim was ten times the speed of idiomatic xarray with Dask and flox, on the same 8 cores. **Only the trend reaches it.**
 
 ## Method
 
@@ -38,3 +38,29 @@ The guess had been that exact sums would dominate. They do only for the trend. W
 for each cell and tile (its group, its index, its partial, its merge) is shared by only four values. That is the root cause, and
 no kernel cures it. A scan would have to keep a trixel's totals by position across its tiles, and look up groups once at the end.
 Regridding also builds its weights again for each chunk, here 90 times.
+
+## After four small changes
+
+Pairs of float32 values take a shorter exact sum, the general path keeps its group indexes from step to step, regridding looks up each
+group once for a batch, and its box is computed once. They were not timed one by one. These are medians of three warm runs, at a load of
+about 100 on 32 cores, so they cannot be compared with the table above. Only the trend has clearly gained.
+
+| analysis | job | xarray | xarray / job |
+|---|---|---|---|
+| zonal mean | 2.7 | 1.2 | 0.5 |
+| trend for each cell | 1.3 | 17.7 | 13.2 |
+| climatology with anomalies | 8.6 | 14.6 | 1.7 |
+| longest spell (against xarray, not xclim) | 6.5 | 2.7 | 0.4 |
+| bilinear | 4.2 | 1.3 | 0.3 |
+| conservative | 6.4 | 4.4 | 0.7 |
+
+## The main job
+
+`ScanBenchmark main` on one day, in millions of cells a second on one thread, under the same load:
+
+| method | 517434b7 | with analyses |
+|---|---|---|
+| by turns | 594, 537, 628 | 552, 568, 477 |
+| at the same time, same seeds, 40 rounds | 1016, 1025, 1018 | 1049, 950, 996 |
+
+The second row's means differ by 2%, which is within the noise. A loss of a few percent is not ruled out.
