@@ -17,6 +17,7 @@
 
 The permit is a list in the node's memory, and not a yes or no. So `start-node` can hand it to the first voter before the others run, and a voter that merely lags passes the check once it has caught up.
 A process that drew its own disk incarnation, or has voted with it, needs none. Otherwise a federation could not even be founded where there is no `/dev/shm`.
+A test of empty logs showed that it could not in any case: the survey took the asker's own replica to be at entry 0, which is ahead of an empty log, and waited for ever.
 
 `resume` calls each node with that node's key from the folder, and not with the operator's token. Two earlier releases had no such token, and their disks have no marks, so their first start needs a `resume`.
 And a catalog that may be stale cannot say who is an operator now. Any member's key is accepted, as it is for the fence of a recovery.

@@ -127,6 +127,22 @@ class RestoredFederationTest {
     }
 
     @Test
+    void aVoterThatHasKeptOnlyItsIdentityBeginsNoEmptyLogOverItsPieces() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1)) {
+            loseTheCatalog(nodes, "a1");
+            Files.copy(
+                    nodes.folder("a1-backup").resolve("identity"),
+                    Files.createDirectory(nodes.folder("a1")).resolve("identity"));
+
+            RatisCatalog lone = nodes.start("a1").catalog;
+            nodes.resume("a1");
+
+            await("it waits or serves", () -> lone.isReady() || lone.waitsFor().contains("There are pieces"));
+            assertThat(lone.isReady()).isFalse();
+        }
+    }
+
+    @Test
     void aNodeWithPiecesDoesNotJoinACatalogThatWasFoundedWithoutIt() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 1)) {
             loseTheCatalog(nodes, "d1");

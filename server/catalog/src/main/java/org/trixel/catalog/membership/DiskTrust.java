@@ -125,6 +125,8 @@ final class DiskTrust {
                         node.self().name(),
                         Description.newBuilder()
                                 .setDisk(own.getDisk())
+                                // Only its log counts. The default, 0, would be ahead of an empty one.
+                                .setIndex(-1)
                                 .setTestimony(own)
                                 .build()));
         return switch (new VoterSurvey(byName).outcome()) {

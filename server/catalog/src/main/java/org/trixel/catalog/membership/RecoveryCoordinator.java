@@ -156,6 +156,10 @@ public final class RecoveryCoordinator {
         if (fenced.values().stream().anyMatch(RecoveryCoordinator::keepsItsLeader)) {
             throw unfinished("a leader has been elected meanwhile");
         }
+        if (fenced.values().stream()
+                .anyMatch(answer -> answer.hasBootstrap() && answer.getNewSeat().isEmpty())) {
+            throw unfinished("a node of an earlier release keeps its seat while it has a leader");
+        }
         checkWellInformed(own, catchUpWith(fenced.values()), fenced.values());
         if (!silentNodes(own, fenced, lost).isEmpty()) {
             throw unfinished("a node has stopped answering");
