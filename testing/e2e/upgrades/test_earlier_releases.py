@@ -91,14 +91,17 @@ def test_a_stored_cluster_gives_the_same_bits_and_goes_on(tmp_path, release):
         reports = [check(asked, node=lagging) for asked in answers]
         assert cluster.json("ingest", "air", old / "air-0.nc")["version"] == reports[-1]["snapshot"] + 1
         cluster.await_full_replication()
-        (newcomer,) = cluster.add("tallgrass")
+        _, newcomer = cluster.add("tallgrass", count=2)
         finalize_and_see_that_versions_keep_their_rules(Mirror(cluster, tmp_path))
         cluster.json("dataset", "drop", "air", yes=True)
         cluster.json("dataset", "create", "air", like=old / "air-0.nc")
         assert cluster.json("ingest", "air", old / "air-2.nc")["replaced"] == 0
         assert cluster.json("ingest", "track", old / "track-1.nc")["replaced"] == 1
         later = cluster.call("ingest", "rain", old / "rain-later.nc")
-        # The first release recorded no scalar coordinates, so the file's cannot be known to be the dataset's.
-        assert "height = 2 m" in later.failed() if release == "42d8abd" else later.succeeded()
+        if release == "42d8abd":  # It recorded no scalar coordinates, so the file's may not be the dataset's.
+            assert "height = 2 m" in later.failed()
+            later = cluster.call("ingest", "rain", old / "rain-later.nc", ignore="height")
+        later.succeeded()
         check(answers[1], "--snapshot", reports[1]["snapshot_id"], node=newcomer)
+        cluster.call("cluster", "remove-node", newcomer, dir=cluster.folder).succeeded()
         check(answers[-1])

@@ -51,6 +51,7 @@ record VariableDescriber(
                         variable.name(), LongText.abbreviated(variable.group().replaceAll("^/|/$", ""))));
             }
             identifying.removeIf(scalar -> saysNothing(scalar, variable) && !wasStoredBeforeReadings(scalar, variable));
+            identifying.removeIf(scalar -> isVouchedFor(scalar, variable));
             described.add(new Variable(
                     variable.name(),
                     variable.attributes().text("units"),
@@ -90,6 +91,13 @@ record VariableDescriber(
                 && inDataset(variable)
                         .filter(own -> own.scalars().contains(scalar))
                         .isPresent();
+    }
+
+    /** The first release recorded no scalar coordinates, so only the user can say that a file's are such a dataset's. */
+    private boolean isVouchedFor(ScalarCoordinate scalar, FileArray variable) {
+        return !reading.has(ReadingKey.READING)
+                && reading.items(ReadingKey.IGNORE).contains(scalar.name())
+                && inDataset(variable).filter(own -> own.scalars().isEmpty()).isPresent();
     }
 
     private Optional<Variable> inDataset(FileArray variable) {
