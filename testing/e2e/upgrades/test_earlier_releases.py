@@ -1,15 +1,18 @@
 """Folders that earlier releases really wrote open whole. `record_release.py` makes one for each release."""
 
 import json
+import os
 import re
+import shutil
 import socket
 import tarfile
 from contextlib import suppress
+from random import SystemRandom
+from uuid import uuid4
 
 import pytest
 from google_crc32c import value as crc32c
 
-from harness.backup import lose_marks
 from harness.certificates import renew_certificate
 from harness.cluster import Cluster
 from harness.mirror import Mirror
@@ -19,17 +22,26 @@ from upgrades.record_release import JOBS, RELEASES, answer_in
 NAMES = sorted(archive.name.split(".")[0] for archive in RELEASES.iterdir())
 
 
+@pytest.fixture(autouse=True)
+def own_marks(monkeypatch):
+    """Every run has the same disks, and would take another run's marks for proof that they were rolled back."""
+    user = uuid4().hex
+    monkeypatch.setenv("JAVA_TOOL_OPTIONS", f"{os.environ.get('JAVA_TOOL_OPTIONS', '')} -Duser.name={user}")
+    yield
+    shutil.rmtree(f"/dev/shm/trixel-{user}", ignore_errors=True)
+
+
 def is_free(port):
     with suppress(OSError), socket.create_server(("127.0.0.1", port)):
         return True
     return False
 
 
-def move_here(folder, release):
+def move_here(folder):
     """Gives a stored cluster its new path, free ports, and certificates that have not expired. All else stays."""
     members = json.loads((folder / "config/settings.json").read_text())["federation"]["members"]
     # These lie between the ports of other local clusters and the system's, and keep the lengths in an identity.
-    free = filter(is_free, range(32_000 + NAMES.index(release), 32_768, len(NAMES)))
+    free = filter(is_free, SystemRandom().sample(range(32_000, 32_768), 100))
     ports = {b"%d" % member[port]: b"%d" % next(free) for member in members for port in ("port", "raftPort")}
 
     def with_free_ports(text):
@@ -40,7 +52,6 @@ def move_here(folder, release):
     for identity in folder.glob("nodes/*/catalog/identity"):
         record = with_free_ports(identity.read_bytes()[:-4])
         identity.write_bytes(record + crc32c(record).to_bytes(4, "little"))
-        lose_marks(identity.parents[1])
     (folder / "logs").mkdir()
     for member in members:
         renew_certificate(folder / "secrets" / f"{member['name']}.pem", days=1)
@@ -49,7 +60,7 @@ def move_here(folder, release):
 def unpack(release, old):
     with tarfile.open(RELEASES / f"{release}.tar.xz") as archive:
         archive.extractall(old, filter="data")
-    move_here(old / "cluster", release)
+    move_here(old / "cluster")
     return old
 
 
