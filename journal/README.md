@@ -13,6 +13,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Amplification: small requests that stored data makes large](decisions/amplification.md)
 - [The catalog: Ratis for the order, a replica of our own for the state](decisions/catalog.md)
 - [Checking the promises under faults](decisions/chaos.md)
+- [One mechanism for a client's failover](decisions/client-failover.md)
 - [Collection, and dropping datasets](decisions/collection.md)
 - [Compaction](decisions/compaction.md)
 - [Where copies go, and how many must exist before an acknowledgement](decisions/copy-rule.md)
@@ -20,6 +21,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Memory accounting for pieces made from pieces](decisions/cutting-memory.md)
 - [Scanning a dense field](decisions/dense-scan.md)
 - [How values are encoded](decisions/encodings.md)
+- [Means that are stamped at their end](decisions/end-stamps.md)
 - [Bounding what one log entry costs](decisions/entry-limits.md)
 - [Sums that are the same in any order](decisions/exact-sums.md)
 - [Why the executor is ours, and why it pulls](decisions/executor.md)
@@ -34,10 +36,15 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [A federation on one machine](decisions/local-cluster.md)
 - [Steps with long bounds are kept once for each trixel](decisions/long-bounds.md)
 - [Taking memory back from scans](decisions/memory-preemption.md)
+- [One loop for the merger](decisions/merge-attempts.md)
+- [Opening the folders of catalog formats 2 and 5](decisions/migrations.md)
+- [Granules that only share a name](decisions/namesake-granules.md)
 - [Finding partners by distance](decisions/nearest.md)
 - [A parent budget for all memory pools](decisions/parent-budget.md)
 - [Stopping a poison job](decisions/poison-jobs.md)
+- [The Python client](decisions/python-client.md)
 - [Exact quantiles without moving values](decisions/quantiles.md)
+- [Ratis 3.3.1, and the folder of the log](decisions/ratis-3.3.1.md)
 - [Ratis's log: a writer out of step](decisions/ratis-log.md)
 - [Reading files](decisions/readers.md)
 - [Rebalancing, and members in the catalog](decisions/rebalancing.md)
@@ -45,25 +52,35 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Reshaping the code, and the old names](decisions/renames.md)
 - [Changing the tile map under running jobs and ingests](decisions/reshaping.md)
 - [Writing result files](decisions/result-files.md)
+- [A large result, from many nodes and all sites](decisions/result-path.md)
+- [An operator's word after a reboot, and no empty catalog over pieces](decisions/resume.md)
 - [Making the grid scan faster](decisions/scan-speed.md)
 - [Scanning a tile](decisions/scanning.md)
 - [Scheduling](decisions/scheduling.md)
+- [Removals are signed by the authority](decisions/signed-removals.md)
 - [Simulating the real code](decisions/simulation.md)
 - [The main job's scan, a third time](decisions/sparse-scan.md)
+- [Stages and running values](decisions/stages.md)
 - [A catalog whose voters are alive but starved](decisions/starved-catalog.md)
+- [One stored reading for each dataset](decisions/stored-readings.md)
 - [What stored data costs a node later](decisions/stored-state.md)
 - [Who cuts an ingest: the client or a node](decisions/streaming-ingest.md)
+- [Jobs that would sum running totals](decisions/sums-of-running-totals.md)
 - [Making swath jobs cheaper](decisions/swath-speed.md)
 - [Removing pieces, and full disks](decisions/sweeping.md)
 - [The size of a tile](decisions/tiles.md)
 - [When a file's cells were observed](decisions/times-of-observation.md)
+- [Counting a job's bytes once](decisions/traffic-ledger.md)
 - [Loading the Vector API](decisions/vector-module.md)
 - [Verifying what a loader sends](decisions/verifying-loaders.md)
+- [The version gate, and a history that covers effects](decisions/version-gate.md)
+- [Loops, time fields and groups by value](decisions/visits.md)
 
 ## Measurements
 
 Benchmarks and checks as they were run, with the failed ones.
 
+- [Whole analyses against xarray](measurements/analyses.md)
 - [The catalog at 3 million ingests](measurements/catalog-size.md)
 - [What the chaos test waits for on four cores](measurements/critical-path.md)
 - [Performance up to `517434b7`: every series that the documents held](measurements/earlier-performance.md)
@@ -74,8 +91,10 @@ Benchmarks and checks as they were run, with the failed ones.
 - [From a node's start until it is ready](measurements/node-start.md)
 - [What a node spends on warming up](measurements/node-warm-up.md)
 - [Making the peers fast](measurements/peers.md)
+- [The check of the promises for release 0.2.0](measurements/promise-check-of-0-2.md)
 - [Checks of the promises](measurements/promise-checks.md)
 - [What Trixel promises](measurements/promises.md)
+- [The cost of the Python client](measurements/python-client.md)
 - [Faults on real machines](measurements/real-machines.md)
 - [What a short command costs](measurements/short-commands.md)
 - [The test suite on four and eight cores](measurements/small-machines.md)
@@ -201,6 +220,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [The changes and fixes up to `517434b7`, with their bug numbers](bugs/fixes-by-number.md)
 - [Sound NetCDF-4 files that were called damaged](bugs/hdf5-attributes.md)
 - [Values, units and positions that were misread](bugs/meanings.md)
+- [An attempt to get two answers from one full name](bugs/one-name-one-answer.md)
 - [A small ingest stream held more than it had reserved](bugs/padded-slabs-kept.md)
 - [A node that went mute](bugs/pinned-carriers.md)
 - [A replaced seat that still lagged](bugs/replaced-seats.md)
