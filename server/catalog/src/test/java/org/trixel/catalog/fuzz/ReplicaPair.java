@@ -88,8 +88,7 @@ final class ReplicaPair implements AutoCloseable {
         if (!ProposalCodec.isKnown(entry.getProposal())) {
             assertThatThrownBy(() -> second.apply(entry)).hasMessageContaining("does not know");
             restartSecond();
-            ByteString known = Samples.withoutUnknownFields(command);
-            return known.equals(command) ? Optional.of(ErrorCode.IO_FAILURE) : apply(known);
+            return Optional.of(ErrorCode.IO_FAILURE);
         }
         writtenBytes = 0;
         long allocatedBytes = -THREADS.getCurrentThreadAllocatedBytes();
