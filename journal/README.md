@@ -222,6 +222,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [Sound NetCDF-4 files that were called damaged](bugs/hdf5-attributes.md)
 - [Values, units and positions that were misread](bugs/meanings.md)
 - [An attempt to get two answers from one full name](bugs/one-name-one-answer.md)
+- [An independent attempt on the stored readings](bugs/ordinary-files-attempt.md)
 - [A small ingest stream held more than it had reserved](bugs/padded-slabs-kept.md)
 - [A node that went mute](bugs/pinned-carriers.md)
 - [A replaced seat that still lagged](bugs/replaced-seats.md)

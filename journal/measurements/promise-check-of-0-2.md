@@ -38,3 +38,8 @@ In `large-result` (5303) a striped result whose site was cut off was exact. `lar
 - `resume`, pieces without a catalog, upgrades, signed removals and namesakes (P83 to P87). The tests have those, but this check does not.
 - Sharing a job among idle sites, which takes billions of cells, and large results as CSV.
 - The other 51 scenarios, among them all with bad disks, drains, expiry, or voters that are rolled back.
+
+## Repeated at `72513359`
+
+After the last changes to the nodes, `large-result`, `covered-loss`, `lazy-result`, `timeouts` and `cold-backup` ran again, with seeds 5401 to 5403. They had 26 faults and
+271 compared answers, and no promise was broken.
