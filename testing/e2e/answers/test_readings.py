@@ -236,6 +236,7 @@ def test_coarse_times_are_asked_about_and_rounded(mirror, tmp_path):
 
     cases = {
         "far_days": (np.float32(7305 + hours / 24), "days since 2000-01-01"),
+        "widened": (np.float32(7305 + hours / 24).astype(float), "days since 2000-01-01"),
         "near_days": (np.float32(31 + hours / 24), "days since 2019-12-01"),
         "unix": (np.float32(1577836800 + hours * 3600), "seconds since 1970-01-01"),
         "printed": (np.round(hours / 24, 4), "days since 2020-01-01"),
@@ -254,3 +255,26 @@ def test_coarse_times_are_asked_about_and_rounded(mirror, tmp_path):
     halves = file("halves", np.float32(1051896.5 + hours), "hours since 1900-01-01")
     trixel("inspect", halves).succeeded()
     assert "too far" in trixel("inspect", halves, round_times="1h").failed()
+
+
+def test_a_buoys_coarse_times_are_asked_about_and_rounded(mirror, tmp_path):
+    hours = np.arange(6.0)
+    coordinates = {
+        "time": ("obs", np.float32(7305 + hours / 24), {"units": "days since 2000-01-01"}),
+        "lat": ("obs", hours, {"units": "degrees_north"}),
+        "lon": ("obs", hours, {"units": "degrees_east"}),
+    }
+    path = save(xr.Dataset({"v": ("obs", hours)}, coordinates), tmp_path / "buoy.nc")
+    assert "`--round-times 1h`" in trixel("inspect", path).failed()
+    load(mirror, "buoy", path, round_times="1h")
+    assert ask(mirror, "buoy", "mean(@.v)", hours=6) == list(hours)
+
+
+def test_a_mean_is_known_however_its_producer_spells_it(mirror, tmp_path):
+    spellings = [{"cell_methods": text} for text in ("time: Mean", "Time: mean", "t: mean", "time: average")]
+    time = "time", [1, 2, 3], {"units": "hours since 2020-01-01", "bounds": "edges"}
+    for number, attributes in enumerate([*spellings, {"online_operation": "average"}, {"long_name": "Hourly mean"}]):
+        data = grid(np.multiply.outer([4, 6, 5], ONES[0]), **attributes).assign_coords(time=time)
+        data["edges"] = ("time", "ends"), [[0, 1], [1, 2], [2, 3]]
+        load(mirror, f"spelt{number}", save(data, tmp_path / f"{number}.nc"))
+        assert ask(mirror, f"spelt{number}", "mean(@.v)", hours=3) == [4, 6, 5], attributes

@@ -119,11 +119,12 @@ public final class CfFile {
             new RunningTotalsCheck(directory, frame, fileUnits, shipped, cache)
                     .settle(chosen, Optional.of(toCheck).filter(_ -> isSample), draft);
         }
-        var everyPosition = new PositionReader(frame, granuleTime, layout.plane(), RepeatedEdges.NONE, cache);
+        var everyPosition =
+                new PositionReader(frame, granuleTime, layout.plane(), RepeatedEdges.NONE, draft.settled(), cache);
         RepeatedEdges repeated = layout.isCurvilinear()
                 ? RepeatFinder.settle(everyPosition, toCheck, isSample, draft)
                 : RepeatedEdges.NONE;
-        positions = new PositionReader(frame, granuleTime, layout.plane(), repeated, cache);
+        positions = new PositionReader(frame, granuleTime, layout.plane(), repeated, draft.settled(), cache);
         layers = valuesBy.apply(draft.settled());
 
         var describer = new VariableDescriber(directory, global, frame, fileUnits, draft.settled(), dataset, cache);

@@ -1,11 +1,15 @@
 package org.trixel.formats.read.cf;
 
+import com.google.common.primitives.Doubles;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.trixel.formats.read.array.ChunkCache;
@@ -32,16 +36,23 @@ final class CoarseTimes {
         Calendar.HOUR_MILLIS, HALF_HOUR, 15 * MINUTE, 10 * MINUTE, 5 * MINUTE, MINUTE
     };
 
-    private final FileIngestUnits fileUnits;
+    /** How many of a track's times are looked at. */
+    private static final int MAX_TRACK_TIMES = 4096;
+
     private final long[] times;
 
     /** How far each time may be from the one that was meant, in milliseconds. */
     private final double[] slack;
 
-    private CoarseTimes(TimeCoordinates time, FileIngestUnits fileUnits, ChunkCache cache) throws IOException {
-        this.fileUnits = fileUnits;
-        times = fileUnits.units().stream()
-                .mapToLong(unit -> ((IngestUnit.Step) unit).time())
+    private CoarseTimes(TimeCoordinates time, int maxTimes, ChunkCache cache) throws IOException {
+        ArrayPlane plane = ArrayPlane.oneColumn(time.dimensions());
+        var columns = new ArrayList<LayerValues>();
+        for (FileArray array : time.arrays()) {
+            columns.add(new PlaneReader(array, plane, cache).read(Map.of(), 0, Math.min(maxTimes, plane.rows())));
+        }
+        // Zero is a multiple of every step, so a missing time raises no doubt.
+        times = LongStream.of(time.times(columns))
+                .map(each -> each == TimeUnits.NONE ? 0 : each)
                 .toArray();
         slack = new double[times.length];
         List<Double> unitMillis = switch (time) {
@@ -53,9 +64,7 @@ final class CoarseTimes {
         for (int part = 0; part < unitMillis.size(); part++) {
             FileArray array = time.arrays().get(part);
             if (array.numbers().type().isFloat()) {
-                addSlack(
-                        PlaneReader.readAll(array, ArrayPlane.oneColumn(time.dimensions()), cache),
-                        unitMillis.get(part));
+                addSlack(columns.get(part), unitMillis.get(part));
             }
         }
     }
@@ -65,15 +74,18 @@ final class CoarseTimes {
             CoordinateFrame frame, FileIngestUnits fileUnits, boolean asks, ReadingDraft draft, ChunkCache cache)
             throws IOException {
         Optional<String> step = draft.settled().get(ReadingKey.ROUND_TIMES);
-        if (!fileUnits.areTimeSteps() || frame.time().isEmpty() || step.equals(Optional.of("none"))) {
+        boolean isTrackToAskAbout = asks && frame.isSwath() && step.isEmpty();
+        if (!(fileUnits.areTimeSteps() || isTrackToAskAbout)
+                || frame.time().isEmpty()
+                || step.equals(Optional.of("none"))) {
             return fileUnits;
         }
-        var coarse = new CoarseTimes(frame.time().get(), fileUnits, cache);
+        var coarse = new CoarseTimes(frame.time().get(), frame.isSwath() ? MAX_TRACK_TIMES : Integer.MAX_VALUE, cache);
         Calendar calendar = frame.time().get().calendar();
         if (step.isPresent()) {
-            return coarse.roundedTo(Math.max(1, Durations.parse(step.get()).toMillis()), calendar);
+            return coarse.roundedTo(stepOf(draft.settled()), fileUnits, calendar);
         }
-        if (asks) {
+        if (asks && (!frame.isSwath() || coarse.lieOnSteps())) {
             coarse.doubt(frame.timeNames(), calendar)
                     .ifPresent(doubt -> draft.ask(
                             doubt, ReadingKey.ROUND_TIMES, coarse.likelyStep().orElse(Reading.OPEN)));
@@ -81,10 +93,37 @@ final class CoarseTimes {
         return fileUnits;
     }
 
+    /** The milliseconds to whose multiples the reading rounds times. */
+    static long stepOf(Reading reading) {
+        return reading.get(ReadingKey.ROUND_TIMES)
+                .filter(step -> !step.equals("none"))
+                .map(step -> Math.max(1, Durations.parse(step).toMillis()))
+                .orElse(1L);
+    }
+
+    /** A buoy reports on the hour, but a satellite at any time, so a track's times must be too round for chance. */
+    private boolean lieOnSteps() {
+        double widest = 2 * Doubles.max(slack);
+        long count = LongStream.of(times).filter(time -> time != 0).distinct().count();
+        return likelyLength().stream().anyMatch(length -> Math.pow(widest / length, (double) count) < 1e-4);
+    }
+
+    /** Tools that join files widen float32 days to float64, and the error stays. */
+    private static boolean wereFloats(LayerValues values, double unitMillis) {
+        double[] days = IntStream.range(0, values.length())
+                .mapToDouble(values::stored)
+                .filter(Double::isFinite)
+                .toArray();
+        return unitMillis >= Calendar.DAY_MILLIS
+                && DoubleStream.of(days).allMatch(day -> (float) day == day)
+                && DoubleStream.of(days).anyMatch(day -> day * 64 % 1 != 0);
+    }
+
     private void addSlack(LayerValues values, double unitMillis) {
+        boolean areFloats = values instanceof LayerValues.Floats || wereFloats(values, unitMillis);
         double ofDecimals = slackOfDecimals(values, unitMillis);
         for (int step = 0; step < times.length; step++) {
-            double ofType = values instanceof LayerValues.Floats
+            double ofType = areFloats && Double.isFinite(values.stored(step))
                     ? Math.ulp((float) values.stored(step))
                             / 2
                             * Math.abs(values.packing().scale())
@@ -101,11 +140,12 @@ final class CoarseTimes {
         }
         int decimals = IntStream.range(0, times.length)
                 .mapToDouble(values::stored)
+                .filter(Double::isFinite)
                 .mapToObj(days ->
                         values instanceof LayerValues.Floats ? Float.toString((float) days) : Double.toString(days))
                 .mapToInt(digits -> new BigDecimal(digits).scale())
                 .max()
-                .orElseThrow();
+                .orElse(0);
         double half = Math.pow(10, -decimals) / 2 * unitMillis;
         boolean explains = LongStream.of(times).allMatch(time -> Math.abs(time - round(time, HALF_HOUR)) <= half + 1);
         return decimals >= 3 && explains ? half : 0;
@@ -140,10 +180,13 @@ final class CoarseTimes {
     }
 
     private Optional<String> likelyStep() {
+        return likelyLength().stream().mapToObj(Durations::format).findFirst();
+    }
+
+    private OptionalLong likelyLength() {
         return LongStream.of(ROUND_STEPS)
                 .filter(length -> IntStream.range(0, times.length)
                         .allMatch(step -> mayBeMultiple(step, length) && 2 * slack[step] < length))
-                .mapToObj(Durations::format)
                 .findFirst();
     }
 
@@ -152,7 +195,7 @@ final class CoarseTimes {
     }
 
     /** Bounds may lie half way between the steps. */
-    private FileIngestUnits roundedTo(long length, Calendar calendar) {
+    private FileIngestUnits roundedTo(long length, FileIngestUnits fileUnits, Calendar calendar) {
         var steps = new ArrayList<IngestUnit>();
         for (int step = 0; step < times.length; step++) {
             double reach = Math.max(2 * slack[step], length / 10.0);
@@ -174,7 +217,7 @@ final class CoarseTimes {
         return new FileIngestUnits(fileUnits.timing(), steps);
     }
 
-    private static long round(long time, long length) {
+    static long round(long time, long length) {
         return Math.floorDiv(time + length / 2, length) * length;
     }
 }

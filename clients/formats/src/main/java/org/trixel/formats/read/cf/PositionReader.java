@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.trixel.formats.read.array.ChunkCache;
+import org.trixel.formats.read.reading.Reading;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.LayerValues;
@@ -28,6 +29,7 @@ final class PositionReader {
     private final List<PlaneReader> timeReaders;
     private final OptionalLong granuleTime;
     private final RepeatedEdges repeated;
+    private final long timeStep;
 
     /** @param granuleTime that of every cell, if this is a swath whose frame has no times for them */
     PositionReader(
@@ -35,8 +37,10 @@ final class PositionReader {
             OptionalLong granuleTime,
             ArrayPlane plane,
             RepeatedEdges repeated,
+            Reading reading,
             ChunkCache cache) {
         this.repeated = repeated;
+        timeStep = CoarseTimes.stepOf(reading);
         this.granuleTime = granuleTime;
         this.plane = plane;
         latitudes = new PlaneReader(frame.latitude(), plane, cache);
@@ -101,6 +105,12 @@ final class PositionReader {
         for (PlaneReader reader : timeReaders) {
             columns.add(reader.read(Map.of(), firstRow, rowCount));
         }
-        return timeCoordinates.get().times(columns);
+        long[] times = timeCoordinates.get().times(columns);
+        if (timeStep > 1) {
+            Arrays.setAll(
+                    times,
+                    cell -> times[cell] == TimeUnits.NONE ? TimeUnits.NONE : CoarseTimes.round(times[cell], timeStep));
+        }
+        return times;
     }
 }

@@ -12,6 +12,7 @@ import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Accumulation;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.TimeSampling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
@@ -25,6 +26,16 @@ final class SamplingFinder {
     private static final String POINT = "point";
     private static final Set<String> STATISTICS =
             Set.of("mean", "sum", "maximum", "minimum", "median", "mode", "range", "variance", "standard_deviation");
+
+    /** CF's other statistics. They name a method only where none of the usual ones does. */
+    private static final Set<String> RARE_STATISTICS = Set.of(
+            "mid_range",
+            "root_mean_square",
+            "sum_of_squares",
+            "mean_of_upper_decile",
+            "mean_absolute_value",
+            "maximum_absolute_value",
+            "minimum_absolute_value");
 
     /** Other lengths prove nothing: eight days may be a product's period, or all that was observed of a month. */
     private enum UsualPeriod {
@@ -46,6 +57,7 @@ final class SamplingFinder {
     }
 
     private final CoordinateFrame frame;
+    private final boolean hasBounds;
     private final Optional<UsualPeriod> ofBounds;
     private final Optional<UsualPeriod> stated;
 
@@ -57,6 +69,7 @@ final class SamplingFinder {
                 .map(unit -> ((IngestUnit.Step) unit).bounds())
                 .filter(step -> step.length() > 0)
                 .toList();
+        hasBounds = fileUnits.timing() == Schema.Timing.BOUNDED;
         ofBounds = Stream.of(UsualPeriod.values())
                 .filter(period -> !bounds.isEmpty() && allLast(period, bounds, calendar))
                 .findFirst();
@@ -73,14 +86,30 @@ final class SamplingFinder {
             // Instants at any spacing are one series.
             return new TimeSampling(POINT, "");
         }
+        if (statistics.isEmpty() && hasBounds && frame.time().isPresent()) {
+            return ofUnusual(variable, methods);
+        }
         // Bounds alone may only say when a value holds; a period in the attributes is that of a composite.
         boolean isOverBounds = !statistics.isEmpty() || frame.time().isEmpty();
         // A sum's bounds are held to the dataset's accumulation instead. They beat a frequency that a tool left stale.
-        String period = ofBounds.filter(_ -> isOverBounds && !Accumulations.isSum(variable, frame))
-                .or(() -> stated)
-                .map(usual -> Accumulation.describe(usual.millis))
-                .orElse("");
+        String period = describe(ofBounds.filter(_ -> isOverBounds && !Accumulations.isSum(variable, frame))
+                .or(() -> stated));
         return new TimeSampling(String.join(" then ", statistics), period);
+    }
+
+    private TimeSampling ofUnusual(FileArray variable, List<String> methods) {
+        boolean isSum = Accumulations.isSum(variable, frame);
+        String method = methods.stream()
+                .filter(RARE_STATISTICS::contains)
+                .findFirst()
+                .or(() -> InformalMethods.of(variable.attributes()))
+                .orElse("");
+        boolean isOverBounds = !isSum && !method.isEmpty() && !method.equals(POINT);
+        return new TimeSampling(method, describe(stated.or(() -> ofBounds.filter(_ -> isOverBounds))));
+    }
+
+    private static String describe(Optional<UsualPeriod> period) {
+        return period.map(usual -> Accumulation.describe(usual.millis)).orElse("");
     }
 
     private static boolean allLast(UsualPeriod period, List<TimeRange> bounds, Calendar calendar) {
