@@ -41,7 +41,10 @@ def move_here(folder):
     """Gives a stored cluster its new path, free ports, and certificates that have not expired. All else stays."""
     members = json.loads((folder / "config/settings.json").read_text())["federation"]["members"]
     # These lie between the ports of other local clusters and the system's, and keep the lengths in an identity.
-    free = filter(is_free, SystemRandom().sample(range(32_000, 32_768), 100))
+    # Each worker has its own, since a port that another has chosen still looks free until its node starts.
+    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    own = range(32_000 + worker, 32_768, int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")))
+    free = filter(is_free, SystemRandom().sample(own, len(own)))
     ports = {b"%d" % member[port]: b"%d" % next(free) for member in members for port in ("port", "raftPort")}
 
     def with_free_ports(text):
