@@ -6,4 +6,4 @@ Default fills of integers, repeated ocean edges, fixed domains, namesakes, polyg
 
 Wrong results remained in four kinds: means stamped at their end whose method or bounds are not stated as CF has them; coarse times on tracks or widened to float64;
 running totals that nothing marks; and positions outside a stale valid range. A GRIB2 probability also passed for its field. Some harmless names were questioned, among
-them NEMO's `time_instant` and ROMS's `dstart`. [The limits](../../docs/limits.md#files-that-can-be-misread) list what is not mended.
+them NEMO's `time_instant` and ROMS's `dstart`. The other spellings of a mean, and the coarse times, are mended. [The limits](../../docs/limits.md#files-that-can-be-misread) list what is not mended.
