@@ -81,12 +81,13 @@ prepare_python_tests() {
 check_python() {
     step "Python format (ruff format mends it)" "$venv/bin/python" -m ruff format --check
     step "Python static checks" "$venv/bin/python" -m ruff check
-    step "Python client's types" check_python_types
+    step "Python types" check_python_types
 }
 
 check_python_types() {
     "$venv/bin/python" clients/python/hatch_build.py &&
-        "$venv/bin/python" -m mypy --config-file clients/python/pyproject.toml
+        "$venv/bin/python" -m mypy --config-file clients/python/pyproject.toml &&
+        "$venv/bin/python" -m mypy --strict testing/bench/python/fleet.py
 }
 
 await_python_tests() {

@@ -1,6 +1,6 @@
 """Prints how small jobs fared in the 30 s after each kind of fault.
 
-    python testing/bench/python/after_faults.py bench-output/jobs-1.csv faults.jsonl
+    python testing/bench/python/after_faults.py bench-output/jobs-*.csv faults.jsonl
 
 The faults are in the form that `testing/chaos/README.md` describes. A job counts for a fault if it was in flight
 when the fault began, or arrived in the 30 s that followed.
@@ -8,29 +8,25 @@ when the fault began, or arrived in the 30 s that followed.
 
 import csv
 import json
-import math
 import sys
 from collections import defaultdict
 from pathlib import Path
 
+from machines.report import SMALL_KINDS, percentile
+
 WINDOW_SECONDS = 30
-SMALL = {"regional_map", "series", "swath_cell", "swath_nearest"}
-
-
-def percentile(seconds, share):
-    return sorted(seconds)[math.ceil(share * len(seconds)) - 1] if seconds else math.nan
 
 
 def print_row(name, faults, jobs):
-    seconds = [float(job["seconds"]) for job in jobs if job["kind"] in SMALL and not job["error"]]
+    seconds = [float(job["seconds"]) for job in jobs if job["kind"] in SMALL_KINDS and not job["error"]]
     failed = sum(1 for job in jobs if job["error"])
     p50, p99, slowest = (percentile(seconds, share) for share in (0.5, 0.99, 1))
     print(f"| {name} | {faults} | {len(seconds)} | {p50:.1f} | {p99:.1f} | {slowest:.1f} | {failed} |")
 
 
-def main(log, faults):
-    with open(log) as file:
-        jobs = [job for job in csv.DictReader(file) if job["end"]]
+def main(*files):
+    *logs, faults = files
+    jobs = [job for log in logs for job in csv.DictReader(Path(log).read_text().splitlines()) if job["end"]]
     starts = defaultdict(list)
     for fault in map(json.loads, Path(faults).read_text().splitlines()):
         starts[fault["kind"]].append(fault["began"])

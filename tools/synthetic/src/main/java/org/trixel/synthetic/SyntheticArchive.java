@@ -38,10 +38,11 @@ public final class SyntheticArchive {
         times = new TimeRange(START, START + spec.days() * Calendar.DAY_MILLIS);
         GlobalGrid fine = GlobalGrid.ofCells(Microdegrees.round(spec.degrees()));
         GlobalGrid coarse = GlobalGrid.ofPoints(Microdegrees.round(COARSER * spec.degrees()));
-        rain = grid("rain", "rate", "mm/h", fine, SyntheticField.Rain::new);
-        cloud = grid("cloud", "mask", "", coarse, SyntheticField.Cloud::new);
-        temperature = grid("temperature", "air", "K", coarse, SyntheticField.Temperature::new);
-        dense = grid("dense", "air", "K", fine, SyntheticField.Temperature::new);
+        rain = grid("rain", "rate", "mm/h", fine, times, SyntheticField.Rain::new);
+        cloud = grid("cloud", "mask", "", coarse, times, SyntheticField.Cloud::new);
+        temperature = grid(
+                "temperature", "air", "K", coarse, lastDays(spec.temperatureDays()), SyntheticField.Temperature::new);
+        dense = grid("dense", "air", "K", fine, times, SyntheticField.Temperature::new);
         imager = swath("imager", spec.swathKilometres(), Duration.ZERO, 0);
         sounder = swath("sounder", sounderKilometres(), SOUNDER_LAG, sounderKilometres());
     }
@@ -93,20 +94,25 @@ public final class SyntheticArchive {
             String variable,
             String units,
             GlobalGrid grid,
+            TimeRange held,
             Function<SyntheticField.Weather, SyntheticField> field) {
         return new GridProduct(
                 prefix + name,
                 new Variable(variable, units, List.of()),
                 halo(0),
                 grid,
-                times,
+                held,
                 () -> field.apply(new SyntheticField.Weather(grid, seedOf(name))));
     }
 
     private SwathProduct swath(String name, double pixelKilometres, Duration lag, double reachKilometres) {
-        TimeRange last = new TimeRange(times.end() - spec.swathDays() * Calendar.DAY_MILLIS, times.end());
+        TimeRange last = lastDays(spec.swathDays());
         return new SwathProduct(
                 prefix + name, halo(reachKilometres), last, () -> new Orbit(pixelKilometres), lag, seedOf(name));
+    }
+
+    private TimeRange lastDays(int days) {
+        return new TimeRange(times.end() - days * Calendar.DAY_MILLIS, times.end());
     }
 
     private Halo halo(double minKilometres) {

@@ -19,6 +19,9 @@ final class ArchiveOptions {
     @Option(names = "--swath-days", paramLabel = "N", description = "How many of the days have swaths (default: 2).")
     Optional<Integer> swathDays = Optional.empty();
 
+    @Option(names = "--temperature-days", paramLabel = "N", description = "Likewise for temperatures (default: all).")
+    Optional<Integer> temperatureDays = Optional.empty();
+
     @Option(names = "--swath-km", paramLabel = "KM", description = "The size of a swath's pixels (default: 10).")
     double swathKilometres = 10;
 
@@ -32,7 +35,8 @@ final class ArchiveOptions {
     SyntheticArchive archive() {
         int withSwaths = swathDays.orElse(Math.min(2, days));
         return new SyntheticArchive(
-                new ArchiveSpec(seed, degrees, days, withSwaths, swathKilometres, haloKilometres),
+                new ArchiveSpec(
+                        seed, degrees, days, withSwaths, swathKilometres, haloKilometres, temperatureDays.orElse(days)),
                 "bench" + seed + "_");
     }
 }

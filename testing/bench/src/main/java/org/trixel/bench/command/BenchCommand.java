@@ -15,10 +15,12 @@ import org.trixel.bench.check.AnswerChecker;
 import org.trixel.bench.check.CheckVerdict;
 import org.trixel.bench.check.JobAnswer;
 import org.trixel.bench.load.ArchiveLoader;
+import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.run.MainJob;
 import org.trixel.bench.run.MixDriver;
 import org.trixel.bench.run.MixReport;
 import org.trixel.bench.run.MixSpec;
+import org.trixel.bench.run.PointSeries;
 import org.trixel.bench.run.TimedRequest;
 import org.trixel.bench.setup.ClientPool;
 import org.trixel.bench.setup.DriverPart;
@@ -59,12 +61,13 @@ import picocli.CommandLine.Parameters;
             "`bench peers` compares Trixel with xarray, Dask, DuckDB and Spark; it has its own --help."
         })
 final class BenchCommand extends StagedCommand {
-    private static final List<String> STEPS = List.of("load", "main", "mix");
+    private static final List<String> STEPS = List.of("load", "main", "point", "mix");
+    private static final int WARM_UPS = 3;
     private static final WanSpec THREE_SITES = new WanSpec(List.of(40.0, 80.0, 120.0), 1000);
     private static final WanSpec OTHER_SITES = new WanSpec(List.of(80.0), 1000);
 
-    @Parameters(paramLabel = "STEP", description = "Any of load, main and mix (default: all).")
-    List<String> steps = STEPS;
+    @Parameters(paramLabel = "STEP", description = "Any of load, main, point and mix (default: all but point).")
+    List<String> steps = List.of("load", "main", "mix");
 
     @Option(names = "--cores", paramLabel = "N", description = "The federation's (default: this machine's).")
     int cores = Runtime.getRuntime().availableProcessors();
@@ -72,8 +75,14 @@ final class BenchCommand extends StagedCommand {
     @Option(names = "--part", paramLabel = "I/N", description = "Does the I-th of N drivers' share of load and mix.")
     String part = "1/1";
 
-    @Option(names = "--repeats", paramLabel = "N", description = "Timed runs of the main job (default: 5).")
+    @Option(names = "--atomic", description = "Loads a part's days of a dataset in one ingest, and not day by day.")
+    boolean atomic;
+
+    @Option(names = "--repeats", paramLabel = "N", description = "Timed runs of the main job, or points (default: 5).")
     int repeats = 5;
+
+    @Option(names = "--cold", description = "Times the main job's first runs, and not those after three others.")
+    boolean cold;
 
     @Option(names = "--warm-up", paramLabel = "T", description = "Of the mix, untimed (default: 30s).")
     Duration warmUp = Duration.ofSeconds(30);
@@ -108,6 +117,7 @@ final class BenchCommand extends StagedCommand {
             ArchiveSpec archive,
             List<ArchiveLoader.Report> load,
             MainJob.@Nullable Report main,
+            PointSeries.@Nullable Report point,
             @Nullable MixReport mix,
             @Nullable CheckVerdict check) {
         boolean wentWell() {
@@ -123,6 +133,7 @@ final class BenchCommand extends StagedCommand {
                                             HumanFormat.count(archive.days(), "day"))),
                             load.stream().map(BenchReportText::of),
                             Stream.ofNullable(main).map(BenchReportText::of),
+                            Stream.ofNullable(point).map(BenchReportText::of),
                             Stream.ofNullable(mix).map(BenchReportText::of),
                             Stream.ofNullable(check).map(BenchReportText::of))
                     .flatMap(Function.identity())
@@ -178,11 +189,12 @@ final class BenchCommand extends StagedCommand {
             List<JobAnswer> answers = new ArrayList<>();
             List<ArchiveLoader.Report> load = wanted.contains("load") ? load(archive, share, clients) : List.of();
             MainJob.Report main = wanted.contains("main") ? main(archive, clients, answers) : null;
+            PointSeries.Report point = wanted.contains("point") ? point(archive, clients, answers) : null;
             MixReport mix = wanted.contains("mix") ? mix(archive, share, clients, answers) : null;
             CheckVerdict verdict = answers.isEmpty()
                     ? null
                     : stage("Checking", () -> new AnswerChecker(output).check(answers, checks));
-            Figures figures = new Figures(cores, archive.spec(), load, main, mix, verdict);
+            Figures figures = new Figures(cores, archive.spec(), load, main, point, mix, verdict);
             terminal().answer(figures, figures::describe);
             return figures.wentWell();
         }
@@ -194,7 +206,9 @@ final class BenchCommand extends StagedCommand {
         List<ArchiveLoader.Report> reports = new ArrayList<>();
         for (SyntheticProduct product : archive.products()) {
             TrixelClient client = clients.of(share.number() + reports.size());
-            reports.add(stage("Loading " + product.name(), () -> loader.load(product, client)));
+            reports.add(stage(
+                    "Loading " + product.name(),
+                    () -> atomic ? loader.loadAtomically(product, client) : loader.load(product, client)));
         }
         return reports;
     }
@@ -202,9 +216,21 @@ final class BenchCommand extends StagedCommand {
     private MainJob.Report main(SyntheticArchive archive, ClientPool clients, List<JobAnswer> answers)
             throws IOException {
         List.of(archive.rain(), archive.cloud()).forEach(product -> ArchiveLoader.checkLoaded(product, clients.of(0)));
+        Files.writeString(
+                output.resolve("main-job.yaml"), BenchQuery.main(archive).text());
         MainJob job = new MainJob(archive);
-        MainJob.Report report = stage("Running the main job", () -> job.run(clients.of(0), repeats, cores));
+        MainJob.Report report =
+                stage("Running the main job", () -> job.run(clients.of(0), cold ? 0 : WARM_UPS, repeats, cores));
         answers.addAll(job.answers());
+        return report;
+    }
+
+    private PointSeries.Report point(SyntheticArchive archive, ClientPool clients, List<JobAnswer> answers)
+            throws IOException {
+        List.of(archive.rain(), archive.cloud()).forEach(product -> ArchiveLoader.checkLoaded(product, clients.of(0)));
+        PointSeries series = new PointSeries(archive);
+        PointSeries.Report report = stage("Running series at points", () -> series.run(clients.of(0), repeats));
+        answers.addAll(series.answers());
         return report;
     }
 

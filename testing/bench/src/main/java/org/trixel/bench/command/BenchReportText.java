@@ -10,6 +10,7 @@ import org.trixel.bench.check.CheckVerdict;
 import org.trixel.bench.load.ArchiveLoader;
 import org.trixel.bench.run.MainJob;
 import org.trixel.bench.run.MixReport;
+import org.trixel.bench.run.PointSeries;
 import org.trixel.cli.terminal.HumanFormat;
 
 /** Formats the reports of {@code trixel bench} as text for the terminal. */
@@ -39,6 +40,16 @@ final class BenchReportText {
                 Collections.max(main.seconds()),
                 main.cellsPerSecondPerCore() / 1e6,
                 HumanFormat.bytes(main.crossSiteBytes()));
+    }
+
+    static String of(PointSeries.Report points) {
+        return format(
+                "A point's %s: %.3f s (median of %d places, from %.3f to %.3f).",
+                HumanFormat.count(points.steps(), "hour"),
+                points.medianSeconds(),
+                points.seconds().size(),
+                Collections.min(points.seconds()),
+                Collections.max(points.seconds()));
     }
 
     static String of(MixReport mix) {

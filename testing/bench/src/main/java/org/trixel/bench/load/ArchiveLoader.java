@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.trixel.bench.setup.CpuClock;
 import org.trixel.bench.setup.DriverPart;
 import org.trixel.client.DatasetInfo;
@@ -21,7 +22,7 @@ import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.synthetic.SyntheticProduct;
 
 /**
- * Loads synthetic datasets into a federation by the ordinary ingest path, one day to an ingest, and reports the speed.
+ * Loads synthetic datasets into a federation by the ordinary ingest path, and reports the speed.
  */
 public final class ArchiveLoader {
     /** What an ingest's batches may need. */
@@ -48,20 +49,39 @@ public final class ArchiveLoader {
         this.part = part;
     }
 
-    /** Creates the dataset if need be, and ingests this part's days. Safe to repeat, and beside the other parts. */
+    /** Creates the dataset if need be, and ingests this part's days one by one. Safe to repeat, and beside other parts. */
     public Report load(SyntheticProduct product, TrixelClient client) {
-        create(product, client);
-        List<List<CellSource>> days = new ArrayList<>();
-        for (long day = product.times().start(); day < product.times().end(); day += Calendar.DAY_MILLIS) {
+        List<List<CellSource>> ingests = new ArrayList<>();
+        for (TimeRange day : daysOf(product)) {
             if (part.has(daysDealt++)) {
-                days.add(product.files(new TimeRange(day, day + Calendar.DAY_MILLIS)));
+                ingests.add(product.files(day));
             }
         }
+        return load(product, ingests, client);
+    }
+
+    /** Likewise, but this part has consecutive days, and they are one ingest with a file for each. */
+    public Report loadAtomically(SyntheticProduct product, TrixelClient client) {
+        List<CellSource> files = part.runOf(daysOf(product)).stream()
+                .flatMap(day -> product.files(day).stream())
+                .toList();
+        return load(product, files.isEmpty() ? List.of() : List.of(files), client);
+    }
+
+    private static List<TimeRange> daysOf(SyntheticProduct product) {
+        return LongStream.iterate(
+                        product.times().start(), day -> day < product.times().end(), day -> day + Calendar.DAY_MILLIS)
+                .mapToObj(day -> new TimeRange(day, day + Calendar.DAY_MILLIS))
+                .toList();
+    }
+
+    private static Report load(SyntheticProduct product, List<List<CellSource>> ingests, TrixelClient client) {
+        create(product, client);
         Stopwatch watch = Stopwatch.createStarted();
         CpuClock cpu = new CpuClock();
         LongAdder cells = new LongAdder();
         try (TaskGroup taskGroup = new TaskGroup(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_AN_INGEST, 1, 8))) {
-            days.forEach(files -> taskGroup.start(
+            ingests.forEach(files -> taskGroup.start(
                     () -> cells.add(ingest(product, files, client).cells())));
             taskGroup.awaitAll();
         }

@@ -52,6 +52,16 @@ public final class QueryGenerator {
         };
     }
 
+    /** One cell's hours over the whole archive, at any place. */
+    public BenchQuery point(RandomGenerator random) {
+        GridProduct rain = archive.rain();
+        int step = rain.grid().step();
+        int south = -Microdegrees.QUARTER_TURN + random.nextInt(rain.grid().rows()) * step;
+        int west = -Microdegrees.HALF_TURN + random.nextInt(rain.grid().columns()) * step;
+        Box cell = Box.eastwardFrom(south, south + step, west, step);
+        return masked(QueryKind.SERIES, rain, BenchQuery.Grouping.HOURLY_SERIES, rain.times(), cell, random);
+    }
+
     private BenchQuery regional(double cells, RandomGenerator random) {
         GridProduct driver = random.nextInt(3) == 0 ? archive.temperature() : archive.rain();
         double side = random.nextDouble(5, 40);

@@ -19,14 +19,21 @@ import org.trixel.synthetic.SyntheticArchive;
  * from its submission to the last byte of its result.
  */
 public final class MainJob {
-    private static final int WARM_UPS = 3;
-    private static final int WINDOWS = 4;
+    private static final int MIN_WINDOWS = 4;
+    /** Of a long archive, about so many days share one window that is checked. */
+    private static final int DAYS_A_WINDOW = 100;
 
     private final List<JobAnswer> answers = new ArrayList<>();
     private final BenchQuery query;
+    private final int windows;
 
-    /** @param seconds of each timed run; the rest is about the median one */
+    /**
+     * @param start and {@code end} of the timed runs, in seconds since 1970
+     * @param seconds of each timed run; the rest is about the median one
+     */
     public record Report(
+            double start,
+            double end,
             long cells,
             List<Double> seconds,
             double medianSeconds,
@@ -35,13 +42,14 @@ public final class MainJob {
 
     public MainJob(SyntheticArchive archive) {
         query = BenchQuery.main(archive);
+        windows = Math.max(MIN_WINDOWS, archive.spec().days() / DAYS_A_WINDOW);
     }
 
     /** Always through the same node, since a job warms only its own site. */
-    public Report run(TrixelClient client, int repeats, int cores) {
+    public Report run(TrixelClient client, int warmUps, int repeats, int cores) {
         List<Double> seconds = new ArrayList<>();
-        for (int run = -WARM_UPS; run < repeats; run++) {
-            ResultSample sample = new ResultSample(query, WINDOWS, new SplittableRandom(run));
+        for (int run = -warmUps; run < repeats; run++) {
+            ResultSample sample = new ResultSample(query, windows, new SplittableRandom(run));
             Stopwatch watch = Stopwatch.createStarted();
             JobReport report =
                     client.run(new JobText(query.text()), OptionalLong.empty(), sample, ProgressListener.NONE);
@@ -51,8 +59,11 @@ public final class MainJob {
             answers.add(new JobAnswer(query, report, sample));
         }
         double median = Percentiles.of(seconds).p50();
-        JobReport middle = answers.get(WARM_UPS + seconds.indexOf(median)).report();
+        JobReport middle = answers.get(warmUps + seconds.indexOf(median)).report();
+        double end = System.currentTimeMillis() / 1e3;
         return new Report(
+                end - seconds.stream().mapToDouble(each -> each).sum(),
+                end,
                 middle.cellsScanned(),
                 seconds,
                 median,

@@ -1,5 +1,6 @@
 package org.trixel.bench.setup;
 
+import java.util.List;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
@@ -19,6 +20,11 @@ public record DriverPart(int number, int count) {
             }
         }
         throw new TrixelException(ErrorCode.BAD_ARGUMENT, "'%s' is not a part. Write i/n, with i from 1 to n.", text);
+    }
+
+    /** This part's share of a list that is cut into runs of about equal length. */
+    public <T> List<T> runOf(List<T> items) {
+        return items.subList(items.size() * (number - 1) / count, items.size() * number / count);
     }
 
     /** Items are dealt out in turn. */
