@@ -30,7 +30,7 @@ final class BatchVerifier {
         try (ParentBudget.Lease lease = memory.newLease()) {
             lease.grow(PieceVerifier.maxHeapBytes(dataset, batch));
             cpu.run(
-                    cpu.verification(),
+                    cpu.ingests(),
                     () -> new PieceVerifier(dataset, dataset.ingestHalo(), tiling, owners).verify(batch));
         }
     }

@@ -150,7 +150,7 @@ final class StreamingIngestService {
 
             @Override
             public <T> T compute(Supplier<T> work) {
-                return cpu.compute(cpu.maintenance(), work::get);
+                return cpu.compute(cpu.ingests(), work::get);
             }
         };
     }

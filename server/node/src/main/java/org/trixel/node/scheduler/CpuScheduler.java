@@ -39,7 +39,7 @@ public final class CpuScheduler implements AutoCloseable {
     private final int cores;
     private final LongSupplier nanoClock;
     private final JobShare maintenance = new JobShare("", WorkClass.MAINTENANCE);
-    private final JobShare verification = new JobShare("", WorkClass.VERIFICATION);
+    private final JobShare ingests = new JobShare("", WorkClass.INGEST);
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("cpu-", 0).daemon().factory());
     private final FairShareQueue fairShareQueue = new FairShareQueue();
@@ -92,15 +92,13 @@ public final class CpuScheduler implements AutoCloseable {
         return waiting.size();
     }
 
-    /**
-     * For checking an ingest's batches, which would take three times as long beside large jobs if it were maintenance.
-     */
-    public JobShare verification() {
-        return verification;
+    /** For cutting and checking batches, which would take five times as long beside jobs if it were maintenance. */
+    public JobShare ingests() {
+        return ingests;
     }
 
     /**
-     * The one share of all other work that is no job's: ingests, repairs and halos. Lost copies must not wait for a
+     * The one share of all other work that is no job's: repairs, compactions and halos. Lost copies must not wait for a
      * lull.
      */
     public JobShare maintenance() {

@@ -8,9 +8,9 @@ import java.time.Duration;
  */
 enum WorkClass {
     SMALL(17, Duration.ofMillis(2)),
-    /** Checks of an ingest's batches. They are brief, and an acknowledgement waits for them. */
-    VERIFICATION(8, Duration.ofMillis(2)),
-    /** Streamed ingests, repairs and halo supplements. */
+    /** Cutting and checking the batches of ingests, whose clients wait for them. */
+    INGEST(8, Duration.ofMillis(2)),
+    /** Repairs, compactions and halo supplements. */
     MAINTENANCE(1, Duration.ofMillis(10)),
     LARGE(2, Duration.ofMillis(100));
 

@@ -126,15 +126,15 @@ class TurnsTest {
     }
 
     @Test
-    void verificationGoesAheadOfLargeJobsButAFloodOfItStarvesNothing() {
+    void ingestsGoAheadOfLargeJobsButAFloodOfThemStarvesNothing() {
         holdCore(cpu.maintenance(), () -> scan("maintenance", 3000));
         queueScans("large", 1, LARGE, 3000);
         queueScans("small", 1, SMALL, 4000);
         for (int parcel = 0; parcel < 40; parcel++) {
-            queue(cpu.verification(), () -> scan("verification", 100));
+            queue(cpu.ingests(), () -> scan("ingest", 100));
         }
         runAll();
-        assertThat(amongFirst(5600, "verification")).isBetween(1400, 1800);
+        assertThat(amongFirst(5600, "ingest")).isBetween(1400, 1800);
         assertThat(amongFirst(5600, "small")).isGreaterThan(3200);
         assertThat(amongFirst(5600, "large")).isGreaterThan(300);
         assertThat(amongFirst(5600, "maintenance")).isGreaterThan(150);
