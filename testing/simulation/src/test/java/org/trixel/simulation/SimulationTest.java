@@ -24,6 +24,7 @@ import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Overlaps;
 import org.trixel.simulation.scenario.Player;
 import org.trixel.simulation.scenario.Schedules;
+import org.trixel.simulation.scenario.WideSites;
 
 /**
  * Deterministic simulation testing: plays seeded schedules of requests and faults against the real nodes and clients,
@@ -170,6 +171,20 @@ class SimulationTest {
 
     @Test
     @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void sitesThatForwardTheirCallsKeepThePromises() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, WideSites.class).play(seeds(System.getProperty("seeds", "1-12")), JVMS);
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Dwide -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("forwarded Scan", "forwarded Ping", "worst loss");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
     void aSeedGivesTheSameTraceInAnotherJvmAndAfterOtherSchedules() throws IOException {
         assertThat(schedules.findDivergences(seeds(System.getProperty("twice", "1-12"))))
                 .isEmpty();
@@ -200,7 +215,9 @@ class SimulationTest {
         Path trace = Path.of("target", "trace.txt").toAbsolutePath();
         Class<?> script = Boolean.getBoolean("overlaps")
                 ? Overlaps.class
-                : Boolean.getBoolean("analyses") ? Analyses.class : Player.class;
+                : Boolean.getBoolean("analyses")
+                        ? Analyses.class
+                        : Boolean.getBoolean("wide") ? WideSites.class : Player.class;
         Schedules chosen = new Schedules(folder, jvm, script);
 
         assertThat(chosen.replay(Long.getLong("replay"), trace).failure())

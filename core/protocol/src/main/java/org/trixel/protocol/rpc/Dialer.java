@@ -3,6 +3,7 @@ package org.trixel.protocol.rpc;
 import io.grpc.Channel;
 import io.grpc.ChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import java.time.Duration;
 
 /**
  * The factory of the gRPC channels that {@link NodeConnection}s use. Tests and the simulation hand in their own, so
@@ -18,6 +19,11 @@ public interface Dialer extends AutoCloseable {
 
     CloseableChannel dial(String host, int port);
 
+    /** For a node that is seldom called. The socket is closed after half a minute without calls, and not ten. */
+    default CloseableChannel dialBriefly(String host, int port) {
+        return dial(host, port);
+    }
+
     /**
      * The health by which calls over these channels stretch their timeouts. By default it is always good, since
      * simulated sockets never wait for a processor.
@@ -32,6 +38,12 @@ public interface Dialer extends AutoCloseable {
             @Override
             public CloseableChannel dial(String host, int port) {
                 return new EagerChannel(NettyChannelBuilder.forAddress(host, port, credentials));
+            }
+
+            @Override
+            public CloseableChannel dialBriefly(String host, int port) {
+                return new EagerChannel(
+                        NettyChannelBuilder.forAddress(host, port, credentials), Duration.ofSeconds(30));
             }
 
             @Override

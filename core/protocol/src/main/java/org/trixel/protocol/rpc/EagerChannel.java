@@ -27,11 +27,15 @@ final class EagerChannel extends Dialer.CloseableChannel {
     private @Nullable ManagedChannel watched;
 
     EagerChannel(NettyChannelBuilder builder) {
+        this(builder, Duration.ofMinutes(10));
+    }
+
+    EagerChannel(NettyChannelBuilder builder, Duration maxIdle) {
         this.builder = builder.maxInboundMessageSize(NodeConnection.MAX_MESSAGE_BYTES)
                 .maxInboundMetadataSize(NodeConnection.MAX_HEADERS_BYTES)
                 .keepAliveTime(15, TimeUnit.SECONDS)
                 .keepAliveTimeout(45, TimeUnit.SECONDS)
-                .idleTimeout(10, TimeUnit.MINUTES)
+                .idleTimeout(maxIdle.toSeconds(), TimeUnit.SECONDS)
                 .proxyDetector(address -> null)
                 .disableRetry();
         current = builder.build();

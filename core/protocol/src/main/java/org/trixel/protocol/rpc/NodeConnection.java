@@ -36,6 +36,9 @@ public final class NodeConnection implements AutoCloseable {
     static final Duration QUIET = Duration.ofMillis(500);
     private static final Duration PING_DEADLINE = Duration.ofMillis(2500);
 
+    /** A ping that has waited for this long is seldom answered. */
+    private static final Duration SILENT_AFTER = Duration.ofSeconds(1);
+
     private final String node;
     private final Dialer.CloseableChannel calls;
     /** Pings have their own socket, so that they do not queue behind megabytes on a slow link. */
@@ -47,6 +50,7 @@ public final class NodeConnection implements AutoCloseable {
 
     private volatile long lastHeardNanos = System.nanoTime() - PING_DEADLINE.toNanos();
     private @Nullable CompletableFuture<Pong> ping;
+    private long pingedNanos;
 
     /** @param onSuspicion told when the node is slow to answer a ping, before it is given up on */
     public NodeConnection(String node, String host, int port, Dialer dialer, Runnable onSuspicion) {
@@ -130,9 +134,18 @@ public final class NodeConnection implements AutoCloseable {
     /** Shares a ping that is under way. Fails with a {@link TrixelException} within a few seconds. */
     public synchronized CompletableFuture<Pong> ping() {
         if (ping == null || ping.isDone()) {
+            pingedNanos = System.nanoTime();
             ping = pingAnew();
         }
         return ping;
+    }
+
+    /** Whether a ping has long been waiting, and nothing else has come meanwhile. It sends none itself. */
+    public synchronized boolean isSilent() {
+        long since = Math.max(pingedNanos, lastHeardNanos);
+        return ping != null
+                && !ping.isDone()
+                && System.nanoTime() - since > health.stretch(SILENT_AFTER).toNanos();
     }
 
     /** Always sends a new ping, so that its answer takes a whole round trip. */

@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.CopyRule;
@@ -27,7 +27,6 @@ import org.trixel.node.maintenance.repair.PieceFetcher;
 import org.trixel.node.maintenance.repair.RepairService;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.piece.simd.VectorKernels;
-import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.HealthRequest;
 import org.trixel.protocol.v1.NodeStatus;
@@ -35,7 +34,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.VectorLoopUse;
 
 /**
- * Serves {@code trixel status}. {@link #status} asks every node for its {@link #health} in parallel, rather than
+ * Serves {@code trixel status}. {@link #status} asks every node for its {@link #health}, rather than
  * relying on heartbeats, and combines the answers with the catalog's view. The federation is fully replicated if the
  * catalog and its voters work, and every node that is not drained is up and lacks no piece.
  */
@@ -73,9 +72,12 @@ final class StatusService {
         boolean current = catchUp();
         HealthRequest request =
                 HealthRequest.newBuilder().setVersion(catalog.view().version()).build();
-        Map<Member, NodeStatus> nodes = new ConcurrentHashMap<>();
         Federation federation = catalog.view().federation();
-        TaskGroup.forEach(federation.members(), member -> nodes.put(member, ask(member, request)));
+        Map<Member, NodeStatus> answers =
+                network.askAll(federation.members(), PeersGrpc.getHealthMethod(), request, HEALTH_STALL_LIMIT);
+        Map<Member, NodeStatus> nodes = Maps.toMap(
+                federation.members(),
+                node -> answers.getOrDefault(node, named(node).build()));
         NodeAssignments assignments = new NodeAssignments(catalog);
         List<NodeStatus> rows = federation.members().stream()
                 .map(node -> assignments.describe(
@@ -145,14 +147,6 @@ final class StatusService {
             return true;
         } catch (TrixelException _) {
             return false;
-        }
-    }
-
-    private NodeStatus ask(Member member, HealthRequest request) {
-        try {
-            return network.call(member, PeersGrpc.getHealthMethod(), request, HEALTH_STALL_LIMIT);
-        } catch (TrixelException _) {
-            return named(member).build();
         }
     }
 

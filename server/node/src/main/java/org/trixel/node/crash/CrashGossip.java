@@ -5,12 +5,10 @@ import static org.trixel.node.auth.AccessRole.PEER;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
-import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.InterruptibleWaits;
-import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Crash;
 import org.trixel.protocol.v1.Crashes;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -22,6 +20,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 public final class CrashGossip {
     private static final int MAX_ANNOUNCEMENTS = 6;
     private static final Duration BETWEEN_ANNOUNCEMENTS = Duration.ofSeconds(10);
+    private static final Duration STALL_LIMIT = Duration.ofSeconds(20);
 
     private final PeerNetwork network;
     private final Supplier<List<Member>> members;
@@ -64,15 +63,13 @@ public final class CrashGossip {
     }
 
     private void tellAll() {
-        Crashes news = known();
-        TaskGroup.forEach(members.get(), node -> {
-            try {
-                guard.learn(network.call(node, PeersGrpc.getShareCrashesMethod(), news)
-                        .getCrashesList());
-            } catch (TrixelException _) {
-                // It will hear of them with the next crash, or as a node that crashed starts again.
-            }
-        });
+        // A node that does not answer will hear of them with the next crash, or as a node that crashed starts again.
+        network.askEach(
+                members.get(),
+                PeersGrpc.getShareCrashesMethod(),
+                known(),
+                STALL_LIMIT,
+                (_, theirs) -> guard.learn(theirs.getCrashesList()));
     }
 
     private Crashes known() {

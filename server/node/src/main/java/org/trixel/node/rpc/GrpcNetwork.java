@@ -4,17 +4,19 @@ import io.grpc.Channel;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -25,20 +27,22 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.StallLimit;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.ForwardRequest;
+import org.trixel.protocol.v1.ForwardedReply;
+import org.trixel.protocol.v1.PeersGrpc;
 
 /**
- * The {@link PeerNetwork} over gRPC, with one connection to each peer, and the node's failure detector. There are no
- * heartbeats: a node becomes suspect when a call to it fails, and is then pinged until it answers again. A call to this
- * node itself runs its handler directly, on the caller's thread unless the caller sets a limit. Bulk calls to other sites take the paced channels of a
- * {@link ChannelSelector}.
+ * The {@link PeerNetwork} over gRPC. It connects to any node of this site, but at other sites only to this node's {@link
+ * Gateways}. A call to any other node there is forwarded by a gateway's {@link CallForwarder}. Bulk calls to other sites take
+ * the paced channels of a {@link ChannelSelector}. A call to this node itself runs its handler directly, on the caller's
+ * thread unless the caller sets a limit. The outcome of each call goes to the {@link FailureDetector}.
  */
 public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(GrpcNetwork.class);
-    /** How many neighbours of a doubtful node are checked too. If they fail, so are theirs, until the site is known. */
-    private static final int NEIGHBOURS_CHECKED = 4;
-
-    private static final Duration MIN_RECHECK_INTERVAL = Duration.ofMillis(250);
-    private static final Duration MAX_RECHECK_INTERVAL = Duration.ofSeconds(2);
+    private static final int FORMAT_WITH_FORWARDING = 7;
+    private static final int MAX_GATEWAYS_TRIED = 3;
+    private static final Duration FORWARDED_PING_LIMIT = Duration.ofSeconds(10);
 
     private final Member self;
     private final Dialer dialer;
@@ -46,11 +50,14 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final CallLimits callLimits = new CallLimits();
     private final RepairRateLimiter repairRateLimiter;
     private final JobTrafficLedger jobTraffic = new JobTrafficLedger(this);
+    private final FailureDetector failures = new FailureDetector(this::ping, this::siteFor, this::isOfInterest);
     private final Map<Member, NodeConnection> connections = new ConcurrentHashMap<>();
-    private final Set<Member> beingChecked = ConcurrentHashMap.newKeySet();
-    private final Set<Member> suspects = ConcurrentHashMap.newKeySet();
-    private final Map<Member, Long> lastCheckNanos = new ConcurrentHashMap<>();
+    private final Map<Member, Dialer.CloseableChannel> briefChannels = new ConcurrentHashMap<>();
+    private final AtomicInteger gatewayTurn = new AtomicInteger();
     private volatile Supplier<Federation> members;
+    private volatile IntSupplier format = () -> 0;
+    private volatile Predicate<Member> isVoter = _ -> false;
+    private volatile Gateways knownGateways;
     private volatile ChannelSelector channelSelector = (_, _) -> Optional.empty();
     private volatile Predicate<String> isRevoked = _ -> false;
     private volatile boolean closed;
@@ -60,6 +67,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
      * catalog.
      */
     public interface ChannelSelector {
+        /** The channel carries calls of that method, and those that forward one. */
         Optional<Channel> channelFor(Member to, MethodDescriptor<?, ?> method);
 
         default Duration lag() {
@@ -76,11 +84,15 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         this.routes = routes;
         this.repairRateLimiter = new RepairRateLimiter(() -> repairBytesPerSecond
                 / Math.max(1, members.get().membersAt(self.site()).size()));
+        knownGateways = new Gateways(initialMembers, self);
+        new CallForwarder(this, routes, this::presentMember).route();
     }
 
     /** The catalog needs a network to start, so the network learns of it afterwards. */
     public void follow(CatalogView catalog) {
         members = catalog::federation;
+        format = catalog::format;
+        isVoter = node -> catalog.voters().contains(node);
     }
 
     /** These nodes get no further call, even on a connection that is open, whatever the catalog says. */
@@ -129,6 +141,10 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         return replies.getLast();
     }
 
+    <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Duration stallLimit, Consumer<R> replies) {
+        stream(to, method, request, NodeConnection.REPLIES_AHEAD, new StallLimit(stallLimit), replies);
+    }
+
     private <Q, R> void stream(
             Member to,
             MethodDescriptor<Q, R> method,
@@ -143,37 +159,147 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         if (hasLeft(to)) {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s has left the federation.", to);
         }
+        Outgoing<Q, R> call = new Outgoing<>(method, request, repliesAhead, limit, replies);
+        List<Member> gateways = gatewaysTo(to);
+        if (gateways.isEmpty()) {
+            watch(to, limit, () -> send(to, method, call));
+        } else {
+            forward(gateways, to, call);
+        }
+    }
+
+    private record Outgoing<Q, R>(
+            MethodDescriptor<Q, R> method, Q request, int repliesAhead, StallLimit limit, Consumer<R> replies) {}
+
+    /** @param paceOf the method whose traffic class the call has */
+    private <Q, R> void send(Member to, MethodDescriptor<?, ?> paceOf, Outgoing<Q, R> call) {
+        NodeConnection connection = connection(to);
+        connection.stream(
+                channelSelector.channelFor(to, paceOf).orElse(connection.channel()),
+                call.method(),
+                call.request(),
+                call.repliesAhead(),
+                call.limit(),
+                call.replies());
+    }
+
+    /** Tells the failure detector how a call ends. */
+    private void watch(Member node, StallLimit limit, Runnable call) {
         try {
-            connection(to).stream(
-                    channelSelector.channelFor(to, method).orElse(channel(to)),
-                    method,
-                    request,
-                    repliesAhead,
-                    limit,
-                    replies);
-            suspects.remove(to);
+            call.run();
+            failures.answered(node);
         } catch (TrixelException e) {
-            if (e.code() == ErrorCode.NODE_UNREACHABLE) {
-                // A node that lets one call stall may serve others, unless its pings fail too.
-                if (!limit.wasReached()) {
-                    suspects.add(to);
-                }
-                check(to);
+            // A node that lets one call stall may serve others, unless its pings fail too.
+            if (e.code() == ErrorCode.NODE_UNREACHABLE && limit.wasReached()) {
+                failures.doubt(node);
+            } else if (e.code() == ErrorCode.NODE_UNREACHABLE) {
+                failures.failed(node);
             }
             throw e;
         }
     }
 
+    /** Every call is safe to repeat, so one whose gateway fails before the first reply goes through another. */
+    private <Q, R> void forward(List<Member> gateways, Member to, Outgoing<Q, R> call) {
+        ForwardRequest request = ForwardRequest.newBuilder()
+                .setSender(self.name())
+                .setAddressee(to.name())
+                .setMethod(call.method().getFullMethodName())
+                .setRequest(CarriedCalls.bytesOf(call.request()))
+                .build();
+        AtomicReference<@Nullable ForwardedReply> last = new AtomicReference<>();
+        Outgoing<ForwardRequest, ForwardedReply> wrapped =
+                new Outgoing<>(PeersGrpc.getForwardMethod(), request, call.repliesAhead(), call.limit(), reply -> {
+                    last.set(reply);
+                    if (reply.hasReply()) {
+                        call.replies()
+                                .accept(call.method()
+                                        .parseResponse(reply.getReply().newInput()));
+                    }
+                });
+        for (int tries = 1; ; tries++) {
+            Member gateway = gateways.get(Math.floorMod(gatewayTurn.getAndIncrement(), gateways.size()));
+            try {
+                watch(gateway, call.limit(), () -> send(gateway, call.method(), wrapped));
+                break;
+            } catch (TrixelException e) {
+                gateways = gatewaysTo(to);
+                if (e.code() != ErrorCode.NODE_UNREACHABLE
+                        || last.get() != null
+                        || call.limit().wasReached()
+                        || gateways.isEmpty()
+                        || tries == MAX_GATEWAYS_TRIED) {
+                    throw e;
+                }
+            }
+        }
+        ForwardedReply end = last.get();
+        watch(to, call.limit(), () -> {
+            if (end != null && end.hasFailure()) {
+                throw CallForwarder.decode(end.getFailure());
+            }
+        });
+    }
+
+    /** Empty if the node is called directly: it is near, or a gateway, or no gateway at its site is left. */
+    private List<Member> gatewaysTo(Member node) {
+        if (isAtThisSite(node) || isSmall(node.site()) || !mayForward() || isUsualGateway(node)) {
+            return List.of();
+        }
+        List<Member> live = peersAt(node.site());
+        List<Member> prompt =
+                live.stream().filter(gateway -> !isSilent(gateway)).toList();
+        return live.contains(node) ? List.of() : prompt.isEmpty() ? live : prompt;
+    }
+
+    boolean mayForward() {
+        return format.getAsInt() >= FORMAT_WITH_FORWARDING;
+    }
+
+    /** Whether all the site's nodes are gateways. */
+    boolean isSmall(String site) {
+        return members.get().membersAt(site).size() <= Gateways.PER_SITE;
+    }
+
+    private boolean isUsualGateway(Member node) {
+        return gateways().usualAt(node.site()).contains(node);
+    }
+
+    private Gateways gateways() {
+        Federation federation = members.get();
+        Gateways known = knownGateways;
+        if (!known.areOf(federation)) {
+            known = new Gateways(federation, self);
+            knownGateways = known;
+        }
+        return known;
+    }
+
+    @Override
+    public List<Member> peersAt(String site) {
+        return gateways().at(site, node -> !isSuspect(node));
+    }
+
+    @Override
+    public <Q, R> void askEach(
+            Collection<Member> nodes,
+            MethodDescriptor<Q, R> method,
+            Q request,
+            Duration stallLimit,
+            BiConsumer<Member, R> replies) {
+        new FanOut<>(this, method, request, stallLimit)
+                .run(nodes, (node, reply) -> reply.ifPresent(given -> replies.accept(node, given)));
+    }
+
     @Override
     public boolean isSuspect(Member member) {
-        if (hasLeft(member)) {
-            return true;
-        }
-        if (!suspects.contains(member)) {
-            return false;
-        }
-        check(member);
-        return true;
+        return hasLeft(member) || failures.isSuspect(member);
+    }
+
+    @Override
+    public boolean isSilent(Member member) {
+        NodeConnection connection = connections.get(member);
+        return connection != null && connection.isSilent();
     }
 
     @Override
@@ -186,69 +312,57 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         return repairRateLimiter;
     }
 
+    /**
+     * For the catalog, whose calls are not forwarded. Its connections to other sites are soon closed when idle, except
+     * those between gateways or voters.
+     */
     public Channel channel(Member member) {
-        return connection(member).channel();
+        if (isAtThisSite(member) || isUsualGateway(member) || (isVoter.test(self) && isVoter.test(member))) {
+            return connection(member).channel();
+        }
+        return briefChannels.computeIfAbsent(member, _ -> dialer.dialBriefly(member.host(), member.port()));
     }
 
     private boolean hasLeft(Member member) {
         return members.get().hasLeft(member) || isRevoked.test(member.name());
     }
 
+    private boolean isOfInterest(Member member) {
+        return !closed && !hasLeft(member);
+    }
+
+    /** Not a refusal of the request: to a caller that has just joined, this node is behind, and another will do. */
+    private Member presentMember(String name) {
+        return members.get()
+                .find(name)
+                .filter(node -> !hasLeft(node))
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.NODE_UNREACHABLE, "Node %s does not count %s as a member.", self, name));
+    }
+
     private NodeConnection connection(Member member) {
         return connections.computeIfAbsent(
                 member,
                 _ -> new NodeConnection(
-                        member.name(), member.host(), member.port(), dialer, () -> checkNeighbours(member)));
+                        member.name(), member.host(), member.port(), dialer, () -> failures.doubt(member)));
     }
 
-    /** Sites fail as a whole. Finding that out node by node would cost a few seconds for each. */
-    private void checkNeighbours(Member doubtful) {
-        if (suspects.contains(doubtful)) {
-            // Its neighbours were checked when it was first in doubt.
-            return;
-        }
-        List<Member> site = members.get().membersAt(doubtful.site());
-        int index = site.indexOf(doubtful);
-        for (int step = 0; index >= 0 && step <= NEIGHBOURS_CHECKED; step++) {
-            Member neighbour = site.get((index + step) % site.size());
-            Long last = lastCheckNanos.get(neighbour);
-            if (!neighbour.equals(self)
-                    && (last == null || System.nanoTime() - last > MAX_RECHECK_INTERVAL.toNanos())) {
-                check(neighbour);
-            }
-        }
+    /** A wrong guess about this node's own site would send its work to another, so none is made. */
+    private FailureDetector.Site siteFor(String site) {
+        return new FailureDetector.Site(
+                gateways().usualAt(site).stream()
+                        .filter(node -> !node.equals(self))
+                        .toList(),
+                site.equals(self.site()) || isSmall(site)
+                        ? List.of()
+                        : members.get().membersAt(site));
     }
 
-    private void check(Member member) {
-        if (beingChecked.add(member)) {
-            Thread.startVirtualThread(() -> {
-                try {
-                    pingUntilItAnswers(member);
-                } finally {
-                    lastCheckNanos.put(member, System.nanoTime());
-                    beingChecked.remove(member);
-                }
-            });
-        }
-    }
-
-    private void pingUntilItAnswers(Member member) {
-        Duration pause = MIN_RECHECK_INTERVAL;
-        for (int failures = 0; !closed && !hasLeft(member); failures++) {
-            try {
-                InterruptibleWaits.join(connection(member).ping());
-                if (suspects.remove(member) && failures > 0) {
-                    LOG.info("Node {} answers again", member);
-                }
-                return;
-            } catch (TrixelException e) {
-                suspects.add(member);
-                if (failures == 0) {
-                    LOG.warn("{}", e.getMessage());
-                }
-                InterruptibleWaits.sleep(pause);
-                pause = Collections.min(List.of(pause.multipliedBy(2), MAX_RECHECK_INTERVAL));
-            }
+    private void ping(Member node) {
+        if (gatewaysTo(node).isEmpty()) {
+            InterruptibleWaits.join(connection(node).ping());
+        } else {
+            var _ = call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), FORWARDED_PING_LIMIT);
         }
     }
 
@@ -256,5 +370,6 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     public void close() {
         closed = true;
         connections.values().forEach(NodeConnection::close);
+        briefChannels.values().forEach(Dialer.CloseableChannel::close);
     }
 }

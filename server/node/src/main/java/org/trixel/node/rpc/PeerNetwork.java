@@ -1,11 +1,20 @@
 package org.trixel.node.rpc;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Maps;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 
@@ -30,6 +39,44 @@ public interface PeerNetwork {
 
     /** Whether the node has lately failed to answer. Only a hint: a wrong guess may cost time, never an answer. */
     boolean isSuspect(Member member);
+
+    /** Whether the node has left a ping unanswered for a second, and so may be about to become suspect. */
+    default boolean isSilent(Member member) {
+        return false;
+    }
+
+    /**
+     * This node's {@link Gateways} at another site that are not suspect; none if that site is out of reach. Whoever may
+     * choose among a site's nodes should choose among these, since a call to any other takes one more hop.
+     */
+    List<Member> peersAt(String site);
+
+    /**
+     * Asks all these nodes the same thing, with few calls at any one node, and hands on the replies on this thread.
+     * Those that fail are left out. The method's handler must not depend on which node asks.
+     */
+    default <Q, R> void askEach(
+            Collection<Member> nodes,
+            MethodDescriptor<Q, R> method,
+            Q request,
+            Duration stallLimit,
+            BiConsumer<Member, R> replies) {
+        for (Member node : nodes) {
+            try {
+                replies.accept(node, call(node, method, request, stallLimit));
+            } catch (TrixelException _) {
+                TrixelException.throwIfInterrupted();
+            }
+        }
+    }
+
+    /** As {@link #askEach}. The replies are in the order of the nodes. */
+    default <Q, R> Map<Member, R> askAll(
+            Collection<Member> nodes, MethodDescriptor<Q, R> method, Q request, Duration stallLimit) {
+        Map<Member, R> replies = new HashMap<>();
+        askEach(nodes, method, request, stallLimit, replies::put);
+        return Maps.toMap(Collections2.filter(nodes, replies::containsKey), node -> requireNonNull(replies.get(node)));
+    }
 
     RepairRateLimiter repairRateLimiter();
 

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.Principal;
+import org.trixel.node.rpc.CarriedCalls;
 import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.ServedCall;
@@ -28,8 +29,8 @@ import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.StallLimit;
 import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.v1.ForwardRequest;
 import org.trixel.protocol.v1.LinksGrpc;
-import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Slice;
 
 /**
@@ -94,22 +95,20 @@ public final class WanScheduler implements GrpcNetwork.ChannelSelector, AutoClos
         Member caller = peer.member();
         return new PacedRequestAssembler(
                 call, caller.name(), limits, new ServedCall<>(call, peer, (_, request, replies) -> {
-                    MethodDescriptor<?, ?> method = PeersGrpc.getServiceDescriptor().getMethods().stream()
-                            .filter(known -> known.getFullMethodName().equals(request.getMethod()))
-                            .findFirst()
-                            .orElseThrow();
-                    answer(caller, method, request, routes, replies);
+                    answer(caller, CarriedCalls.method(request.getMethod()), request, routes, replies);
                 }));
     }
 
     private <Q, R> void answer(
             Member caller, MethodDescriptor<Q, R> method, Slice request, RpcRoutes routes, Consumer<Slice> replies) {
-        PacedSender sender = senderTo(caller, method).orElseThrow();
-        routes.answerPeer(
-                caller,
-                method,
-                parseInPlace(method, request.getContent()),
-                reply -> sender.send(reply, slice -> replies.accept(slice.build())));
+        Q parsed = parseInPlace(method, request.getContent());
+        PacedSender sender = senderTo(
+                        caller,
+                        parsed instanceof ForwardRequest forwarded
+                                ? CarriedCalls.method(forwarded.getMethod())
+                                : method)
+                .orElseThrow();
+        routes.answerPeer(caller, method, parsed, reply -> sender.send(reply, slice -> replies.accept(slice.build())));
     }
 
     /** A parcel's pieces stay slices of the bytes that arrived, so that it is on the heap once. */

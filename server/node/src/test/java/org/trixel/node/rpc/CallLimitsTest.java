@@ -13,6 +13,7 @@ class CallLimitsTest {
         assertThat(PeersGrpc.getServiceDescriptor().getMethods())
                 .filteredOn(method -> !CallLimits.LIMITS.containsKey(method))
                 .extracting(MethodDescriptor::getBareMethodName)
-                .containsExactlyInAnyOrder("Health", "Relay", "Store", "Merge", "Scan", "Summarise");
+                .containsExactlyInAnyOrder(
+                        "Forward", "AskAll", "Health", "Relay", "Store", "Merge", "Scan", "Summarise");
     }
 }

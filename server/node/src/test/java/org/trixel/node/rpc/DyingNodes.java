@@ -105,6 +105,11 @@ public final class DyingNodes implements PeerNetwork, AutoCloseable {
     }
 
     @Override
+    public List<Member> peersAt(String site) {
+        return List.of();
+    }
+
+    @Override
     public boolean isSuspect(Member member) {
         return suspects.contains(member);
     }

@@ -1,9 +1,11 @@
 package org.trixel.node.rpc;
 
 import io.grpc.MethodDescriptor;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 
@@ -56,6 +58,13 @@ public final class FakeNetwork implements PeerNetwork {
     @Override
     public RepairRateLimiter repairRateLimiter() {
         return repairRateLimiter;
+    }
+
+    @Override
+    public List<Member> peersAt(String site) {
+        return Stream.of(node(site + 1), node(site + 2))
+                .filter(node -> !isSuspect(node))
+                .toList();
     }
 
     @Override

@@ -98,6 +98,11 @@ class JobTrafficLedgerTest {
         }
 
         @Override
+        public List<Member> peersAt(String site) {
+            return List.of();
+        }
+
+        @Override
         public boolean isSuspect(Member member) {
             return false;
         }

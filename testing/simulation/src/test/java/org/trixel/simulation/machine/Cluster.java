@@ -18,8 +18,8 @@ import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
 /**
- * A simulated federation: its machines, its network and the catalog's log. It is bootstrapped with three sites of three
- * or five nodes.
+ * A simulated federation: its machines, its network and the catalog's log. It is bootstrapped with three sites, of three
+ * or five nodes unless a script asks for more.
  */
 public final class Cluster {
     private final World world;
@@ -33,9 +33,12 @@ public final class Cluster {
 
     /** @param folder for kept chunks, which are real files */
     public Cluster(Host director, Path folder) {
+        this(director, folder, director.world().dice().pick(List.of(3, 5)));
+    }
+
+    public Cluster(Host director, Path folder, int nodesPerSite) {
         this.world = director.world();
         this.folder = folder;
-        int nodesPerSite = world.dice().pick(List.of(3, 5));
         federation = new Federation(
                 Stream.of("a", "b", "c")
                         .flatMap(
@@ -58,9 +61,9 @@ public final class Cluster {
         return machines.getLast();
     }
 
-    /** How many nodes the promise lets go together with a whole site: 2 of 3 x 5, and 1 of 3 x 3. */
+    /** How many nodes the promise lets go together with a whole site: 2 of 3 x 5 or more, and 1 of 3 x 3. */
     public int spareNodes() {
-        return federation.members().size() == 15 ? 2 : 1;
+        return federation.members().size() >= 15 ? 2 : 1;
     }
 
     /** As much as the promise allows to be lost: a site, and some other nodes. */

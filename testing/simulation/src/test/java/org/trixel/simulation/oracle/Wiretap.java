@@ -1,9 +1,13 @@
 package org.trixel.simulation.oracle;
 
 import com.google.protobuf.MessageLite;
+import io.grpc.MethodDescriptor;
 import io.grpc.StatusException;
 import org.trixel.model.error.ErrorCode;
+import org.trixel.node.rpc.CarriedCalls;
 import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.ForwardRequest;
+import org.trixel.protocol.v1.ForwardedReply;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.simulation.network.Sockets;
@@ -36,6 +40,24 @@ public record Wiretap(World world) implements Sockets.Tap {
                 world.note(from, "->", to, "running values", request.getSerializedSize());
                 world.check(from.site().equals(to.site()), "Running values crossed between sites");
                 world.count("running values handed on");
+            }
+            case ForwardRequest request -> {
+                MethodDescriptor<?, ?> carried = CarriedCalls.method(request.getMethod());
+                world.count("forwarded " + carried.getBareMethodName());
+                sent(from, to, method, carried.parseRequest(request.getRequest().newInput()));
+            }
+            case ForwardedReply reply
+            when reply.hasFailure() -> {
+                world.note(
+                        from,
+                        "->",
+                        to,
+                        "forwards a failure:",
+                        reply.getFailure().getMessage());
+                world.check(
+                        !reply.getFailure().getCode().equals(ErrorCode.INTERNAL.name()),
+                        "A forwarded call met a bug: %s",
+                        reply.getFailure().getMessage());
             }
             case MessageLite other -> {
                 world.note(from, "->", to, other.getClass().getSimpleName(), other.getSerializedSize());

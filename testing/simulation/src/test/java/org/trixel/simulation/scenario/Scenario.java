@@ -52,10 +52,14 @@ final class Scenario {
 
     /** @param strike what each of the storm's faults does */
     Scenario(Host director, Path folder, Function<Dice, Growth> drawGrowth, BiConsumer<Nemesis, Growth> strike) {
+        this(new Cluster(director, folder), drawGrowth, strike);
+    }
+
+    Scenario(Cluster cluster, Function<Dice, Growth> drawGrowth, BiConsumer<Nemesis, Growth> strike) {
+        this.cluster = cluster;
         this.strike = strike;
-        world = director.world();
+        world = cluster.world();
         dice = world.dice();
-        cluster = new Cluster(director, folder);
         growth = drawGrowth.apply(dice);
         world.note(growth, world.knobs());
         CatalogLog log = cluster.log();

@@ -213,6 +213,11 @@ class HintedHandoffTest implements PeerNetwork {
     }
 
     @Override
+    public List<Member> peersAt(String site) {
+        return List.of();
+    }
+
+    @Override
     public boolean isSuspect(Member member) {
         return false;
     }

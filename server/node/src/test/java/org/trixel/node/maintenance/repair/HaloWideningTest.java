@@ -304,6 +304,11 @@ class HaloWideningTest implements PeerNetwork {
     }
 
     @Override
+    public List<Member> peersAt(String site) {
+        return List.of();
+    }
+
+    @Override
     public boolean isSuspect(Member member) {
         return false;
     }

@@ -88,6 +88,11 @@ class SupplementDonorsTest {
         }
 
         @Override
+        public List<Member> peersAt(String site) {
+            return List.of();
+        }
+
+        @Override
         public boolean isSuspect(Member member) {
             return down.contains(member);
         }

@@ -1,0 +1,188 @@
+package org.trixel.node.rpc;
+
+import com.google.common.collect.Lists;
+import com.google.common.math.IntMath;
+import io.grpc.MethodDescriptor;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.AskAllRequest;
+import org.trixel.protocol.v1.PeersGrpc;
+
+/**
+ * Asks many nodes the same thing through a tree, so that no node makes more than a few calls. The nodes of another site
+ * are asked through one of this node's {@link Gateways} there. Those of this site are divided into a few branches, each
+ * of which one of its nodes, the <em>head</em>, asks in the same way. If a head fails or falls silent, its branch is
+ * asked without it. An instance serves one {@link #run}.
+ */
+final class FanOut<Q, R> {
+    static final int BRANCHES = 8;
+
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    /** For a head to find that one of its own heads has failed, before it is taken to have stalled itself. */
+    private static final Duration HEAD_MARGIN = Duration.ofSeconds(10);
+
+    private sealed interface Event<R> {}
+
+    private record Answer<R>(String node, Optional<R> reply) implements Event<R> {}
+
+    private record Ended<R>(Branch branch) implements Event<R> {}
+
+    private record Branch(Member head, List<Member> nodes) {}
+
+    private final GrpcNetwork network;
+    private final MethodDescriptor<Q, R> method;
+    private final Q request;
+    private final Duration stallLimit;
+    private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
+    private final Map<String, Member> open = new LinkedHashMap<>();
+    private final List<Branch> reliedOn = new ArrayList<>();
+    private final Set<Member> failedHeads = new HashSet<>();
+
+    FanOut(GrpcNetwork network, MethodDescriptor<Q, R> method, Q request, Duration stallLimit) {
+        this.network = network;
+        this.method = method;
+        this.request = request;
+        this.stallLimit = stallLimit;
+    }
+
+    /** @param answers is told of each node once, on this thread: its reply, or that it gave none */
+    void run(Collection<Member> nodes, BiConsumer<Member, Optional<R>> answers) {
+        nodes.forEach(node -> open.put(node.name(), node));
+        try (TaskGroup calls = new TaskGroup(Integer.MAX_VALUE)) {
+            open.values().stream()
+                    .collect(Collectors.groupingBy(Member::site, LinkedHashMap::new, Collectors.toList()))
+                    .values()
+                    .forEach(site -> ask(site, calls));
+            while (!open.isEmpty()) {
+                switch (InterruptibleWaits.poll(events, POLL)) {
+                    case null ->
+                        List.copyOf(reliedOn).stream()
+                                .filter(branch -> network.isSilent(branch.head()))
+                                .forEach(branch -> bypass(branch, calls));
+                    case Ended<R>(Branch branch) -> bypass(branch, calls);
+                    case Answer<R>(String name, Optional<R> reply) ->
+                        Optional.ofNullable(open.remove(name)).ifPresent(node -> answers.accept(node, reply));
+                }
+            }
+        }
+    }
+
+    private void bypass(Branch branch, TaskGroup calls) {
+        List<Member> left = branch.nodes().stream()
+                .filter(node -> open.containsKey(node.name()))
+                .toList();
+        if (reliedOn.remove(branch) && !left.isEmpty()) {
+            failedHeads.add(branch.head());
+            ask(left, calls);
+        }
+    }
+
+    /** @param nodes of one site */
+    private void ask(List<Member> nodes, TaskGroup calls) {
+        Member first = nodes.getFirst();
+        if (!network.mayForward() || nodes.size() == 1 || network.isSmall(first.site())) {
+            nodes.forEach(node -> calls.start(() -> askOne(node)));
+        } else if (network.isAtThisSite(first)) {
+            askNeighbours(nodes, calls);
+        } else {
+            askFarNodes(nodes, calls);
+        }
+    }
+
+    private void askNeighbours(List<Member> nodes, TaskGroup calls) {
+        List<Member> others = new ArrayList<>(nodes);
+        if (others.remove(network.self())) {
+            calls.start(() -> askOne(network.self()));
+        }
+        for (List<Member> group : Lists.partition(others, IntMath.divide(others.size(), BRANCHES, RoundingMode.UP))) {
+            // Each asker picks other heads, or the first nodes would work for all.
+            List<Member> able = group.stream().filter(this::mayBeHead).toList();
+            if (group.size() == 1 || able.isEmpty()) {
+                group.forEach(node -> calls.start(() -> askOne(node)));
+            } else {
+                start(new Branch(able.get(Math.floorMod(network.self().name().hashCode(), able.size())), group), calls);
+            }
+        }
+    }
+
+    /** A site that seems dead is still tried once, since it may just have come back. */
+    private void askFarNodes(List<Member> nodes, TaskGroup calls) {
+        String site = nodes.getFirst().site();
+        boolean isFirstTry = failedHeads.stream().noneMatch(head -> head.site().equals(site));
+        network.peersAt(site).stream()
+                .filter(this::mayBeHead)
+                .findFirst()
+                .or(() -> Optional.of(nodes.getFirst()).filter(_ -> isFirstTry))
+                .ifPresentOrElse(
+                        head -> start(new Branch(head, nodes), calls),
+                        () -> nodes.forEach(node -> calls.start(() -> askUnlessSuspect(node))));
+    }
+
+    private boolean mayBeHead(Member node) {
+        return !failedHeads.contains(node) && !network.isSuspect(node) && !network.isSilent(node);
+    }
+
+    private void start(Branch branch, TaskGroup calls) {
+        AskAllRequest all = AskAllRequest.newBuilder()
+                .addAllNodes(Lists.transform(branch.nodes(), Member::name))
+                .setMethod(method.getFullMethodName())
+                .setRequest(CarriedCalls.bytesOf(request))
+                .setStallLimitMillis(stallLimit.toMillis())
+                .build();
+        reliedOn.add(branch);
+        calls.start(() -> {
+            try {
+                network.stream(
+                        branch.head(),
+                        PeersGrpc.getAskAllMethod(),
+                        all,
+                        stallLimit.plus(HEAD_MARGIN),
+                        answer -> events.add(new Answer<>(
+                                answer.getNode(),
+                                Optional.of(answer.getReply())
+                                        .filter(_ -> answer.hasReply())
+                                        .map(reply -> method.parseResponse(reply.newInput())))));
+            } catch (TrixelException _) {
+                // Those that it has not answered for are asked in another way.
+            } finally {
+                events.add(new Ended<>(branch));
+            }
+        });
+    }
+
+    private void askUnlessSuspect(Member node) {
+        if (network.isSuspect(node)) {
+            events.add(new Answer<>(node.name(), Optional.empty()));
+        } else {
+            askOne(node);
+        }
+    }
+
+    private void askOne(Member node) {
+        Optional<R> reply = Optional.empty();
+        try {
+            reply = Optional.of(network.call(node, method, request, stallLimit));
+        } catch (TrixelException _) {
+            // The asker does without this one.
+        } finally {
+            events.add(new Answer<>(node.name(), reply));
+        }
+    }
+}
