@@ -1,5 +1,6 @@
 package org.trixel.node;
 
+import io.grpc.InsecureChannelCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,8 +15,10 @@ import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.query.merge.ChunkResultCache;
 import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.protocol.rpc.Dialer;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** The routes that a real node registers. Their roles, limits and checks are whole, but their handlers are closed. */
@@ -25,6 +28,12 @@ public final class RealRoutes {
     public static void register(RpcRoutes routes, Path folder) throws IOException {
         FakeNetwork network = new FakeNetwork();
         CrashGuard guard = new CrashGuard(ActiveJobTable.inMemory());
+        var _ = new GrpcNetwork(
+                new Federation(List.of(network.self()), Tiling.DEFAULT),
+                network.self(),
+                Dialer.with(InsecureChannelCredentials.create()),
+                routes,
+                1e9);
         new CrashGossip(network, List::of, guard).route(routes);
         try (UnreplicatedCatalog catalog = new UnreplicatedCatalog(
                         folder.resolve("catalog"), new Federation(List.of(network.self()), Tiling.DEFAULT));
