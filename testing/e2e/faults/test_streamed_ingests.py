@@ -31,7 +31,7 @@ def test_the_node_that_cuts_is_lost_in_mid_stream(federation, random, fault):
 
     with ThreadPoolExecutor(1) as pool:
         ingest = pool.submit(federation.ingest, "field", file)
-        # A node with this heap cuts the file into a dozen batches, so the first is stored long before the last is sent.
+        # The pieces travel in a dozen parcels, so the first is stored long before the last is sent.
         eventually(lambda: ingest.done() or cluster.segment_bytes() > 1 << 20, "some pieces are stored", pause=0.02)
         getattr(cluster, fault)(entry)
         assert not ingest.done()

@@ -2,7 +2,9 @@ package org.trixel.ingest;
 
 import java.time.Duration;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.tile.Tile;
 import org.trixel.piece.cut.Batch;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.IngestManifest;
@@ -14,8 +16,11 @@ import org.trixel.protocol.v1.ReplicateRequest;
  * Implementations are thread-safe.
  */
 public interface IngestCalls {
-    /** Returns only if the batch's pieces are valid, and are what it says of them. */
-    void verify(Dataset dataset, Batch batch);
+    /**
+     * Encodes the batch's pieces in turn, and passes on each once it is found valid. Returns only if together they are
+     * what the batch says of them.
+     */
+    void verify(Dataset dataset, Batch batch, BiConsumer<Tile, byte[]> valid);
 
     /** Stores a parcel of pieces, and returns once the copy rule is met for each. */
     Receipts replicate(ReplicateRequest request);

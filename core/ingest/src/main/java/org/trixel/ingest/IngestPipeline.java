@@ -2,12 +2,9 @@ package org.trixel.ingest;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,8 +12,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -29,7 +26,6 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.BatchId;
-import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.tile.UnitExtent;
 import org.trixel.model.time.TimeRange;
@@ -38,6 +34,7 @@ import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.PieceCutter;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.Committed;
@@ -54,7 +51,7 @@ import org.trixel.protocol.v1.TileSetProto;
  *
  * <ol>
  *   <li>{@link #add} each source. A {@link PieceCutter} cuts the cells into batches, each with one piece for every tile
- *       that it touches. Each batch is verified. While the next batch is cut, the previous batch's pieces are packed into parcels of a few
+ *       that it touches. While the next batch is cut, the previous batch's pieces are encoded, verified, packed into parcels of a few
  *       megabytes and replicated in parallel.
  *   <li>{@link #finish}, which returns when every piece has its copies.
  *   <li>{@link #commit}, which sends the catalog a manifest of the units, tiles and receipts, and so makes all the
@@ -76,6 +73,11 @@ public final class IngestPipeline implements AutoCloseable {
     private final Duration timeout;
     private final UUID id = UUID.randomUUID();
     private final TaskGroup senders;
+
+    /** A permit for each byte that the senders may hold. A parcel with more takes them all. */
+    private final Semaphore sendable;
+
+    private final int maxBytesInFlight;
 
     /** Hands one batch's parcels to the senders while the next is cut. The senders are its own until it has ended. */
     private final TaskGroup dispatcher = new TaskGroup(1);
@@ -116,6 +118,8 @@ public final class IngestPipeline implements AutoCloseable {
         this.timeout = settings.timeout();
         this.maxManifestBytes = settings.maxManifestBytes();
         this.cutter = new PieceCutter(dataset, tiling, settings.batchBytes(), settings.cutterLimits(), this::send);
+        this.maxBytesInFlight = Ints.saturatedCast(settings.batchBytes());
+        this.sendable = new Semaphore(maxBytesInFlight);
         this.senders = new TaskGroup(settings.parcelsInFlight());
         this.lease = new IngestLease(calls, id, settings.renewalPeriod());
     }
@@ -197,7 +201,6 @@ public final class IngestPipeline implements AutoCloseable {
 
     private void send(Batch batch) {
         checkState(batch.number() == batches.size(), "Batches must come in order");
-        calls.verify(dataset, batch);
         lease.beforeSending();
         SentBatch sent = new SentBatch(batch, extentsToRecord(batch));
         batches.add(sent);
@@ -207,17 +210,42 @@ public final class IngestPipeline implements AutoCloseable {
                         batch.units()[place], batch.unitExtents().get(place).times(), TimeRange::span);
             }
         }
-        Queue<Parcel> parcels = parcelsOf(batch);
-        AtomicInteger parcelsLeft = new AtomicInteger(parcels.size());
-        dispatcher.start(() -> {
-            while (!parcels.isEmpty()) {
-                Parcel parcel = parcels.remove();
-                senders.start(() -> {
-                    sent.add(replicate(parcel));
-                    if (parcelsLeft.decrementAndGet() == 0) {
-                        countInManifest(sent.manifest().getSerializedSize());
-                    }
-                });
+        dispatcher.start(() -> dispatch(batch, sent));
+    }
+
+    /** The last parcel waits until the whole batch is verified, so nothing of a small one is sent before that. */
+    private void dispatch(Batch batch, SentBatch sent) {
+        Parcel.Builder parcel = Parcel.newBuilder().setBatch(ModelWire.encode(new BatchId(id, batch.number())));
+        AtomicInteger piecesLeft = new AtomicInteger(batch.planned().size());
+        AtomicLong bytes = new AtomicLong();
+        try (batch) {
+            calls.verify(dataset, batch, (tile, piece) -> {
+                sent.addPiece(piece.length);
+                parcel.addPiecesBuilder()
+                        .setTile(ModelWire.encode(tile))
+                        .setPiece(UnsafeByteOperations.unsafeWrap(piece));
+                if (bytes.addAndGet(piece.length) >= PARCEL_BYTES
+                        && !tile.equals(batch.planned().lastKey())) {
+                    startSending(parcel.build(), sent, piecesLeft);
+                    parcel.clearPieces();
+                    bytes.set(0);
+                }
+            });
+        }
+        startSending(parcel.build(), sent, piecesLeft);
+    }
+
+    private void startSending(Parcel parcel, SentBatch sent, AtomicInteger piecesLeft) {
+        int permits = Math.min(maxBytesInFlight, parcel.getSerializedSize());
+        InterruptibleWaits.acquire(sendable, permits);
+        senders.start(() -> {
+            try {
+                sent.add(replicate(parcel));
+            } finally {
+                sendable.release(permits);
+            }
+            if (piecesLeft.addAndGet(-parcel.getPiecesCount()) == 0) {
+                countInManifest(sent.manifest().getSerializedSize());
             }
         });
     }
@@ -238,24 +266,6 @@ public final class IngestPipeline implements AutoCloseable {
                     "The ingest has too many steps or granules, or covers too many tiles, for one commit. Nothing was"
                             + " ingested. Ingest fewer files at a time.");
         }
-    }
-
-    private Queue<Parcel> parcelsOf(Batch batch) {
-        Queue<Parcel> parcels = new ArrayDeque<>();
-        Parcel.Builder parcel = Parcel.newBuilder().setBatch(ModelWire.encode(new BatchId(id, batch.number())));
-        long bytes = 0;
-        for (Map.Entry<Tile, List<byte[]>> piece : batch.parts().entrySet()) {
-            ByteString joined =
-                    ByteString.copyFrom(Lists.transform(piece.getValue(), UnsafeByteOperations::unsafeWrap));
-            parcel.addPiecesBuilder().setTile(ModelWire.encode(piece.getKey())).setPiece(joined);
-            bytes += joined.size();
-            if (bytes >= PARCEL_BYTES || piece.getKey().equals(batch.parts().lastKey())) {
-                parcels.add(parcel.build());
-                parcel.clearPieces();
-                bytes = 0;
-            }
-        }
-        return parcels;
     }
 
     private Receipts replicate(Parcel parcel) {
@@ -290,6 +300,7 @@ public final class IngestPipeline implements AutoCloseable {
     public void close() {
         dispatcher.close();
         senders.close();
+        cutter.close();
         lease.close();
     }
 
@@ -299,13 +310,11 @@ public final class IngestPipeline implements AutoCloseable {
         /** One receipt for each node and disk, keyed by itself without tiles. */
         private final Map<Receipt, TileSetProto> receipts = new LinkedHashMap<>();
 
+        private final LongSummaryStatistics sizes = new LongSummaryStatistics();
+
         SentBatch(Batch batch, List<UnitExtent> unitExtents) {
-            LongSummaryStatistics sizes = batch.parts().values().stream()
-                    .mapToLong(parts ->
-                            parts.stream().mapToLong(part -> part.length).sum())
-                    .summaryStatistics();
             description = BatchManifest.newBuilder()
-                    .setFootprint(TileSetWire.encode(batch.parts().keySet()))
+                    .setFootprint(TileSetWire.encode(batch.planned().keySet()))
                     .addAllUnits(Ints.asList(batch.units()))
                     .addAllUnitExtents(
                             unitExtents.stream().map(ModelWire::encode).toList())
@@ -313,9 +322,11 @@ public final class IngestPipeline implements AutoCloseable {
                     .addAllOwnedTimes(
                             batch.ownedTimes().stream().map(ModelWire::encode).toList())
                     .setCells(batch.cells())
-                    .setLargestPiece(sizes.getMax())
-                    .setBytes(sizes.getSum())
                     .build();
+        }
+
+        synchronized void addPiece(int bytes) {
+            sizes.accept(bytes);
         }
 
         synchronized void add(Receipts more) {
@@ -325,7 +336,8 @@ public final class IngestPipeline implements AutoCloseable {
         }
 
         synchronized BatchManifest manifest() {
-            BatchManifest.Builder manifest = description.toBuilder();
+            BatchManifest.Builder manifest =
+                    description.toBuilder().setLargestPiece(sizes.getMax()).setBytes(sizes.getSum());
             receipts.forEach(
                     (receipt, tiles) -> manifest.addReceipts(receipt.toBuilder().setTiles(tiles)));
             return manifest.build();

@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.trixel.model.cells.CellPositions;
@@ -22,8 +25,10 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
+import org.trixel.piece.PieceBytes;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.CellOwners;
 import org.trixel.piece.cut.CutterLimits;
@@ -44,7 +49,7 @@ class IngestPipelineTest {
 
     private final List<ReplicateRequest> sent = new CopyOnWriteArrayList<>();
     private final List<String> committed = new ArrayList<>();
-    private Consumer<Batch> faultOfTheCutter = _ -> {};
+    private Consumer<NavigableMap<Tile, byte[]>> faultOfTheCutter = _ -> {};
     private boolean refusesCommits;
     private boolean earlierTryBeatsTheAbort;
     private boolean canAbort = true;
@@ -58,20 +63,23 @@ class IngestPipelineTest {
 
     @Test
     void aMalformedPieceIsNeitherSentNorCommitted() {
-        faultOfTheCutter = batch -> batch.parts().lastEntry().getValue().getLast()[0] ^= 1;
+        faultOfTheCutter = pieces -> {
+            byte[] last = pieces.lastEntry().getValue();
+            last[last.length - 1] ^= 1;
+        };
         assertNothingLeavesTheNode("cannot take the piece");
     }
 
     @Test
     void aPieceUnderTheWrongTileIsNeitherSentNorCommitted() {
-        faultOfTheCutter = batch -> batch.parts()
-                .put(batch.parts().firstKey(), batch.parts().lastEntry().getValue());
+        faultOfTheCutter =
+                pieces -> pieces.put(pieces.firstKey(), pieces.lastEntry().getValue());
         assertNothingLeavesTheNode("outside its tile");
     }
 
     @Test
     void aBatchThatHasLostCellsIsNeitherSentNorCommitted() {
-        faultOfTheCutter = batch -> batch.parts().pollLastEntry();
+        faultOfTheCutter = NavigableMap::pollLastEntry;
         assertNothingLeavesTheNode("1 cells in its pieces, of 2");
     }
 
@@ -124,10 +132,16 @@ class IngestPipelineTest {
 
     private final class Calls implements IngestCalls {
         @Override
-        public void verify(Dataset dataset, Batch batch) {
-            faultOfTheCutter.accept(batch);
+        public void verify(Dataset dataset, Batch batch, BiConsumer<Tile, byte[]> valid) {
+            NavigableMap<Tile, byte[]> pieces = new TreeMap<>(batch.pieces());
+            faultOfTheCutter.accept(pieces);
             CellOwners owners = new CellOwners(Tiling.DEFAULT.level(), 1 << 20);
-            new PieceVerifier(dataset, dataset.halo(), Tiling.DEFAULT, owners).verify(batch);
+            PieceVerifier verifier = new PieceVerifier(dataset, dataset.halo(), Tiling.DEFAULT, owners);
+            pieces.forEach((tile, piece) -> {
+                verifier.verify(tile, PieceBytes.of(piece));
+                valid.accept(tile, piece);
+            });
+            verifier.checkHasSeenAllOf(batch);
         }
 
         @Override

@@ -19,6 +19,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGossip;
 import org.trixel.node.crash.CrashGuard;
+import org.trixel.node.ingest.ScratchFolder;
 import org.trixel.node.maintenance.gc.BallastFiles;
 import org.trixel.node.maintenance.gc.InitialRetention;
 import org.trixel.node.query.merge.ChunkResultCache;
@@ -108,6 +109,7 @@ public final class Node implements AutoCloseable {
                 catalog,
                 store,
                 new ChunkResultCache(dir.resolve("results"), store::hasRoom),
+                new ScratchFolder(dir, store::hasRoom),
                 guard,
                 heap,
                 routes));

@@ -15,6 +15,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.piece.cut.ScratchSpace;
 
 /**
  * Builds the parts of a node that do its work: data access, maintenance, queries, ingests and administration. Each
@@ -33,6 +34,7 @@ public final class NodeServices implements AutoCloseable {
             Catalog catalog,
             PieceStore store,
             ChunkResultCache results,
+            ScratchSpace scratch,
             CrashGuard guard,
             ParentBudget heap,
             RpcRoutes routes) {
@@ -43,7 +45,7 @@ public final class NodeServices implements AutoCloseable {
         data.route(routes);
         maintenance.route(routes);
         queries.route(routes, guard);
-        new IngestServices(network, catalog, cpu, heap, data, maintenance.leaseRenewalPeriod()).route(routes);
+        new IngestServices(network, catalog, cpu, heap, data, scratch, maintenance.leaseRenewalPeriod()).route(routes);
         new AdminServices(network, catalog, cpu, data, maintenance).route(routes);
     }
 

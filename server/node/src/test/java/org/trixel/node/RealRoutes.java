@@ -18,6 +18,7 @@ import org.trixel.node.rpc.FakeNetwork;
 import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.piece.cut.ScratchSpace;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
@@ -45,6 +46,7 @@ public final class RealRoutes {
                             catalog,
                             store,
                             new ChunkResultCache(folder.resolve("results"), () -> true),
+                            ScratchSpace.NONE,
                             guard,
                             ParentBudget.ofThisHeap(() -> 0),
                             routes)

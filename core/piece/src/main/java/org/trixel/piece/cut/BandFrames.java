@@ -1,16 +1,14 @@
 package org.trixel.piece.cut;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.piece.Patch;
-import org.trixel.piece.codec.BlockParts;
-import org.trixel.piece.codec.bitmap.CellMask;
-import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameEncoder;
 
 /**
@@ -41,34 +39,25 @@ final class BandFrames {
         }
     }
 
-    byte[] frame(int selection, int layer) {
-        return frames[selection * layers + layer];
-    }
-
-    /** The bytes of a selection's frames, over all layers. */
-    int size(int selection) {
-        int size = 0;
-        for (int layer = 0; layer < layers; layer++) {
-            size += frame(selection, layer).length;
+    /** The frames of some selections: each layer of the first, then of the second, and so on. */
+    List<byte[]> of(int[] selections) {
+        List<byte[]> some = new ArrayList<>(selections.length * layers);
+        for (int selection : selections) {
+            some.addAll(Arrays.asList(frames).subList(selection * layers, (selection + 1) * layers));
         }
-        return size;
+        return some;
     }
 
-    /** Roughly the memory that it takes. */
-    long heapBytes() {
-        long bytes = (frames.length + 4L) * CutBudget.ARRAY_OVERHEAD_BYTES;
-        for (byte[] frame : frames) {
-            bytes += frame.length;
+    long bytesOf(List<PatchGroup> groups) {
+        long bytes = 0;
+        for (PatchGroup group : groups) {
+            for (int selection : group.selections()) {
+                for (int frame = selection * layers; frame < (selection + 1) * layers; frame++) {
+                    bytes += frames[frame].length;
+                }
+            }
         }
         return bytes;
-    }
-
-    /** Makes a block of each layer of a selection, from successive steps. */
-    static List<BlockParts> toBlocks(List<BandFrames> steps, int selection, CellMask cells) {
-        return IntStream.range(0, steps.getFirst().layers)
-                .mapToObj(layer -> ByteAlignedCodes.toBlock(
-                        steps.stream().map(step -> step.frame(selection, layer)).toList(), cells))
-                .toList();
     }
 
     /** Each thread encodes the strip that it has read, while that is still in its own cache. */

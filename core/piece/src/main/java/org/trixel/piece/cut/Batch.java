@@ -7,14 +7,14 @@ import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.UnitExtent;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.PieceWriter;
 
 /**
- * As much of an ingest as fits in memory, cut into one piece for each tile that it touches. The {@link PieceCutter}
- * makes batches, and the ingest replicates each while the next is cut.
+ * A part of an ingest, as a rule its whole time buckets, cut into one piece for each tile that it touches. The
+ * {@link PieceCutter} makes batches, and the ingest replicates each while the next is cut. A batch may be far larger than
+ * the heap, so its pieces are encoded one at a time. Close batches in their order, to free their scratch space.
  *
  * @param number counts the batches of an ingest from 0
- * @param parts each tile's piece, as arrays that can be sent without being joined
+ * @param planned each tile's piece
  * @param units the indexes in {@link PieceCutter#units} of the units that have cells here, ascending
  * @param unitExtents one for each of those
  * @param times holds the time of every cell and the bounds of every step; {@link TimeRange#ALWAYS} if timeless
@@ -23,12 +23,14 @@ import org.trixel.piece.PieceWriter;
  */
 public record Batch(
         int number,
-        SortedMap<Tile, List<byte[]>> parts,
+        SortedMap<Tile, PlannedPiece> planned,
         int[] units,
         List<UnitExtent> unitExtents,
         TimeRange times,
         List<OwnedTimes> ownedTimes,
-        long cells) {
+        long cells,
+        Runnable release)
+        implements AutoCloseable {
     /** No piece reaches this. */
     public static final int MAX_PIECE_BYTES = 16 << 20;
 
@@ -49,8 +51,13 @@ public record Batch(
 
     public static final int MAX_UNITS = 1 << 17;
 
-    /** A view, which joins a piece whenever it is asked for. */
+    /** A view, which encodes a piece whenever it is asked for. */
     public SortedMap<Tile, byte[]> pieces() {
-        return Maps.transformValues(parts, PieceWriter::join);
+        return Maps.transformValues(planned, PlannedPiece::encode);
+    }
+
+    @Override
+    public void close() {
+        release.run();
     }
 }

@@ -13,7 +13,7 @@ import org.trixel.piece.codec.value.FrameEncoder;
  * Derives the sizes with which a {@link PieceCutter} works from its memory budget: the rows of a band, the cells of a
  * patch, and the encoded bytes that may wait for more steps.
  *
- * @param batchBytes about the most that a batch may hold
+ * @param batchBytes about the most heap that a batch may hold
  * @param layers the number of values in a cell
  * @param copies how many times a cell is encoded, halo copies included, rounded down
  */
@@ -46,9 +46,19 @@ record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLim
         return patchCells(layers);
     }
 
-    /** Leaves room for headers, so that what was held together goes into one batch. */
+    /** The most heap for what waits in the {@link StagingArea}. */
     long stageBytes() {
         return batchBytes - batchBytes / 8;
+    }
+
+    /** The part of that which holds frames, when there is scratch space for the rest. */
+    long spoolHeapBytes() {
+        return batchBytes / 4;
+    }
+
+    /** Only a piece of a single {@link PatchGroup} may reach this. */
+    long pieceBytes() {
+        return Math.min(Batch.MAX_PIECE_BYTES, batchBytes);
     }
 
     /** A multiple of a patch's rows, or else a power of two, so that no band splits a patch needlessly. */

@@ -23,6 +23,11 @@ public interface CutterLimits {
     /** The most memory that one band may take as it is read, and again once it is encoded, halo copies included. */
     long bandBytes();
 
+    /** Where encoded steps wait for the rest of their bucket. Without any, patches are only as long as the heap allows. */
+    default ScratchSpace scratch() {
+        return ScratchSpace.NONE;
+    }
+
     /** Refuses a band that would take too much as it is read. A cell's values take {@code valueBytes} together. */
     default void checkFits(int cells, long valueBytes, boolean hasPositions) {
         if (cells * (valueBytes + (hasPositions ? CutBudget.BYTES_PER_POINT : 0)) > bandBytes()) {

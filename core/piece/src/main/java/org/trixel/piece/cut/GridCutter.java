@@ -3,7 +3,6 @@ package org.trixel.piece.cut;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,10 +17,8 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.PatchSteps;
 
 /**
- * The {@link UnitCutter} for rectilinear and curvilinear grids. It transposes the input: files give whole maps one step
- * at a time, while a patch holds a small area at many steps. It encodes each step as it is read, which shrinks it
- * severalfold. It then holds as many steps as the budget allows in {@link StagedBand}s, across files, before it joins
- * them into patches.
+ * The {@link UnitCutter} for rectilinear and curvilinear grids. It encodes each band of each step as it is read, which
+ * shrinks it severalfold. A band has the same selections at every step, so it keeps those.
  */
 final class GridCutter implements UnitCutter {
     /** Says which trixels get the cells of a band. */
@@ -33,25 +30,26 @@ final class GridCutter implements UnitCutter {
     private final int bandRows;
     private final Function<IngestUnit.Step, Set<TimeRange>> bucketsOf;
     private final CutBudget budget;
-    private final BatchBuilder batches;
+    private final StagingArea staging;
 
-    private final Map<BandPart, List<PatchSelection>> cachedSelections = new HashMap<>();
-    private final Map<BandPart, StagedBand> staged = new LinkedHashMap<>();
+    /** @param cells of one step, without the halos' copies */
+    private record Layout(List<PatchSelection> selections, List<PatchGroup> groups, long cells) {}
+
+    private final Map<BandPart, Layout> cachedLayouts = new HashMap<>();
     private final Set<BandPart> halved = new HashSet<>();
     private long cachedBytes;
-    private long stagedBytes;
 
     GridCutter(
             Selector selector,
             int bandRows,
             Function<IngestUnit.Step, Set<TimeRange>> bucketsOf,
             CutBudget budget,
-            BatchBuilder batches) {
+            StagingArea staging) {
         this.selector = selector;
         this.bandRows = bandRows;
         this.bucketsOf = bucketsOf;
         this.budget = budget;
-        this.batches = batches;
+        this.staging = staging;
     }
 
     @Override
@@ -64,71 +62,64 @@ final class GridCutter implements UnitCutter {
         long cells = 0;
         for (int unit : inOrderOfTime) {
             PatchSteps.Entry entry = new PatchSteps.Entry(firstUnit + unit, units.get(unit));
+            Set<TimeRange> buckets = bucketsOf.apply((IngestUnit.Step) entry.unit());
+            staging.advanceTo(buckets);
             for (SourceBand band : SourceBand.covering(source.rows(), bandRows)) {
                 source.fetch(unit, band.firstRow(), band.rowCount());
-                cells += stage(source, unit, entry, BandPart.whole(band, source.columns()));
+                cells += stage(source, unit, entry, buckets, BandPart.whole(band, source.columns()));
             }
         }
         return cells;
     }
 
-    @Override
-    public void finish() {
-        staged.values().forEach(band -> band.drainTo(batches, budget));
-        staged.clear();
-        stagedBytes = 0;
-    }
-
-    private long stage(CellSource source, int unit, PatchSteps.Entry entry, BandPart part) {
-        Optional<List<PatchSelection>> selections =
-                halved.contains(part) ? Optional.empty() : selectionsOf(source, part);
-        if (selections.isPresent()) {
-            return stage(source, unit, entry, part, selections.get());
+    private long stage(CellSource source, int unit, PatchSteps.Entry entry, Set<TimeRange> buckets, BandPart part) {
+        Optional<Layout> found = halved.contains(part) ? Optional.empty() : layoutOf(source, part);
+        if (found.isEmpty()) {
+            halved.add(part);
+            return part.halves(GridPatch.COLUMNS).stream()
+                    .mapToLong(half -> stage(source, unit, entry, buckets, half))
+                    .sum();
         }
-        halved.add(part);
-        return part.halves(GridPatch.COLUMNS).stream()
-                .mapToLong(half -> stage(source, unit, entry, half))
-                .sum();
-    }
-
-    private long stage(
-            CellSource source, int unit, PatchSteps.Entry entry, BandPart part, List<PatchSelection> selections) {
-        Set<TimeRange> buckets = bucketsOf.apply((IngestUnit.Step) entry.unit());
-        BandFrames frames = budget.cutterLimits().compute(() -> new BandFrames(source, unit, part.band(), selections));
-        long bytes = frames.heapBytes() * buckets.size();
-        if (stagedBytes + bytes > budget.stageBytes()) {
-            finish();
-            batches.flushIfHalfFull();
-        }
-        if (!staged.containsKey(part)) {
-            staged.put(part, new StagedBand(selections));
-            stagedBytes += cachedSelections.containsKey(part) ? 0 : heapBytesOf(selections);
-        }
-        staged.get(part).add(entry, frames, buckets);
-        stagedBytes += bytes;
-        return staged.get(part).cells();
+        Layout layout = found.get();
+        BandFrames frames =
+                budget.cutterLimits().compute(() -> new BandFrames(source, unit, part.band(), layout.selections()));
+        // A streamed step may have other positions than its grid, which shows only at the step's end.
+        Object band = List.of(part, layout.selections().size());
+        staging.add(band, layout.selections(), layout.groups(), entry, frames, buckets);
+        return layout.cells();
     }
 
     /** Steps visit the bands in a cycle, so evicting old maps for new ones would never give a hit. */
-    private Optional<List<PatchSelection>> selectionsOf(CellSource source, BandPart part) {
-        List<PatchSelection> known =
-                staged.containsKey(part) ? staged.get(part).selections() : cachedSelections.get(part);
+    private Optional<Layout> layoutOf(CellSource source, BandPart part) {
+        Layout known = cachedLayouts.get(part);
         if (known != null) {
             return Optional.of(known);
         }
-        Optional<List<PatchSelection>> made =
-                BandAllowance.within(budget, charge -> selector.select(source, part, charge));
-        made.ifPresent(selections -> {
-            long bytes = heapBytesOf(selections);
+        Optional<Layout> made = BandAllowance.within(budget, charge -> layoutOf(selector.select(source, part, charge)));
+        made.ifPresent(layout -> {
+            long bytes = layout.selections().stream()
+                    .mapToLong(PatchSelection::heapBytes)
+                    .sum();
             if (cachedBytes + bytes <= budget.batchBytes()) {
-                cachedSelections.put(part, selections);
+                cachedLayouts.put(part, layout);
                 cachedBytes += bytes;
             }
         });
         return made;
     }
 
-    private static long heapBytesOf(List<PatchSelection> selections) {
-        return selections.stream().mapToLong(PatchSelection::heapBytes).sum();
+    private Layout layoutOf(List<PatchSelection> selections) {
+        List<PatchGroup> groups = PatchGroup.covering(
+                selections,
+                IntStream.range(0, selections.size()),
+                index -> selections.get(index).isInside(),
+                budget.layers());
+        return new Layout(
+                selections,
+                groups,
+                groups.stream()
+                        .filter(PatchGroup::isInside)
+                        .mapToLong(PatchGroup::cells)
+                        .sum());
     }
 }

@@ -1,14 +1,10 @@
 package org.trixel.piece.cut;
 
-import java.util.List;
 import org.trixel.mesh.Trixel;
-import org.trixel.piece.EncodedPatch;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.GridShape;
 import org.trixel.piece.PatchShape;
-import org.trixel.piece.PatchSteps;
 import org.trixel.piece.PointWriter;
-import org.trixel.piece.codec.BlockParts;
 
 /**
  * The plan for one patch: which cells of a {@link SourceBand} go into it, and to which trixel, as owned cells or as
@@ -28,9 +24,6 @@ sealed interface PatchSelection {
     /** Copies the values that lie at the {@link #indexes}. */
     void gather(float[] values, int topRow, float[] cells);
 
-    /** Puts the blocks of the layers together with whatever else the patch needs. */
-    EncodedPatch toPatch(boolean isOwned, PatchSteps steps, List<BlockParts> layers);
-
     /** Roughly the memory that it takes. */
     int heapBytes();
 
@@ -45,11 +38,6 @@ sealed interface PatchSelection {
         @Override
         public void gather(float[] values, int topRow, float[] cells) {
             shape.gather(values, topRow, columns, cells);
-        }
-
-        @Override
-        public EncodedPatch toPatch(boolean isOwned, PatchSteps steps, List<BlockParts> layers) {
-            return new EncodedPatch(isOwned, shape, steps, layers);
         }
 
         @Override
@@ -76,12 +64,6 @@ sealed interface PatchSelection {
             for (int cell = 0; cell < cells.length; cell++) {
                 gathered[cell] = values[cells[cell]];
             }
-        }
-
-        @Override
-        public EncodedPatch toPatch(boolean isOwned, PatchSteps steps, List<BlockParts> layers) {
-            return points.toPatch(
-                    isOwned, steps, layers.stream().map(BlockParts::join).toList());
         }
 
         @Override

@@ -15,16 +15,14 @@ import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.UnitExtent;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.EncodedPatch;
 import org.trixel.piece.PatchSteps;
-import org.trixel.piece.PieceWriter;
 import org.trixel.piece.PointShape;
 
-/** The pieces that a {@link BatchBuilder} has in hand for one period, and what a batch must say of them. */
+/** The pieces that a {@link BatchPlanner} has in hand for one period, and what a batch must say of them. */
 final class PeriodPieces {
     private final TimeRange period;
     private final boolean isTimeless;
-    private final Map<Trixel, PieceWriter> writers = new HashMap<>();
+    private final Map<Trixel, StagedPiece> pieces = new HashMap<>();
     private final Map<PatchSteps, TimeRange> granuleTimes = new HashMap<>();
 
     private @Nullable TimeRange ownedTimes;
@@ -37,32 +35,38 @@ final class PeriodPieces {
         this.isTimeless = isTimeless;
     }
 
-    @Nullable
-    PieceWriter writerOf(Trixel trixel) {
-        return writers.get(trixel);
+    boolean isEmpty() {
+        return pieces.isEmpty();
     }
 
-    PieceWriter add(Trixel trixel, EncodedPatch patch) {
-        PieceWriter writer = writers.computeIfAbsent(trixel, _ -> new PieceWriter());
-        writer.add(patch);
-        if (patch.steps().isGranule()) {
-            granuleTimes.merge(patch.steps(), ((PointShape) patch.shape()).times(), TimeRange::span);
+    void add(Trixel trixel, StagedPiece piece) {
+        pieces.put(trixel, piece);
+        for (StagedPatches patches : piece.patches()) {
+            if (patches.steps().isGranule()) {
+                granuleTimes.merge(patches.steps(), timesOf(patches.group()), TimeRange::span);
+            }
+            if (patches.isOwned() && period.equals(TimeRange.ALWAYS) == isTimeless) {
+                noteOwned(patches);
+            }
         }
-        if (patch.isOwned() && period.equals(TimeRange.ALWAYS) == isTimeless) {
-            noteOwned(patch);
-        }
-        return writer;
     }
 
-    private void noteOwned(EncodedPatch patch) {
-        cells += (long) patch.shape().cellCount() * patch.steps().entries().size();
-        if (!patch.steps().isGranule() && patch.steps().equals(lastOwned)) {
+    private static TimeRange timesOf(PatchGroup ofSwath) {
+        return ofSwath.shapes().stream()
+                .map(shape -> ((PointShape) shape).times())
+                .reduce(TimeRange::span)
+                .orElseThrow();
+    }
+
+    private void noteOwned(StagedPatches patches) {
+        cells += (long) patches.group().cells() * patches.steps().entries().size();
+        if (!patches.steps().isGranule() && patches.steps().equals(lastOwned)) {
             return;
         }
-        lastOwned = patch.steps();
-        for (PatchSteps.Entry entry : patch.steps().entries()) {
+        lastOwned = patches.steps();
+        for (PatchSteps.Entry entry : patches.steps().entries()) {
             TimeRange reached = switch (entry.unit()) {
-                case IngestUnit.Granule _ -> ((PointShape) patch.shape()).times();
+                case IngestUnit.Granule _ -> timesOf(patches.group());
                 case IngestUnit.Step _ when isTimeless -> TimeRange.ALWAYS;
                 case IngestUnit.Step step
                 when step.isLong(period.length()) ->
@@ -74,14 +78,14 @@ final class PeriodPieces {
     }
 
     /** @param periods in order of time */
-    static Batch toBatch(int number, List<PeriodPieces> periods) {
-        SortedMap<Tile, List<byte[]>> pieces = new TreeMap<>();
+    static Batch toBatch(int number, List<PeriodPieces> periods, Runnable release) {
+        SortedMap<Tile, PlannedPiece> pieces = new TreeMap<>();
         SortedMap<Integer, TimeRange> unitTimes = new TreeMap<>();
         Map<Integer, SortedSet<Trixel>> granuleTrixels = new HashMap<>();
         for (PeriodPieces ofPeriod : periods) {
-            ofPeriod.writers.forEach((trixel, writer) -> {
-                pieces.put(new Tile(trixel, ofPeriod.period), writer.toParts());
-                writer.stepLists().stream()
+            ofPeriod.pieces.forEach((trixel, piece) -> {
+                pieces.put(new Tile(trixel, ofPeriod.period), piece);
+                piece.stepLists().stream()
                         .filter(PatchSteps::isGranule)
                         .forEach(granule -> granuleTrixels
                                 .computeIfAbsent(granule.entries().getFirst().index(), _ -> new TreeSet<>())
@@ -102,12 +106,13 @@ final class PeriodPieces {
                         ? TimeRange.ALWAYS
                         : unitTimes.values().stream().reduce(TimeRange::span).orElseThrow(),
                 periods.stream().flatMap(ofPeriod -> ofPeriod.owned().stream()).toList(),
-                periods.stream().mapToLong(ofPeriod -> ofPeriod.cells).sum());
+                periods.stream().mapToLong(ofPeriod -> ofPeriod.cells).sum(),
+                release);
     }
 
     private void addUnitTimesTo(Map<Integer, TimeRange> unitTimes) {
-        writers.values().stream()
-                .flatMap(writer -> writer.stepLists().stream())
+        pieces.values().stream()
+                .flatMap(piece -> piece.stepLists().stream())
                 .distinct()
                 .forEach(steps -> steps.entries()
                         .forEach(entry -> unitTimes.merge(

@@ -20,32 +20,38 @@ import org.trixel.model.time.TimeRange;
  * <p>Not thread-safe, though it works on several cores. Batches are handed over on the calling thread. A source is read
  * by one thread at a time. Once a call has thrown, the ingest must be abandoned.
  */
-public final class PieceCutter {
+public final class PieceCutter implements AutoCloseable {
     private final Dataset dataset;
     private final UnitList units;
-    private final BatchBuilder batches;
+    private final StagingArea staging;
     private final UnitCutter unitCutter;
     private long cells;
     private long dropped;
 
     /**
-     * @param budgetBytes about the most that a batch holds. The cutter needs up to twice that much memory, and
-     *     one band of one layer as it is read. The larger it is, the more steps a patch can have.
+     * @param budgetBytes about the most heap that a batch holds. The cutter needs up to twice that much, and one band of
+     *     one layer as it is read. Without scratch space, it also bounds how many steps a patch can have.
      */
     public PieceCutter(Dataset dataset, Tiling tiling, long budgetBytes, Consumer<Batch> sink) {
-        this(dataset, tiling, budgetBytes, CutterLimits.NONE, sink);
+        this(dataset, tiling, budgetBytes, CutterLimits.NONE, batch -> {
+            // It is all on the heap, so it stays readable for as long as the sink keeps it.
+            batch.close();
+            sink.accept(batch);
+        });
     }
 
+    /** @param sink closes each batch when it has done with it */
     public PieceCutter(
             Dataset dataset, Tiling tiling, long budgetBytes, CutterLimits cutterLimits, Consumer<Batch> sink) {
         this.dataset = dataset;
         this.units = new UnitList(dataset.schema());
-        this.batches = new BatchBuilder(budgetBytes, dataset.schema().isTimeless(), sink);
         HaloCost cost = new HaloCost(dataset.schema(), dataset.ingestHalo(), tiling);
         cost.checkPiecesOfAStep();
-        this.unitCutter = newUnitCutter(
-                tiling,
-                new CutBudget(budgetBytes, dataset.schema().layerCount(), (int) cost.encodedCopies(), cutterLimits));
+        CutBudget budget =
+                new CutBudget(budgetBytes, dataset.schema().layerCount(), (int) cost.encodedCopies(), cutterLimits);
+        this.staging = new StagingArea(
+                budget, new BatchPlanner(budget, dataset.schema().isTimeless(), sink));
+        this.unitCutter = newUnitCutter(tiling, budget);
     }
 
     /** Reads all of a source, which may be closed afterwards. */
@@ -58,8 +64,13 @@ public final class PieceCutter {
 
     /** Hands over the last batches. */
     public void finish() {
-        unitCutter.finish();
-        batches.flush();
+        staging.drain();
+    }
+
+    /** Frees all scratch space, after which no batch can be read. */
+    @Override
+    public void close() {
+        staging.close();
     }
 
     /** Of all sources, in their order. Pieces and batches name a unit by its index here. */
@@ -87,11 +98,11 @@ public final class PieceCutter {
                 GridTrixelMapper map = new GridTrixelMapper(grid, rule, tiling.level());
                 int bandRows = budget.gridBandRows(grid.columns());
                 yield new GridCutter(
-                        (_, part, charge) -> map.select(part, charge), bandRows, bucketsOf, budget, batches);
+                        (_, part, charge) -> map.select(part, charge), bandRows, bucketsOf, budget, staging);
             }
             case Geometry.CurvilinearGrid grid ->
-                new GridCutter(points::select, budget.pointBandRows(grid.columns()), bucketsOf, budget, batches);
-            case Geometry.Swath _ -> new SwathCutter(points, tiling, budget, batches);
+                new GridCutter(points::select, budget.pointBandRows(grid.columns()), bucketsOf, budget, staging);
+            case Geometry.Swath _ -> new SwathCutter(points, tiling, budget, staging);
         };
     }
 }

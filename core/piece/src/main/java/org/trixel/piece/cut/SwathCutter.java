@@ -4,33 +4,33 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
-import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.EncodedPatch;
 import org.trixel.piece.PatchSteps;
 
 /**
  * The {@link UnitCutter} for the granules of a swath. Each cell has a time of its own, so cells are assigned to time
- * buckets one by one. A patch holds only one granule, so nothing waits for later files.
+ * buckets one by one. A patch holds only one granule.
  */
-record SwathCutter(PointTrixelMapper map, Tiling tiling, CutBudget budget, BatchBuilder batches) implements UnitCutter {
+record SwathCutter(PointTrixelMapper map, Tiling tiling, CutBudget budget, StagingArea staging) implements UnitCutter {
 
     private record Placement(TimeRange bucket, boolean isOwned, PatchSelection selection) {}
 
     @Override
     public long add(CellSource source, int firstUnit) {
         checkArgument(source.units().size() == 1, "%s must be one granule", source.name());
-        PatchSteps granule = new PatchSteps(
-                List.of(new PatchSteps.Entry(firstUnit, source.units().getFirst())));
+        PatchSteps.Entry granule =
+                new PatchSteps.Entry(firstUnit, source.units().getFirst());
         long cells = 0;
         for (SourceBand band : SourceBand.covering(source.rows(), budget.pointBandRows(source.columns()))) {
             source.fetch(0, band.firstRow(), band.rowCount());
@@ -39,7 +39,7 @@ record SwathCutter(PointTrixelMapper map, Tiling tiling, CutBudget budget, Batch
         return cells;
     }
 
-    private long add(CellSource source, BandPart part, PatchSteps granule) {
+    private long add(CellSource source, BandPart part, PatchSteps.Entry granule) {
         Optional<List<Placement>> placements = place(source, part);
         if (placements.isPresent()) {
             return add(source, part.band(), granule, placements.get());
@@ -56,32 +56,30 @@ record SwathCutter(PointTrixelMapper map, Tiling tiling, CutBudget budget, Batch
                 budget, charge -> map.map(positions, share -> place(share, positions, firstIndex, charge)));
     }
 
-    private long add(CellSource source, SourceBand band, PatchSteps granule, List<Placement> placements) {
-        List<EncodedPatch> patches = budget.cutterLimits().compute(() -> encode(source, band, granule, placements));
-        long cells = 0;
-        for (int index = 0; index < patches.size(); index++) {
-            EncodedPatch patch = patches.get(index);
-            Placement placement = placements.get(index);
-            batches.add(new Tile(placement.selection().trixel(), placement.bucket()), patch);
-            cells += patch.isOwned() ? patch.shape().cellCount() : 0;
+    private long add(CellSource source, SourceBand band, PatchSteps.Entry granule, List<Placement> placements) {
+        if (placements.isEmpty()) {
+            return 0;
         }
-        return cells;
-    }
-
-    private static List<EncodedPatch> encode(
-            CellSource source, SourceBand band, PatchSteps granule, List<Placement> placements) {
         List<PatchSelection> selections =
                 placements.stream().map(Placement::selection).toList();
-        List<BandFrames> frames = List.of(new BandFrames(source, 0, band, selections));
-        return ParallelLoop.range(placements.size(), (long) band.rowCount() * source.columns())
-                .mapToObj(index -> {
-                    PatchSelection selection = selections.get(index);
-                    return selection.toPatch(
-                            placements.get(index).isOwned(),
-                            granule,
-                            BandFrames.toBlocks(frames, index, selection.shape().cells()));
-                })
-                .toList();
+        Map<TimeRange, List<Integer>> byBucket = new LinkedHashMap<>();
+        long cells = 0;
+        for (int index = 0; index < placements.size(); index++) {
+            Placement placement = placements.get(index);
+            byBucket.computeIfAbsent(placement.bucket(), _ -> new ArrayList<>()).add(index);
+            cells += placement.isOwned() ? placement.selection().shape().cellCount() : 0;
+        }
+        staging.advanceTo(byBucket.keySet());
+        BandFrames frames = budget.cutterLimits().compute(() -> new BandFrames(source, 0, band, selections));
+        byBucket.forEach((bucket, indexes) -> {
+            List<PatchGroup> groups = PatchGroup.covering(
+                    selections,
+                    indexes.stream().mapToInt(Integer::intValue),
+                    index -> placements.get(index).isOwned(),
+                    budget.layers());
+            staging.add(new Object(), selections, groups, granule, frames, Set.of(bucket));
+        });
+        return cells;
     }
 
     private List<Placement> place(

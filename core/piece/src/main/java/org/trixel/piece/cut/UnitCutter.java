@@ -4,7 +4,7 @@ import org.trixel.model.cells.CellSource;
 
 /**
  * The part of the {@link PieceCutter} that depends on the dataset's geometry. It cuts a source's units (time steps or a
- * granule) into patches, and gives those to a {@link BatchBuilder}.
+ * granule) into frames, and gives those to the {@link StagingArea}.
  */
 interface UnitCutter {
     /**
@@ -13,7 +13,4 @@ interface UnitCutter {
      * @param firstUnit the index in the ingest of the source's first unit
      */
     long add(CellSource source, int firstUnit);
-
-    /** Passes any patches that it still holds to the builder. */
-    default void finish() {}
 }

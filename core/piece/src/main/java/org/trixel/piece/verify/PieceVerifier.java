@@ -22,6 +22,7 @@ import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.CellOwners;
 import org.trixel.piece.cut.PieceCutter;
+import org.trixel.piece.cut.PlannedPiece;
 
 /**
  * Validates newly cut pieces against their dataset and their tiles. The coordinator runs it before any holder stores
@@ -69,24 +70,21 @@ public final class PieceVerifier {
         this.times = new TimeCheck(dataset.schema(), halo, tiling, contents);
     }
 
-    /** The most heap that one verifier takes for a batch, whose pieces it joins one at a time. */
-    public static long maxHeapBytes(Dataset dataset, Batch batch) {
-        long headerBytes = 0;
-        long largest = 0;
-        for (List<byte[]> parts : batch.parts().values()) {
-            // The first part is the header.
-            headerBytes += parts.getFirst().length;
-            largest = Math.max(
-                    largest, parts.stream().mapToLong(part -> part.length).sum());
-        }
+    /** The most heap that it takes to encode a piece and verify it. */
+    public static long maxHeapBytes(Dataset dataset, PlannedPiece piece) {
         long window = dataset.schema().geometry() instanceof RectilinearGrid ? 0 : WINDOW_HEAP_BYTES;
-        return largest
-                + Math.min(MAX_HEAP_BYTES, BUFFERS_HEAP_BYTES + window + HEAP_BYTES_PER_HEADER_BYTE * headerBytes);
+        long toVerify = BUFFERS_HEAP_BYTES + window + (long) HEAP_BYTES_PER_HEADER_BYTE * piece.maxHeaderBytes();
+        return piece.maxBytes() + Math.max(piece.maxBytes(), Math.min(MAX_HEAP_BYTES, toVerify));
     }
 
     /** Verifies each piece, and that together they hold what the batch will tell the catalog. */
     public void verify(Batch batch) {
         batch.pieces().forEach((tile, piece) -> verify(tile, PieceBytes.of(piece)));
+        checkHasSeenAllOf(batch);
+    }
+
+    /** Verifies that the pieces so far hold what the batch will tell the catalog. */
+    public void checkHasSeenAllOf(Batch batch) {
         contents.checkIsAllOf(batch);
     }
 

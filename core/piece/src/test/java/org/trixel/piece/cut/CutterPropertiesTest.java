@@ -1,5 +1,6 @@
 package org.trixel.piece.cut;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -109,11 +110,14 @@ class CutterPropertiesTest {
 
     private static void checkBatch(Batch batch, Dataset dataset, List<IngestUnit> units) {
         Set<Integer> seen = new TreeSet<>();
-        assertThat(batch.parts().keySet().stream().map(Tile::period).distinct())
+        assertThat(batch.planned().keySet().stream().map(Tile::period).distinct())
                 .hasSizeLessThanOrEqualTo(Batch.MAX_PERIODS);
         for (Map.Entry<Tile, byte[]> entry : batch.pieces().entrySet()) {
             byte[] piece = entry.getValue();
             Piece.verify(piece);
+            assertThat((long) piece.length)
+                    .isLessThanOrEqualTo(
+                            requireNonNull(batch.planned().get(entry.getKey())).maxBytes());
             for (Patch patch : Piece.open(PieceBytes.of(piece)).patches(dataset, _ -> true)) {
                 assertThat(Cell.of(patch, 0))
                         .allMatch(cell -> patch.extent().contains(cell.latitude(), cell.longitude()))

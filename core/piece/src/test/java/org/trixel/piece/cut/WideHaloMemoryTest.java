@@ -117,7 +117,11 @@ class WideHaloMemoryTest {
     private static void cut(Halo halo, CellSource source) {
         Dataset dataset = new Dataset("data", source.schema(), halo, Map.of());
         for (CutterLimits cutterLimits : List.of(confinedTo(BUDGET_BYTES), CutterLimits.NONE)) {
-            PieceCutter cutter = new PieceCutter(dataset, Tiling.DEFAULT, BUDGET_BYTES, cutterLimits, _ -> {});
+            PieceCutter cutter = new PieceCutter(dataset, Tiling.DEFAULT, BUDGET_BYTES, cutterLimits, batch -> {
+                try (batch) {
+                    batch.planned().values().forEach(PlannedPiece::encode);
+                }
+            });
             cutter.add(source);
             cutter.finish();
             checkState(cutter.cells() == (long) source.rows() * source.columns(), "It owns %s cells", cutter.cells());

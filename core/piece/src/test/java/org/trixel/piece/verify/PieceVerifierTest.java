@@ -13,8 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -58,6 +56,7 @@ import org.trixel.piece.codec.value.FrameEncoder;
 import org.trixel.piece.codec.value.FrameSlicer;
 import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.CellOwners;
+import org.trixel.piece.cut.PlannedPiece;
 import org.trixel.piece.cut.Scenario;
 import org.trixel.testing.fixtures.ArraySource;
 
@@ -69,15 +68,19 @@ class PieceVerifierTest {
 
     @Example
     void theHeapThatIsAskedForFollowsTheHeadersAndTheLargestPiece() {
-        assertThat(heapFor(new byte[1000], new byte[1 << 20])).isLessThan(PieceVerifier.MAX_HEAP_BYTES / 3);
-        assertThat(heapFor(new byte[Batch.MAX_HEADER_BYTES], new byte[7]))
+        assertThat(heapFor(1000, 1 << 20)).isLessThan(PieceVerifier.MAX_HEAP_BYTES / 3);
+        assertThat(heapFor(Batch.MAX_HEADER_BYTES, 7))
                 .isEqualTo(PieceVerifier.MAX_HEAP_BYTES + Batch.MAX_HEADER_BYTES + 7);
     }
 
-    private static long heapFor(byte[] header, byte[] block) {
-        SortedMap<Tile, List<byte[]>> parts = new TreeMap<>(Map.of(TRACK_TILE, List.of(header, block)));
-        return PieceVerifier.maxHeapBytes(
-                TRACK.dataset(), new Batch(0, parts, new int[0], List.of(), TimeRange.ALWAYS, List.of(), 0));
+    private static long heapFor(int header, int blocks) {
+        record Sized(long maxBytes, int maxHeaderBytes) implements PlannedPiece {
+            @Override
+            public byte[] encode() {
+                throw new AssertionError("Its size alone must do");
+            }
+        }
+        return PieceVerifier.maxHeapBytes(TRACK.dataset(), new Sized(header + blocks, header));
     }
 
     @Property(tries = 200)

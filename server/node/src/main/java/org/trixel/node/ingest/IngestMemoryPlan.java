@@ -11,7 +11,7 @@ import org.trixel.model.dataset.Dataset;
 record IngestMemoryPlan(long shareBytes) {
     private static final int SHARES = 6;
 
-    /** Larger batches would make patches no longer in time. */
+    /** More would only keep frames on the heap that can as well wait in the scratch space. */
     private static final long MAX_SHARE_BYTES = 160L << 20;
 
     /** However few its cells, a coarse grid is copied to every tile that they touch, layer by layer. */

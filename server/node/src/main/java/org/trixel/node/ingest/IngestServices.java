@@ -13,6 +13,7 @@ import org.trixel.node.rpc.admission.RequestClass;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.IngestMemory;
 import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.piece.cut.ScratchSpace;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.DeleteRequest;
@@ -35,6 +36,7 @@ public final class IngestServices {
             CpuScheduler cpu,
             ParentBudget heap,
             DataServices data,
+            ScratchSpace scratch,
             Duration leaseRenewalPeriod) {
         this.catalog = catalog;
         witnesses = new Witnesses(network, catalog.view());
@@ -53,6 +55,7 @@ public final class IngestServices {
                 witnesses,
                 cpu,
                 memory,
+                scratch,
                 network.health(),
                 leaseRenewalPeriod);
     }

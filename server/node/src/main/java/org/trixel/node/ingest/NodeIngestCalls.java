@@ -3,9 +3,11 @@ package org.trixel.node.ingest;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.ingest.IngestCalls;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.tile.Tile;
 import org.trixel.piece.cut.Batch;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -65,8 +67,8 @@ final class NodeIngestCalls implements IngestCalls {
     }
 
     @Override
-    public void verify(Dataset dataset, Batch batch) {
-        verifier.verify(dataset, batch);
+    public void verify(Dataset dataset, Batch batch, BiConsumer<Tile, byte[]> valid) {
+        verifier.verify(dataset, batch, valid);
     }
 
     @Override

@@ -20,6 +20,7 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.IngestMemory;
 import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.HaloCost;
+import org.trixel.piece.cut.ScratchSpace;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.IngestReply;
@@ -47,6 +48,7 @@ final class StreamingIngestService {
     private final Witnesses witnesses;
     private final CpuScheduler cpu;
     private final IngestMemory memory;
+    private final ScratchSpace scratch;
     private final LocalHealth health;
     private final Duration renewalPeriod;
 
@@ -59,6 +61,7 @@ final class StreamingIngestService {
             Witnesses witnesses,
             CpuScheduler cpu,
             IngestMemory memory,
+            ScratchSpace scratch,
             LocalHealth health,
             Duration renewalPeriod) {
         this.health = health;
@@ -70,6 +73,7 @@ final class StreamingIngestService {
         this.witnesses = witnesses;
         this.cpu = cpu;
         this.memory = memory;
+        this.scratch = scratch;
         this.renewalPeriod = renewalPeriod;
     }
 
@@ -146,6 +150,11 @@ final class StreamingIngestService {
             @Override
             public long bandBytes() {
                 return memoryPlan.bandBytes();
+            }
+
+            @Override
+            public ScratchSpace scratch() {
+                return scratch;
             }
 
             @Override

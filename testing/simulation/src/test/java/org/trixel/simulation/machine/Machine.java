@@ -19,6 +19,7 @@ import org.trixel.node.query.merge.ChunkResultCache;
 import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.piece.cut.ScratchSpace;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
@@ -169,6 +170,7 @@ public final class Machine {
                     opened,
                     disk.openedBy(process),
                     new ChunkResultCache(cluster.folder().resolve(member.name()), () -> true),
+                    ScratchSpace.NONE,
                     new CrashGuard(ActiveJobTable.inMemory()),
                     ParentBudget.ofThisHeap(opened.view()::heapBytes),
                     routes);

@@ -57,7 +57,9 @@ class ParentBudgetTest {
     @Test
     void aSmallBatchIsVerifiedBesideFullHoldersAndTheLargestScan() {
         fill(Role.HOLDER);
-        long bytes = PieceVerifier.maxHeapBytes(SamplePiece.dataset(), SamplePiece.batch());
+        long bytes = PieceVerifier.maxHeapBytes(
+                SamplePiece.dataset(),
+                SamplePiece.batch().planned().firstEntry().getValue());
         Lease verifier = parent.newChild(Role.WORKER, 0).newLease();
 
         jobs.scans().with(LARGE, HEAP, () -> assertThat(verifier.tryGrow(bytes)).isTrue());
