@@ -34,9 +34,18 @@ one sum showed which writes were there. Every `snapshot_id` was kept with its an
 A job that the earlier rules may affect gets a warning. The first guess, that a dataset which is dropped and created again would read as empty under an old name,
 was wrong: a drop takes a version.
 
+## A grid that is newer than the snapshot
+
+`dataset create` takes no version. After a restore, a dataset of the same name was created on another grid, and a job with `grid: NAME` gave other
+groups under the same full name. We first thought that only a version for each creation could close this.
+
+| option | why not |
+|---|---|
+| A version for each creation | It renumbers the first ingest of every federation, which programs rely on. |
+| A version when such a job is confirmed | A job that only reads would supersede a version, and old snapshots could never be put on a new grid. |
+| Hash the grid into every such job's name | Jobs at one version would have different names even if the grid is older than it. |
+| **The hash reaches up to the creation, if that is later than the version** | It was chosen. It costs two small rows for each dataset. |
+
 ## What is left
 
-- `dataset create` takes no version. After a restore, a dataset of the same name was created on another grid, and a job with `grid: NAME` gave other
-  groups under the same full name, with other coordinates. No job can read that dataset's cells under the name. Closing this needs a version for each creation, which would
-  renumber the first ingest of every federation.
 - A catalog that was restored without its pieces named tiles that had been split since. Jobs failed, and named them. Only a backup that pins its pieces can mend that.

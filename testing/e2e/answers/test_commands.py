@@ -158,6 +158,25 @@ def test_a_snapshots_full_name_is_reported_and_checked(mirror, tmp_path, random)
     assert "names no snapshot" in cluster.call("submit", first["job_file"], snapshot=name[:-1]).failed()
 
 
+def test_a_full_name_covers_a_grid_that_is_newer_than_its_version(mirror, tmp_path, random):
+    cluster, sample = mirror.cluster, small_grid(tmp_path / "a.nc", random, [0])
+    cluster.call("dataset", "create", "older_grid", like=sample).succeeded()
+    version = mirror.load("regridded", sample)
+    cluster.call("dataset", "create", "newer_grid", like=sample).succeeded()
+
+    def run(grid, snapshot):
+        job = {"from": "regridded", "time": ["2016-01-01", "2016-01-02"], "compute": {"x": "sum(regridded.x)"}}
+        file = mirror.write(job | {"group": {"grid": grid}})
+        return cluster.call("run", file, "-o", tmp_path / "out.nc", snapshot=snapshot, json=True)
+
+    plain, longer = (run(grid, version).json()["snapshot_id"] for grid in ("older_grid", "newer_grid"))
+
+    assert plain == run("regridded", version).json()["snapshot_id"] != longer
+    assert run("newer_grid", longer).json()["snapshot_id"] == longer
+    assert run("older_grid", longer).json()["snapshot_id"] == longer
+    assert longer in run("newer_grid", plain).failed()
+
+
 def test_a_timeless_dataset_is_replaced_whole(mirror, tmp_path, random):
     versions = [mirror.load("relief", small_grid(tmp_path / "a.nc", random, None), timeless=True)]
     versions.append(mirror.ingest("relief", small_grid(tmp_path / "b.nc", random, None)))

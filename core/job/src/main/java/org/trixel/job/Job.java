@@ -23,6 +23,7 @@ import org.trixel.job.group.TimeGroups;
 import org.trixel.job.join.Join;
 import org.trixel.mesh.Box;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -103,6 +104,21 @@ public final class Job {
                 .flatMap(job -> Streams.concat(
                                 Stream.of(job.driver), job.joins.stream().map(Join::dataset), job.gridDataset.stream())
                         .filter(dataset -> job.stageOf(dataset).isEmpty()));
+    }
+
+    /** Those of {@link #datasets} whose grid or levels give it or its stages groups, whether or not they have cells. */
+    public List<DatasetId> datasetsOfAxes() {
+        return withStages()
+                .flatMap(job -> Stream.concat(
+                                job.gridDataset.stream(), Stream.of(job.driver).filter(_ -> job.keepsAxes()))
+                        .filter(dataset -> job.stageOf(dataset).isEmpty()))
+                .map(Dataset::id)
+                .toList();
+    }
+
+    private boolean keepsAxes() {
+        return spec.get("group").get("keep").isPresent()
+                || spec.get("group").get("by").isPresent();
     }
 
     /** The stage that one of the datasets which it names stands for, unless that is stored. */

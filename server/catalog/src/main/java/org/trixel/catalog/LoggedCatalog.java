@@ -2,6 +2,7 @@ package org.trixel.catalog;
 
 import com.google.protobuf.Message;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -143,10 +144,13 @@ public abstract class LoggedCatalog implements Catalog {
     public long resolveSnapshot(String name, Duration timeout) {
         SnapshotName asked = SnapshotName.parse(name);
         if (asked.isFull()) {
-            if (asked.version() > view().version()) {
+            try {
+                view().checkSnapshotId(asked, List.of());
+            } catch (TrixelException _) {
+                // This node may be behind on the version, or on a creation since.
                 sync(timeout);
+                view().checkSnapshotId(asked, List.of());
             }
-            asked.checkIs(view().snapshotId(asked.version()));
         }
         return asked.version();
     }

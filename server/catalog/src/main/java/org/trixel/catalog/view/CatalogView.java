@@ -1,5 +1,6 @@
 package org.trixel.catalog.view;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -16,6 +17,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
+import org.trixel.model.result.SnapshotName;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.JobRecord;
@@ -32,7 +34,15 @@ public interface CatalogView {
     long version();
 
     /** A version's full name, {@code N@HASH}. Refuses one that this view has not reached ({@code UNKNOWN_SNAPSHOT}). */
-    String snapshotId(long version);
+    default String snapshotId(long version) {
+        return snapshotId(version, List.of());
+    }
+
+    /** Likewise, with a hash that also covers the definitions of some datasets, which may be newer than the version. */
+    String snapshotId(long version, Collection<DatasetId> datasets);
+
+    /** Refuses ({@code UNKNOWN_SNAPSHOT}) a full name from another history, or one that does not cover the datasets. */
+    void checkSnapshotId(SnapshotName name, Collection<DatasetId> datasets);
 
     /** The index of the last log entry that this view has applied; -1 before the first. */
     long index();

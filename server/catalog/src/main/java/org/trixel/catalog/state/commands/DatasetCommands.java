@@ -11,6 +11,7 @@ import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DatasetTable;
 import org.trixel.catalog.state.tables.DropTable;
+import org.trixel.catalog.state.tables.SnapshotNames;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
@@ -93,10 +94,10 @@ final class DatasetCommands {
         DatasetCheck.checkRoomFor(
                 dataset,
                 Stream.concat(known.values().stream(), dropped.stream()).toList());
+        int generation = DropTable.nextGeneration(transition.store(), name);
         Command.Create.Builder record = create.toBuilder();
-        record.getDatasetBuilder()
-                .clearCancelledWidenings()
-                .setGeneration(DropTable.nextGeneration(transition.store(), name));
+        record.getDatasetBuilder().clearCancelledWidenings().setGeneration(generation);
+        SnapshotNames.addCreation(transition, new DatasetId(name, generation), fingerprint);
         transition.pendingWrites().put(id, fingerprint);
         return put(record.build());
     }

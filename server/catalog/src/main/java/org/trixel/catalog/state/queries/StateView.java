@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Striped;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,6 +38,7 @@ import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.MemberRegistry;
+import org.trixel.catalog.state.tables.SnapshotNames;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.state.tables.TileMapTable;
 import org.trixel.catalog.state.tables.TimeIndex;
@@ -238,13 +238,15 @@ public final class StateView implements CatalogView {
     }
 
     @Override
-    public String snapshotId(long version) {
+    public String snapshotId(long version, Collection<DatasetId> datasets) {
         VersionGaps.checkOutside(headAt(version), version);
-        // No entry made version 0, which is empty in every history.
-        long history = store.get(CatalogTable.VERSION_HISTORIES.key.and(version))
-                .map(Longs::fromByteArray)
-                .orElse(0L);
-        return SnapshotName.full(version, history).toString();
+        return SnapshotNames.of(store, version, datasets).toString();
+    }
+
+    @Override
+    public void checkSnapshotId(SnapshotName name, Collection<DatasetId> datasets) {
+        VersionGaps.checkOutside(headAt(name.version()), name.version());
+        SnapshotNames.check(store, name, datasets);
     }
 
     public void setFoundingFormat(IntSupplier format) {

@@ -84,6 +84,10 @@ public enum CatalogTable {
     REFUSALS(42),
     /** Version → the replica's history when it was made. See {@code HistoryChain}. */
     VERSION_HISTORIES(60),
+    /** Dataset → {@code CreationRecord}. See {@link SnapshotNames}. */
+    CREATIONS(63),
+    /** Its history → the same record. */
+    CREATIONS_BY_HISTORY(64),
     /**
      * Index → {@code Entry}, for the latest. From here on, tables are no part of the state, and differ between nodes.
      */

@@ -1,6 +1,9 @@
 package org.trixel.node.query.coordinator;
 
+import static java.util.function.Predicate.not;
+
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -12,6 +15,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultLayout;
+import org.trixel.model.result.SnapshotName;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.query.plan.CostEstimate;
 import org.trixel.node.query.plan.JobPlan;
@@ -79,6 +83,7 @@ public final class JobAdmission {
             JobPlanner.Checked checked = plans.check(record(request), snapshot, timeout);
             JobRecord record = checked.record();
             try (var _ = plans.hold(checked)) {
+                checkSnapshotId(request, checked);
                 refuseIfTooLargeForClient(request, checked);
                 beforeWrite.accept(checked);
                 catalog.confirm(record, snapshot, timeout);
@@ -129,6 +134,19 @@ public final class JobAdmission {
             return OptionalLong.of(catalog.resolveSnapshot(request.getSnapshotId(), timeout));
         }
         return request.hasSnapshot() ? OptionalLong.of(request.getSnapshot()) : OptionalLong.empty();
+    }
+
+    private static Optional<SnapshotName> fullName(SubmitRequest request) {
+        return Optional.of(request.getSnapshotId())
+                .filter(not(String::isEmpty))
+                .map(SnapshotName::parse)
+                .filter(SnapshotName::isFull);
+    }
+
+    private void checkSnapshotId(SubmitRequest request, JobPlanner.Checked checked) {
+        fullName(request)
+                .ifPresent(name ->
+                        catalog.view().checkSnapshotId(name, checked.job().datasetsOfAxes()));
     }
 
     /** Otherwise a client that used an id twice would be given the first job's answer for its second. */
@@ -227,7 +245,9 @@ public final class JobAdmission {
     public Explanation explain(SubmitRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         catalog.sync(timeout);
-        JobPlanner.Checked checked = plans.check(record(request), askedSnapshot(request, timeout), timeout);
+        OptionalLong snapshot = askedSnapshot(request, timeout);
+        JobPlanner.Checked checked = plans.check(record(request), snapshot, timeout);
+        checkSnapshotId(request, checked);
         catalog.retention().check(checked.record());
         try (var _ = plans.hold(checked)) {
             JobPlan plan = plans.draft(checked);
@@ -320,6 +340,10 @@ public final class JobAdmission {
                     ErrorCode.BAD_ARGUMENT, "A user's name may have %d characters. Shorten TRIXEL_USER.", MAX_USER);
         }
         return JobRecord.newBuilder()
+                .setSnapshotId(fullName(request)
+                        .filter(name -> !name.toString().equals(catalog.view().snapshotId(name.version())))
+                        .map(SnapshotName::toString)
+                        .orElse(""))
                 .setUser(request.getUser())
                 .setId(request.getId())
                 .setText(request.getText())

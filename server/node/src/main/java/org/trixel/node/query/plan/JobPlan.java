@@ -238,7 +238,9 @@ public final class JobPlan {
 
     /** The snapshot's full name. */
     public String snapshotId() {
-        return catalog.snapshotId(snapshot());
+        return record.getSnapshotId().isEmpty()
+                ? catalog.snapshotId(snapshot(), job.datasetsOfAxes())
+                : record.getSnapshotId();
     }
 
     public long snapshot() {
