@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Distance;
+import org.trixel.mesh.Microdegrees;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.Variable;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
@@ -20,6 +22,12 @@ public final class SkewedArchive {
     private static final long FIRST_SEASON =
             Tiling.DEFAULT.bucketOf(Calendar.STANDARD.startOf(2030, 1, 1)).start();
     private static final Duration LAG = Duration.ofMinutes(3);
+    /** So few that the grids leave the skew as it is. */
+    private static final int GRID_HOURS = 3;
+
+    private static final GlobalGrid GRID = GlobalGrid.ofCells(Microdegrees.PER_DEGREE / 2);
+    /** Reaches a diagonal neighbour on that grid. */
+    private static final Halo GRID_HALO = new Halo(Distance.ofKilometres(80), Calendar.HOUR_MILLIS);
 
     private final int seed;
     private final TimeRange times;
@@ -28,6 +36,8 @@ public final class SkewedArchive {
     private final SwathProduct ice;
     private final SwathProduct storm;
     private final SwathProduct radar;
+    private final GridProduct forecast;
+    private final GridProduct analysis;
 
     /**
      * @param seed each has names and days of its own, so that it finds tiles that no other has had split
@@ -43,6 +53,8 @@ public final class SkewedArchive {
         ice = swath("ice", 0, Duration.ZERO, () -> new ArcticPasses(new Orbit(8 * km)));
         storm = swath("storm", 0, Duration.ZERO, () -> new StormSector(start, 7 * km));
         radar = swath("radar", 20 * km, LAG, () -> new StormSector(start, 20 * km));
+        forecast = grid("forecast");
+        analysis = grid("analysis");
     }
 
     public TimeRange times() {
@@ -72,8 +84,17 @@ public final class SkewedArchive {
         return radar;
     }
 
+    /** Temperatures of the last few hours, on the same global grid as the analysis. */
+    public SyntheticProduct forecast() {
+        return forecast;
+    }
+
+    public SyntheticProduct analysis() {
+        return analysis;
+    }
+
     public List<SyntheticProduct> products() {
-        return List.of(imager, sounder, ice, storm, radar);
+        return List.of(imager, sounder, ice, storm, radar, forecast, analysis);
     }
 
     /** @param number from 0 */
@@ -84,6 +105,17 @@ public final class SkewedArchive {
 
     public Box regionOfStorm(int number) {
         return StormSector.regionOf(number);
+    }
+
+    private GridProduct grid(String name) {
+        return new GridProduct(
+                "skew" + seed + "_" + name,
+                new Variable("air", "K", List.of()),
+                GRID_HALO,
+                GRID,
+                new TimeRange(times.end() - GRID_HOURS * Calendar.HOUR_MILLIS, times.end()),
+                () -> new SyntheticField.Temperature(
+                        new SyntheticField.Weather(GRID, Noise.hash(name.hashCode(), seed))));
     }
 
     private SwathProduct swath(String name, double haloKilometres, Duration lag, Supplier<ScannerTrack> track) {

@@ -18,6 +18,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryKind;
+import org.trixel.mesh.Box;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.time.Calendar;
@@ -112,15 +113,14 @@ public final class AnswerChecker {
         }
     }
 
-    /** No join reaches further than its partner's halo. */
+    /** No join reaches further than its partner's halo. A window needs both datasets cut to the same grid. */
     private static List<Cutout> inputs(BenchQuery query) {
         SyntheticProduct partner = query.mask().partner();
         Halo reach = partner.dataset().halo();
+        Box reached = TrixelCover.around(query.region(), reach.millimetres());
         return List.of(
-                query.driver().cutout(query.time(), query.region()),
-                partner.cutout(
-                        query.time().widenedBy(reach.millis()),
-                        TrixelCover.around(query.region(), reach.millimetres())));
+                query.driver().cutout(query.time(), reached),
+                partner.cutout(query.time().widenedBy(reach.millis()), reached));
     }
 
     private static String label(JobAnswer answer) {
