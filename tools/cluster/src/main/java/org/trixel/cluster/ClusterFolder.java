@@ -33,7 +33,7 @@ import org.trixel.protocol.security.ClientTokens;
  * </pre>
  */
 record ClusterFolder(Path root) {
-    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final ObjectMapper JSON = new ObjectMapper().addMixIn(Federation.class, FederationJson.class);
 
     /** A file lock keeps out other processes, but not other threads. */
     private static final ReentrantLock THREADS = new ReentrantLock();

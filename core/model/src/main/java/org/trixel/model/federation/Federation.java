@@ -1,42 +1,90 @@
 package org.trixel.model.federation;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tiling;
 
 /**
  * The federation's membership at one moment, and its tiling. The nodes' configurations give the initial members; the
- * catalog knows the present ones. Immutable.
- *
- * @param members in the order in which they joined, including those that are draining
- * @param settingsByName of the members whose settings are not the default
- * @param formerMembers the nodes that have left. Old records still name them, so their names are never used again.
+ * catalog knows the present ones. It is indexed by name and by site, since every call looks a member up. Immutable.
  */
-public record Federation(
-        List<Member> members, Tiling tiling, Map<String, MemberSettings> settingsByName, List<Member> formerMembers) {
+public final class Federation {
+    private final List<Member> members;
+    private final Tiling tiling;
+    private final Map<String, MemberSettings> settingsByName;
+    private final List<Member> formerMembers;
+    private final Map<String, Member> byName = new HashMap<>();
+    private final Map<String, List<Member>> bySite;
+    private final List<String> sites;
+    private final Set<String> formerNames;
+    private final List<Member> active;
+
+    /**
+     * @param members in the order in which they joined, including those that are draining
+     * @param settingsByName of the members whose settings are not the default
+     * @param formerMembers the nodes that have left. Old records still name them, so their names are never used again.
+     */
+    public Federation(
+            List<Member> members,
+            Tiling tiling,
+            Map<String, MemberSettings> settingsByName,
+            List<Member> formerMembers) {
+        this.members = List.copyOf(members);
+        this.tiling = tiling;
+        this.settingsByName = settingsByName;
+        this.formerMembers = List.copyOf(formerMembers);
+        Stream.concat(members.stream(), formerMembers.stream())
+                .forEach(member -> byName.putIfAbsent(member.name(), member));
+        bySite = members.stream()
+                .collect(Collectors.groupingBy(Member::site, LinkedHashMap::new, Collectors.toUnmodifiableList()));
+        sites = List.copyOf(bySite.keySet());
+        formerNames = formerMembers.stream().map(Member::name).collect(Collectors.toUnmodifiableSet());
+        active = members.stream().filter(this::isActive).toList();
+    }
+
     public Federation(List<Member> initialMembers, Tiling tiling) {
         this(initialMembers, tiling, Map.of(), List.of());
     }
 
+    /** In the order in which they joined, including those that are draining. */
+    public List<Member> members() {
+        return members;
+    }
+
+    public Tiling tiling() {
+        return tiling;
+    }
+
+    public Map<String, MemberSettings> settingsByName() {
+        return settingsByName;
+    }
+
+    public List<Member> formerMembers() {
+        return formerMembers;
+    }
+
     /** In order of first mention. */
     public List<String> sites() {
-        return members.stream().map(Member::site).distinct().toList();
+        return sites;
     }
 
     public List<Member> membersAt(String site) {
-        return members.stream().filter(member -> member.site().equals(site)).toList();
+        return bySite.getOrDefault(site, List.of());
     }
 
     /** Finds those that have left too. */
     public Optional<Member> find(String name) {
-        return Stream.concat(members.stream(), formerMembers.stream())
-                .filter(member -> member.name().equals(name))
-                .findFirst();
+        return Optional.ofNullable(byName.get(name));
     }
 
     /** Finds those that have left too. */
@@ -60,15 +108,15 @@ public record Federation(
     }
 
     public boolean hasLeft(Member member) {
-        return formerMembers.contains(member);
+        return formerNames.contains(member.name()) && formerMembers.contains(member);
     }
 
     public boolean hasLeft(String name) {
-        return formerMembers.stream().anyMatch(member -> member.name().equals(name));
+        return formerNames.contains(name);
     }
 
     public List<Member> active() {
-        return members.stream().filter(this::isActive).toList();
+        return active;
     }
 
     /** Adds a member, or changes its settings. */
@@ -88,5 +136,24 @@ public record Federation(
                 tiling,
                 with(member, MemberSettings.DEFAULT).settingsByName,
                 Stream.concat(formerMembers.stream(), Stream.of(member)).toList());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Federation that
+                && members.equals(that.members)
+                && tiling.equals(that.tiling)
+                && settingsByName.equals(that.settingsByName)
+                && formerMembers.equals(that.formerMembers);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(members, tiling, settingsByName, formerMembers);
+    }
+
+    @Override
+    public String toString() {
+        return "Federation%s".formatted(List.of(members, tiling, settingsByName, formerMembers));
     }
 }
