@@ -19,6 +19,7 @@ import org.trixel.catalog.peer.CatalogService;
 import org.trixel.catalog.peer.CommandWriter;
 import org.trixel.catalog.peer.HeldPieces;
 import org.trixel.catalog.peer.LogLearner;
+import org.trixel.catalog.peer.LongPolls;
 import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.catalog.peer.SeatOffer;
 import org.trixel.catalog.peer.UpgradeCoordinator;
@@ -110,10 +111,12 @@ public final class RatisCatalog extends LoggedCatalog {
             upgrades = new UpgradeCoordinator(node, peers, writer);
             membership = new MembershipManager(
                     node, peers, writer, settings, permit, folder.resolve("raft"), makeRoom, diskHasFailed);
-            service = new CatalogService(node, membership::resume, catalogThreads.threads());
+            LongPolls polls = new LongPolls(replica);
+            service = new CatalogService(node, peers, polls, membership::resume, catalogThreads.threads());
             recovery = new RecoveryCoordinator(node, peers, writer, settings.health());
             catalogThreads.repeat(recovery::watchForSuccessor);
             catalogThreads.repeat(logLearner::step);
+            catalogThreads.repeat(polls::step);
             catalogThreads.repeat(membership::step);
             catalogThreads.repeat(membership::stopRatisOnFailedDisk);
             catalogThreads.repeat(new DiskReporter(node, writer, folder)::step);

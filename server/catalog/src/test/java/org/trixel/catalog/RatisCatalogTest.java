@@ -119,6 +119,27 @@ class RatisCatalogTest {
     }
 
     @Test
+    void jobsOfAllNodesShareEntriesAndNoneIsStale() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1, 1, 1, 3)) {
+            nodes.found();
+            AtomicLong acknowledged = new AtomicLong();
+            CompletableFuture<Void> ingests = CompletableFuture.runAsync(
+                    () -> LongStream.range(0, 40).forEach(hour -> acknowledged.set(nodes.ingest("d1", hour))));
+            each(nodes.names(), name -> {
+                for (int count = 0; !ingests.isDone() || count < 20; count++) {
+                    long before = acknowledged.get();
+                    JobRecord job = nodes.catalog(name).confirm(job(name + "-" + count), OptionalLong.empty(), TIMEOUT);
+                    assertThat(job.getSnapshot()).isGreaterThanOrEqualTo(before);
+                }
+            });
+            ingests.get();
+
+            assertThat(nodes.catalog("d2").replica().entriesAfter(0))
+                    .anyMatch(entry -> entry.getProposal().getMergedIdsCount() > 1);
+        }
+    }
+
+    @Test
     void bootstrapWaitsForEveryVoterAndSurvivesAStopHalfWay() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 3)) {
             each(List.of("a1", "a2"), nodes::start);

@@ -24,6 +24,7 @@ import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Overlaps;
 import org.trixel.simulation.scenario.Player;
 import org.trixel.simulation.scenario.Schedules;
+import org.trixel.simulation.scenario.SharedEntries;
 import org.trixel.simulation.scenario.WideSites;
 
 /**
@@ -185,6 +186,20 @@ class SimulationTest {
 
     @Test
     @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void jobsThatShareAnEntryHaveFreshSnapshots() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, SharedEntries.class).play(seeds(System.getProperty("seeds", "1-20")), JVMS);
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Dshared -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("confirmations shared an entry", "job done after retries");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
     void aSeedGivesTheSameTraceInAnotherJvmAndAfterOtherSchedules() throws IOException {
         assertThat(schedules.findDivergences(seeds(System.getProperty("twice", "1-12"))))
                 .isEmpty();
@@ -217,7 +232,8 @@ class SimulationTest {
                 ? Overlaps.class
                 : Boolean.getBoolean("analyses")
                         ? Analyses.class
-                        : Boolean.getBoolean("wide") ? WideSites.class : Player.class;
+: Boolean.getBoolean("wide") ? WideSites.class
+                        : Boolean.getBoolean("shared") ? SharedEntries.class : Player.class;
         Schedules chosen = new Schedules(folder, jvm, script);
 
         assertThat(chosen.replay(Long.getLong("replay"), trace).failure())

@@ -260,7 +260,9 @@ public final class CatalogNodeContext {
 
     /** See {@link ProposalQueue#submit}. */
     CompletableFuture<ProposeReply> propose(Proposal proposal) {
-        return proposals.submit(proposal);
+        return replica.view().format() >= SharedConfirmations.FIRST_FORMAT
+                ? proposals.submitToShare(proposal)
+                : proposals.submit(proposal);
     }
 
     /** May block while Raft's queue is full. */

@@ -23,6 +23,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.trixel.catalog.migration.EarlierLog;
+import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.v1.Bootstrap;
@@ -48,6 +49,9 @@ public final class CatalogPeerClient {
 
     private static final int OTHERS_ASKED = 5;
     private static final int SAMPLE_SIZE = 3;
+
+    /** With no more members than this, a voter can afford a handshake with each. */
+    private static final int MAX_UNCROWDED = 2 * InitialVoters.MAX_SEATS;
 
     private final CatalogNodeContext node;
     private final Function<Member, Channel> channels;
@@ -77,6 +81,41 @@ public final class CatalogPeerClient {
                 .distinct()
                 .filter(member -> !member.equals(node.self()))
                 .toList();
+    }
+
+    /** @param leader its name; empty if it is not known */
+    VoterChoice voterChoice(String leader) {
+        List<Member> voters =
+                node.voters().stream().filter(voter -> !node.isRemoved(voter)).toList();
+        return VoterChoice.of(node.self(), node.federation(), voters, leader);
+    }
+
+    /** Whether this node is one of so many without a seat that they must not all call every voter. */
+    private boolean isInCrowd() {
+        return node.federation().members().size() > MAX_UNCROWDED
+                && !node.voters().contains(node.self());
+    }
+
+    /**
+     * Asks the {@link #contacts}. A node in a crowd first asks three voters, and no more if all three answer, are of one
+     * catalog, and one has what it needs. Fewer would not do, since a removed node may still answer.
+     */
+    public Map<Member, Description> describeContacts(
+            BiPredicate<Member, Description> enough, Predicate<Description> isNeeded) throws InterruptedException {
+        if (isInCrowd()) {
+            List<Member> few = voterChoice("").few();
+            Map<Member, Description> answers = describe(few);
+            if (answers.size() == few.size()
+                    && answers.values().stream()
+                                    .map(Description::getBootstrapId)
+                                    .distinct()
+                                    .count()
+                            == 1
+                    && answers.values().stream().anyMatch(isNeeded)) {
+                return answers;
+            }
+        }
+        return describe(contacts(), enough);
     }
 
     /**
@@ -144,7 +183,12 @@ public final class CatalogPeerClient {
 
     /** Makes this node known to another, and does not wait for the answer. */
     public void greet(Member member) {
-        var _ = ask(member, question().build());
+        var _ = glance(member);
+    }
+
+    /** The answer is unchecked, and so only a hint. */
+    CompletableFuture<Description> glance(Member member) {
+        return ask(member, question().build());
     }
 
     private CompletableFuture<Description> ask(Member member, DescribePeerRequest request) {

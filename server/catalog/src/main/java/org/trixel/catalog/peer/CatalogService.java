@@ -6,7 +6,6 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,7 +23,6 @@ import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.catalog.v1.CopyStateRequest;
 import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
-import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.FollowReply;
 import org.trixel.catalog.v1.FollowRequest;
 import org.trixel.catalog.v1.ProposeReply;
@@ -36,16 +34,17 @@ import org.trixel.catalog.v1.StatePage;
 import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
+import org.trixel.model.federation.Member;
 import org.trixel.protocol.Release;
 
 /**
  * The gRPC service that answers other nodes' catalogs, apart from Raft's own messages. It describes this node, takes
- * proposals if this node leads, serves committed entries to learners by long polling, and streams the whole state to a
+ * proposals if this node leads and else forwards them, serves committed entries to learners by long polling, and streams the whole state to a
  * node that is too far behind. All calls but {@code Describe}, {@code Survey} and {@code Resume} are refused unless they name this node's bootstrap.
  */
 public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
-    /** How long a follower is kept waiting for an entry. An answer without any shows it that this node is alive. */
-    static final Duration FOLLOW_WAIT = Duration.ofSeconds(1);
+    /** The writer gives a proposal up sooner, or sends it again. */
+    private static final Duration MAX_FORWARD_TIME = Duration.ofMinutes(2);
 
     static final Duration COPY_STALL = Duration.ofSeconds(20);
 
@@ -54,10 +53,19 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
     }
 
     private final CatalogNodeContext node;
+    private final CatalogPeerClient peers;
+    private final LongPolls polls;
     private final Function<ResumeRequest, ResumeReply> resume;
     private final Executor threads;
 
-    public CatalogService(CatalogNodeContext node, Function<ResumeRequest, ResumeReply> resume, Executor threads) {
+    public CatalogService(
+            CatalogNodeContext node,
+            CatalogPeerClient peers,
+            LongPolls polls,
+            Function<ResumeRequest, ResumeReply> resume,
+            Executor threads) {
+        this.peers = peers;
+        this.polls = polls;
         this.resume = resume;
         this.node = node;
         this.threads = threads;
@@ -90,7 +98,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         ((ServerCallStreamObserver<ProposeReply>) reply).setOnCancelHandler(() -> abandoned.complete(null));
         handleAtOnce(reply, () -> {
             checkBootstrap(request.getBootstrapId());
-            CompletableFuture<ProposeReply> proposed = node.propose(request.getProposal());
+            CompletableFuture<ProposeReply> proposed = proposeOrForward(request);
             var _ = abandoned.thenRun(() -> proposed.cancel(false));
             var _ = proposed.whenComplete((answer, failure) -> {
                 if (failure == null) {
@@ -102,30 +110,45 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         });
     }
 
+    private CompletableFuture<ProposeReply> proposeOrForward(ProposeRequest request) {
+        Optional<Member> leader = request.getForward()
+                ? node.federation().find(node.leader()).filter(other -> !other.equals(node.self()))
+                : Optional.empty();
+        if (leader.isEmpty()) {
+            return node.propose(request.getProposal());
+        }
+        ProposeRequest direct = request.toBuilder().clearForward().build();
+        return peers.call(leader.get(), MAX_FORWARD_TIME, (stub, reply) -> stub.propose(direct, reply));
+    }
+
     @Override
     public void follow(FollowRequest request, StreamObserver<FollowReply> reply) {
-        handleApart(reply, () -> {
+        handleAtOnce(reply, () -> {
             checkBootstrap(request.getBootstrapId());
             checkState(
                     !EarlierLog.isFromEarlierRelease(node.identity().bootstrap().orElseThrow(), request),
                     "%s runs a later release",
                     node.self());
-            boolean ahead = node.replica().await(head -> head.getIndex() > request.getAfterIndex(), FOLLOW_WAIT);
-            List<Entry> entries = node.replica().entriesAfter(request.getAfterIndex());
-            // This node may have joined a recovered catalog meanwhile.
-            checkBootstrap(request.getBootstrapId());
-            if (ahead || !entries.isEmpty()) {
-                checkMembers(request);
-            }
-            FollowReply.Builder answer = FollowReply.newBuilder()
-                    .addAllEntries(entries)
-                    .setTooFarBehind(ahead && entries.isEmpty())
-                    .setLeader(node.leader());
-            if (answer.getTooFarBehind()) {
-                node.replica().historyOf(request.getVersion()).ifPresent(answer::setVersionHistory);
-            }
-            complete(reply, answer.build());
+            polls.add(
+                    request.getAfterIndex(),
+                    news -> handleAtOnce(reply, () -> complete(reply, answer(request, news.get()))));
         });
+    }
+
+    private FollowReply answer(FollowRequest request, LongPolls.News news) {
+        // This node may have joined a recovered catalog meanwhile.
+        checkBootstrap(request.getBootstrapId());
+        if (news.isAhead()) {
+            checkMembers(request);
+        }
+        FollowReply.Builder answer = FollowReply.newBuilder()
+                .addAllEntries(news.entries())
+                .setTooFarBehind(news.isAhead() && news.entries().isEmpty())
+                .setLeader(node.leader());
+        if (answer.getTooFarBehind()) {
+            node.replica().historyOf(request.getVersion()).ifPresent(answer::setVersionHistory);
+        }
+        return answer.build();
     }
 
     @Override
@@ -264,9 +287,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
         }
     }
 
-    /**
-     * For calls that wait. A node makes one at a time, so the threads are no more than the nodes that follow this one.
-     */
+    /** For a copy of the state, which waits for its reader. */
     private void handleApart(StreamObserver<?> reply, Handler handler) {
         try {
             threads.execute(() -> handleAtOnce(reply, handler));

@@ -16,16 +16,15 @@ import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
 import org.trixel.catalog.v1.ProposeRequest;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
- * The client side of a catalog write: forwards a command to the Raft leader, and waits until this node's own replica
+ * The client side of a catalog write: sends a command to the Raft leader ({@link WriteRoute}), and waits until this node's own replica
  * has applied it. The result comes from that replica and not from the leader's reply, so a lost reply costs nothing,
  * and a node that is cut off can never believe in a write. {@code RatisCatalog} sends every write through here.
  * Thread-safe.
  *
- * <p>Delivery is at least once, so every command is idempotent. But a command is sent again only once the leader has
+ * <p>Delivery is at least once, so every command is idempotent. But a command is sent again only once its route has
  * changed or has failed it, since a duplicate would not hurry a slow leader. A command that exceeds its cost class is
  * proposed again in the next (see {@link CostClasses}).
  */
@@ -63,7 +62,7 @@ public final class CommandWriter {
 
     /** Whether this node has lately heard of a leader, from Raft or from a peer. Only a hint. */
     public boolean knowsLeader() {
-        return logLearner.leader().isPresent();
+        return logLearner.route().isPresent();
     }
 
     private long write(Proposal proposal, IdleTimeout idleTimeout) {
@@ -75,10 +74,10 @@ public final class CommandWriter {
                 if (idleTimeout.isOver() || threads.isShutdown()) {
                     throw failure.describe();
                 }
-                Optional<Member> leader = logLearner.leader().filter(backoff::allows);
-                if (leader.isPresent()) {
-                    tryOnce(leader.get(), proposal, outcome, idleTimeout);
-                    backoff.failed(leader.get());
+                Optional<WriteRoute> route = logLearner.route().filter(backoff::allows);
+                if (route.isPresent()) {
+                    tryOnce(route.get(), proposal, outcome, idleTimeout);
+                    backoff.failed(route.get());
                 }
                 pause(outcome);
             }
@@ -92,11 +91,11 @@ public final class CommandWriter {
         }
     }
 
-    private void tryOnce(Member leader, Proposal proposal, CompletableFuture<Long> outcome, IdleTimeout idleTimeout)
+    private void tryOnce(WriteRoute route, Proposal proposal, CompletableFuture<Long> outcome, IdleTimeout idleTimeout)
             throws InterruptedException {
-        CompletableFuture<ProposeReply> reply = send(leader, proposal, idleTimeout.left());
+        CompletableFuture<ProposeReply> reply = send(route, proposal, idleTimeout.left());
         try {
-            while (!outcome.isDone() && !idleTimeout.isOver() && !threads.isShutdown() && isPromising(leader, reply)) {
+            while (!outcome.isDone() && !idleTimeout.isOver() && !threads.isShutdown() && isPromising(route, reply)) {
                 pause(outcome);
             }
         } finally {
@@ -105,15 +104,15 @@ public final class CommandWriter {
         if (reply.state() == Future.State.FAILED) {
             LOG.debug(
                     "The leader {} did not take a proposal: {}",
-                    leader,
+                    route.leader(),
                     reply.exceptionNow().getMessage());
         }
     }
 
     /** Whether the proposal may still reach this replica without being sent again. */
-    private boolean isPromising(Member leader, CompletableFuture<ProposeReply> reply) {
+    private boolean isPromising(WriteRoute route, CompletableFuture<ProposeReply> reply) {
         return switch (reply.state()) {
-            case RUNNING -> logLearner.leader().orElse(leader).equals(leader);
+            case RUNNING -> logLearner.route().orElse(route).equals(route);
             // Past that index without an outcome, the replica has skipped the entry by copying a state.
             case SUCCESS ->
                 reply.resultNow().hasIndex()
@@ -122,16 +121,17 @@ public final class CommandWriter {
         };
     }
 
-    private CompletableFuture<ProposeReply> send(Member leader, Proposal proposal, Duration timeout) {
-        if (leader.equals(node.self())) {
+    private CompletableFuture<ProposeReply> send(WriteRoute route, Proposal proposal, Duration timeout) {
+        if (route.via().equals(node.self())) {
             // A local append ends by itself, at the latest when the leader steps down.
             return node.propose(proposal);
         }
         ProposeRequest request = ProposeRequest.newBuilder()
                 .setBootstrapId(node.identity().bootstrapId())
                 .setProposal(proposal)
+                .setForward(!route.isDirect())
                 .build();
-        return peers.call(leader, timeout, (stub, reply) -> stub.propose(request, reply));
+        return peers.call(route.via(), timeout, (stub, reply) -> stub.propose(request, reply));
     }
 
     private static void pause(CompletableFuture<Long> outcome) throws InterruptedException {

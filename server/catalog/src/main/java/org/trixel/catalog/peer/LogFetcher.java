@@ -32,7 +32,7 @@ import org.trixel.model.federation.Member;
  */
 final class LogFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(LogFetcher.class);
-    private static final Duration MIN_TIMEOUT = CatalogService.FOLLOW_WAIT.plusMillis(1500);
+    private static final Duration MIN_TIMEOUT = LongPolls.MAX_WAIT.plusMillis(1500);
     private static final Duration MAX_TIMEOUT = Duration.ofSeconds(40);
 
     /** A cold JVM takes a millisecond or more to apply an entry, and a tenth of a second to copy a small state. */

@@ -2,28 +2,35 @@ package org.trixel.catalog.peer;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
  * The learner role: keeps the replica up to date whenever Raft does not, by pulling the committed log from a peer. That
  * is the case on nodes without a seat, on nodes that wait for one, and on voters that hear no leader or get no entries
- * from it. The committed log is the same everywhere, so any source is safe; one at this site is preferred, since it is
- * cheap. The learner also tells {@link CommandWriter} who leads.
+ * from it. The committed log is the same everywhere, so any source is safe. A node prefers its {@link VoterChoice}, and
+ * asks further afield only as far as it must. The learner also tells {@link CommandWriter} the way to the leader.
  */
 public final class LogLearner {
     private static final Logger LOG = LoggerFactory.getLogger(LogLearner.class);
     private static final Duration PAUSE = Duration.ofMillis(250);
-    /** A voter gives an election this long before it looks elsewhere. */
+    /** A node gives an election this long before it looks elsewhere. */
     private static final Duration ELECTION = Duration.ofSeconds(2);
     /** A voter that Raft has fed nothing for this long asks its leader whether there really is nothing. */
     private static final Duration STANDSTILL = Duration.ofSeconds(5);
-    /** After this long, a source at another site is given up if one at this site is back. */
-    private static final Duration MAX_TIME_ON_REMOTE_SOURCE = Duration.ofSeconds(10);
+    /** How often a node that follows a second best asks whether a better source is back. */
+    private static final Duration REVIEW_PERIOD = Duration.ofSeconds(5);
+
+    /** A source's last word of who leads. */
+    private record Heard(Member source, String leader) {}
 
     private final CatalogNodeContext node;
     private final CatalogPeerClient peers;
@@ -32,7 +39,12 @@ public final class LogLearner {
     private long lastIndex = -1;
     private long lastMovedNanos = System.nanoTime();
     private boolean foundNoSource;
-    private volatile String heardLeader = "";
+    private String lastLeader = "";
+    private int reviews;
+    /** A source that has just failed, and may be frozen. */
+    private Optional<Member> failed = Optional.empty();
+
+    private volatile @Nullable Heard heard;
 
     public LogLearner(CatalogNodeContext node, CatalogPeerClient peers) {
         this.node = node;
@@ -40,10 +52,17 @@ public final class LogLearner {
         this.fetcher = new LogFetcher(node, peers);
     }
 
-    /** Who leads, by Raft or by the last word of a source. Only a hint. */
-    Optional<Member> leader() {
-        String name = node.leader();
-        return Optional.of(name.isEmpty() ? heardLeader : name).flatMap(node.federation()::find);
+    /** The way to the leader, by Raft or by the last word of a source. Only a hint. */
+    Optional<WriteRoute> route() {
+        String byRaft = node.leader();
+        Heard word = heard;
+        if (!byRaft.isEmpty() || word == null) {
+            return node.federation().find(byRaft).map(WriteRoute::direct);
+        }
+        boolean forwards = node.replica().view().format() >= WriteRoute.FIRST_FORMAT_WITH_FORWARDING;
+        return node.federation()
+                .find(word.leader())
+                .map(leader -> forwards ? new WriteRoute(leader, word.source()) : WriteRoute.direct(leader));
     }
 
     /** Follows one source for as long as that is useful, and pauses. To be called in a loop, by one thread. */
@@ -57,12 +76,14 @@ public final class LogLearner {
                 checkForStandstill(known.get());
             }
         } else if (node.identity().bootstrap().isPresent() && System.nanoTime() - lastFedNanos >= ELECTION.toNanos()) {
+            boolean hadFailed = failed.isPresent();
             Optional<Member> source = chooseSource();
-            if (source.isPresent() && follow(source.get())) {
+            // The first failure is not worth a pause, since another voter is at hand.
+            if (source.isPresent() && (follow(source.get()) || (failed.isPresent() && !hadFailed))) {
                 return;
             }
         }
-        heardLeader = "";
+        heard = null;
         Thread.sleep(PAUSE);
     }
 
@@ -85,37 +106,94 @@ public final class LogLearner {
     }
 
     private Optional<Member> chooseSource() throws InterruptedException {
-        if (foundNoSource && !peers.sampleHasNews(this::isUseful)) {
-            return Optional.empty();
+        Optional<Member> standby = Optional.empty();
+        if (isSeatless() && node.replica().isRegistered(node.identity().registration())) {
+            VoterChoice choice = peers.voterChoice(lastLeader);
+            List<Member> firstRemote = choice.remote().stream().limit(2).toList();
+            for (List<Member> tier : List.of(choice.first(), choice.local(), firstRemote)) {
+                Map<Member, Description> answers =
+                        peers.describe(withoutFailed(tier), (_, answer) -> isCurrent(answer));
+                if (answers.values().stream().anyMatch(this::isCurrent)) {
+                    return best(answers);
+                }
+                standby = standby.or(() -> answers.entrySet().stream()
+                        .filter(answer -> answer.getValue().getRunsRaft() && isOurs(answer.getValue()))
+                        .map(Map.Entry::getKey)
+                        .findFirst());
+            }
+            foundNoSource |= standby.isPresent();
         }
-        Map<Member, Description> answers =
-                peers.describe(peers.contacts(), (member, answer) -> isAtThisSite(member) && isCurrent(answer));
+        failed = Optional.empty();
+        Optional<Member> useful = foundNoSource && !peers.sampleHasNews(this::isUseful)
+                ? Optional.empty()
+                : best(peers.describeContacts(
+                        (member, answer) -> isAtThisSite(member) && isCurrent(answer), this::isUseful));
+        // During an election a learner waits at a voter, which tells it the outcome at once.
+        return useful.isPresent() ? useful : standby;
+    }
+
+    private Optional<Member> best(Map<Member, Description> answers) {
+        List<Member> order = peers.voterChoice(lastLeader).local();
         Optional<Map.Entry<Member, Description>> best = answers.entrySet().stream()
                 .filter(answer -> isUseful(answer.getValue()))
                 .min(Comparator.comparing((Map.Entry<Member, Description> answer) -> !isCurrent(answer.getValue()))
-                        .thenComparing(answer -> !isAtThisSite(answer.getKey())));
-        heardLeader = best.map(answer -> answer.getValue().getLeader()).orElse("");
+                        .thenComparing(answer -> !isAtThisSite(answer.getKey()))
+                        .thenComparingInt(answer -> order.indexOf(answer.getKey())));
+        heard = null;
+        best.ifPresent(answer -> hear(answer.getKey(), answer.getValue().getLeader()));
         foundNoSource = best.isEmpty();
         return best.map(Map.Entry::getKey);
     }
 
     /** Returns whether the source was still sound when it was left. */
     private boolean follow(Member source) throws InterruptedException {
-        long start = System.nanoTime();
-        long lastHeardNanos = start;
+        IdleTimeout leaderless = new IdleTimeout(ELECTION);
+        IdleTimeout nextReview = new IdleTimeout(REVIEW_PERIOD);
+        CompletableFuture<Boolean> betterIsBack = CompletableFuture.completedFuture(false);
         // A source that knows no leader may have news for ever, and writes need a leader.
-        while (node.leader().isEmpty()
-                && System.nanoTime() - lastHeardNanos < ELECTION.toNanos()
-                && (isAtThisSite(source) || System.nanoTime() - start < MAX_TIME_ON_REMOTE_SOURCE.toNanos())) {
+        while (node.leader().isEmpty() && !leaderless.isOver() && !betterIsBack.getNow(false)) {
             Optional<LogFetcher.Fetched> fetched = fetcher.fetch(source);
-            heardLeader = fetched.map(LogFetcher.Fetched::leader).orElse("");
-            if (!heardLeader.isEmpty()) {
-                lastHeardNanos = System.nanoTime();
-            } else if (fetched.filter(LogFetcher.Fetched::broughtNews).isEmpty()) {
+            failed = fetched.isEmpty() ? Optional.of(source) : Optional.empty();
+            String leader = fetched.map(LogFetcher.Fetched::leader).orElse("");
+            hear(source, leader);
+            if (!leader.isEmpty()) {
+                leaderless.progressed();
+            } else if (fetched.filter(answer -> answer.broughtNews()
+                            || (isSeatless() && node.voters().contains(source)))
+                    .isEmpty()) {
                 return false;
+            }
+            if (nextReview.isOver()) {
+                nextReview.progressed();
+                betterIsBack = askBetterThan(source);
             }
         }
         return true;
+    }
+
+    /** In the background, since that voter may be frozen. */
+    private CompletableFuture<Boolean> askBetterThan(Member source) {
+        VoterChoice choice = peers.voterChoice(lastLeader);
+        List<Member> better = isAtThisSite(source) || choice.local().isEmpty() ? choice.first() : choice.local();
+        return better.isEmpty() || better.contains(source)
+                ? CompletableFuture.completedFuture(false)
+                : peers.glance(better.get(reviews++ % better.size()))
+                        .handle((answer, _) -> answer != null && isCurrent(answer));
+    }
+
+    private void hear(Member source, String leader) {
+        heard = leader.isEmpty() ? null : new Heard(source, leader);
+        lastLeader = leader.isEmpty() ? lastLeader : leader;
+    }
+
+    private List<Member> withoutFailed(List<Member> voters) {
+        return voters.stream()
+                .filter(voter -> !failed.equals(Optional.of(voter)))
+                .toList();
+    }
+
+    private boolean isSeatless() {
+        return !node.voters().contains(node.self());
     }
 
     private boolean isAtThisSite(Member member) {

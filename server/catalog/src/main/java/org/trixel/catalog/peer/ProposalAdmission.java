@@ -17,7 +17,8 @@ import org.trixel.catalog.v1.ProposeReply;
  * Admission control by cost, on the Raft leader. Every node must apply whatever is in the log, even after its client
  * has left, so the leader keeps little unapplied work there. The rest waits in a {@link ProposalQueue} for each of the
  * {@code CostClasses}, from which it can still be dropped. Small entries go many at a time. Those of each other class
- * go singly, with a duty cycle of a half, which leaves time for small ones and lets slower nodes keep up. Thread-safe.
+ * go singly, with a duty cycle of a half, which leaves time for small ones and lets slower nodes keep up.
+ * {@link SharedConfirmations} have a queue of their own. Thread-safe.
  */
 final class ProposalAdmission {
     /** Seconds of work at most, and enough to keep a link between continents busy. */
@@ -27,12 +28,14 @@ final class ProposalAdmission {
     private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
 
     private final Map<CostClass, ProposalQueue> lanes = new EnumMap<>(CostClass.class);
+    private final ProposalQueue confirmations;
 
     /** @param lastApplyTime how long this node took over the latest entry of a class */
     ProposalAdmission(
             Function<Proposal, CompletableFuture<ProposeReply>> append,
             Function<CostClass, Duration> lastApplyTime,
             Executor threads) {
+        confirmations = ProposalQueue.forConfirmations(append, threads);
         for (CostClass costClass : CostClass.values()) {
             lanes.put(
                     costClass,
@@ -44,6 +47,11 @@ final class ProposalAdmission {
                                     1,
                                     () -> Comparators.min(lastApplyTime.apply(costClass), MAX_PAUSE)));
         }
+    }
+
+    /** As {@link #submit}, but a confirmation may be merged with others. */
+    CompletableFuture<ProposeReply> submitToShare(Proposal proposal) {
+        return SharedConfirmations.canShare(proposal) ? confirmations.submit(proposal) : submit(proposal);
     }
 
     /** See {@link ProposalQueue#submit}. */

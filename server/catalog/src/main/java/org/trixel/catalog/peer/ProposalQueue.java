@@ -2,9 +2,11 @@ package org.trixel.catalog.peer;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,24 +18,34 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
+import org.trixel.protocol.rpc.Stopwatch;
 
 /**
  * The leader's bounded queue of proposals of one cost class, with deduplication and load shedding (see
  * {@link ProposalAdmission}). An overloaded leader must spend no time on duplicates, or on writes that nobody waits for. So
  * a duplicate shares the outcome of the proposal that is under way, a proposal that is cancelled before its turn is
- * dropped, and one for which there is no room is refused. Thread-safe.
+ * dropped, and one for which there is no room is refused. A queue for {@link SharedConfirmations} merges those that
+ * wait. Thread-safe.
  */
 final class ProposalQueue {
     /** More would only queue for Ratis's lock, where they cannot be dropped. It bounds appending, not committing. */
     static final int MAX_APPENDING = 2;
 
-    /** Above the shared writes that 180 nodes can have under way. A writer that is refused backs off. */
+    /** Two for each of 1,000 nodes. A writer that is refused backs off. */
     static final int MAX_WAITING = 2048;
 
     static final long MAX_WAITING_BYTES = 4L * ProposalCodec.MAX_PACKED_BYTES;
 
     /** Raft ends every append by itself. If it ever failed to, that must not close the queue for good. */
     private static final Duration MAX_APPEND_TIME = Duration.ofMinutes(2);
+
+    /** All jobs wait for the one shared entry that is under way. */
+    private static final Duration MAX_SHARED_APPEND_TIME = Duration.ofSeconds(10);
+
+    /** How long a slot stays empty after its entry. The parameters are those of {@link SharedConfirmations#restAfter}. */
+    interface Rest {
+        Duration after(Duration commitTime, boolean awaitsCompany);
+    }
 
     private static final class Pending {
         final Proposal proposal;
@@ -53,7 +65,8 @@ final class ProposalQueue {
     private final Executor threads;
     private final Map<ByteString, Pending> waiting = new LinkedHashMap<>();
     private final Map<ByteString, Pending> uncommitted = new HashMap<>();
-    private final Supplier<Duration> pauseAfterEntry;
+    private final Rest rest;
+    private final boolean merges;
     private long waitingBytes;
     private int appending;
     private int freePermits;
@@ -69,10 +82,26 @@ final class ProposalQueue {
             Executor threads,
             int slots,
             Supplier<Duration> rest) {
+        this(append, threads, slots, (_, _) -> rest.get(), /* merges= */ false);
+    }
+
+    private ProposalQueue(
+            Function<Proposal, CompletableFuture<ProposeReply>> append,
+            Executor threads,
+            int slots,
+            Rest rest,
+            boolean merges) {
         this.freePermits = slots;
-        this.pauseAfterEntry = rest;
+        this.rest = rest;
+        this.merges = merges;
         this.append = append;
         this.threads = threads;
+    }
+
+    /** With one entry under way at a time, the slower the leader is, the more share the next. */
+    static ProposalQueue forConfirmations(
+            Function<Proposal, CompletableFuture<ProposeReply>> append, Executor threads) {
+        return new ProposalQueue(append, threads, 1, SharedConfirmations::restAfter, /* merges= */ true);
     }
 
     /** Never blocks. Cancel the result to give the proposal up, which may be too late to keep it out of the log. */
@@ -112,39 +141,60 @@ final class ProposalQueue {
     }
 
     private void appendWhileAnyWait() {
-        for (Pending next; (next = takeNext()) != null; ) {
-            Pending pending = next;
-            var _ = CompletableFuture.completedFuture(pending.proposal)
+        for (List<Pending> next; !(next = takeNext()).isEmpty(); ) {
+            List<Pending> entry = next;
+            Stopwatch committing = new Stopwatch();
+            var _ = CompletableFuture.completedFuture(
+                            entry.stream().map(pending -> pending.proposal).toList())
+                    .thenApply(SharedConfirmations::merge)
                     .thenCompose(append)
-                    .orTimeout(MAX_APPEND_TIME.toMillis(), TimeUnit.MILLISECONDS)
-                    .whenComplete((reply, failure) -> finish(pending, reply, failure));
+                    .orTimeout((merges ? MAX_SHARED_APPEND_TIME : MAX_APPEND_TIME).toMillis(), TimeUnit.MILLISECONDS)
+                    .whenComplete((reply, failure) -> finish(entry, committing.elapsed(), reply, failure));
         }
     }
 
-    private synchronized @Nullable Pending takeNext() {
-        Iterator<Pending> oldest = waiting.values().iterator();
-        if (!oldest.hasNext() || freePermits == 0) {
+    /** The proposals of the next entry, oldest first. */
+    private synchronized List<Pending> takeNext() {
+        List<Pending> entry = new ArrayList<>();
+        if (waiting.isEmpty() || freePermits == 0) {
             appending--;
-            return null;
+            return entry;
         }
-        Pending next = oldest.next();
-        oldest.remove();
-        waitingBytes -= next.bytes();
         freePermits--;
-        uncommitted.put(next.proposal.getId(), next);
-        return next;
+        long bytes = 0;
+        for (Iterator<Pending> oldest = waiting.values().iterator(); oldest.hasNext(); ) {
+            Pending next = oldest.next();
+            if (!entry.isEmpty() && !fitOneEntry(entry.size() + 1, bytes + next.bytes())) {
+                break;
+            }
+            oldest.remove();
+            bytes += next.bytes();
+            uncommitted.put(next.proposal.getId(), next);
+            entry.add(next);
+        }
+        waitingBytes -= bytes;
+        return entry;
     }
 
-    private void finish(Pending pending, ProposeReply reply, @Nullable Throwable failure) {
+    private boolean fitOneEntry(int proposals, long bytes) {
+        return merges && proposals <= SharedConfirmations.MAX_PROPOSALS && bytes <= SharedConfirmations.MAX_BYTES;
+    }
+
+    private void finish(List<Pending> entry, Duration commitTime, ProposeReply reply, @Nullable Throwable failure) {
+        boolean awaitsCompany;
         synchronized (this) {
-            uncommitted.remove(pending.proposal.getId());
+            entry.forEach(pending -> uncommitted.remove(pending.proposal.getId()));
+            // A full entry has nobody to wait for.
+            awaitsCompany = (entry.size() > 1 || !waiting.isEmpty()) && fitOneEntry(waiting.size(), waitingBytes);
         }
-        if (failure == null) {
-            pending.reply.complete(reply);
-        } else {
-            pending.reply.completeExceptionally(failure);
+        Duration pause = failure == null && reply.hasIndex() ? rest.after(commitTime, awaitsCompany) : Duration.ZERO;
+        for (Pending pending : entry) {
+            if (failure == null) {
+                pending.reply.complete(reply);
+            } else {
+                pending.reply.completeExceptionally(failure);
+            }
         }
-        Duration pause = failure == null && reply.hasIndex() ? pauseAfterEntry.get() : Duration.ZERO;
         if (pause.isZero()) {
             releasePermit();
         } else {

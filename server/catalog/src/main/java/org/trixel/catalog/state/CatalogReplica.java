@@ -167,14 +167,19 @@ public final class CatalogReplica implements AutoCloseable {
         if (entry.hasProposal()) {
             lastApplyTimes.put(entry.getProposal().getCostClass(), applying.elapsed());
         }
-        CompletableFuture<Long> waiter = expected.get(entry.getProposal().getId());
+        tellProposer(entry.getProposal().getId(), outcome);
+        entry.getProposal().getMergedIdsList().forEach(id -> tellProposer(id, outcome));
+        announce(entry.getSeatsCount() > 0
+                || (outcome.kind() != Command.KindCase.CONFIRM && outcome.kind() != Command.KindCase.KIND_NOT_SET));
+    }
+
+    private void tellProposer(ByteString id, CatalogStateMachine.Outcome outcome) {
+        CompletableFuture<Long> waiter = expected.get(id);
         if (waiter != null && outcome.refusal() != null) {
             waiter.completeExceptionally(outcome.refusal());
         } else if (waiter != null) {
             waiter.complete(outcome.value());
         }
-        announce(entry.getSeatsCount() > 0
-                || (outcome.kind() != Command.KindCase.CONFIRM && outcome.kind() != Command.KindCase.KIND_NOT_SET));
     }
 
     private CatalogStateMachine.Outcome effectOf(Entry entry, EntryBudget budget) {

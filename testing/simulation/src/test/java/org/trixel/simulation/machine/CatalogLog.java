@@ -13,11 +13,13 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.trixel.catalog.peer.SharedConfirmations;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.CostClass;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.view.CatalogView;
@@ -49,6 +51,8 @@ public final class CatalogLog {
     private final List<Hold> holds = new ArrayList<>();
     private List<Member> voters;
     private int elections;
+    private Optional<Duration> tick = Optional.empty();
+    private List<Proposal> sharers = new ArrayList<>();
 
     /** Not a record, since two holds of one kind must be told apart. */
     private static final class Hold {
@@ -111,6 +115,11 @@ public final class CatalogLog {
         holds.removeIf(hold -> hold.kind == kind);
     }
 
+    /** From now on the leader merges the confirmations that arrive within this time, with the real code. */
+    public void shareConfirmations(Duration within) {
+        tick = Optional.of(within);
+    }
+
     /** Leaves the log without a leader. Returns what undoes it. */
     public Runnable stall() {
         elections++;
@@ -128,7 +137,7 @@ public final class CatalogLog {
         if (hasMajority(voter -> links.isOpen(from, voter)) && !links.breaks()) {
             Command command = commandOf(proposal);
             show("before", from, command);
-            Runnable append = () -> append(from, proposal);
+            Runnable append = () -> arrive(from, proposal);
             holds.stream()
                     .filter(hold -> hold.kind == command.getKindCase())
                     .findFirst()
@@ -136,6 +145,28 @@ public final class CatalogLog {
                             hold -> hold.appends.add(append),
                             () -> director.after(links.delay(from, director), append));
         }
+    }
+
+    private void arrive(Host from, Proposal proposal) {
+        Proposal small = proposal.toBuilder().setCostClass(CostClass.SMALL).build();
+        if (tick.isEmpty() || !SharedConfirmations.canShare(small)) {
+            append(from, proposal);
+            return;
+        }
+        sharers.add(small);
+        if (sharers.size() == 1) {
+            director.after(tick.get(), () -> endTick(from));
+        }
+    }
+
+    /** Other writes may pass the shared entry on its way into the log, and later confirmations too. */
+    private void endTick(Host firstProposer) {
+        Proposal shared = SharedConfirmations.merge(sharers);
+        sharers = new ArrayList<>();
+        if (shared.getMergedIdsCount() > 1) {
+            director.world().count("confirmations shared an entry");
+        }
+        director.after(dice.millis(0.1, 500), () -> append(firstProposer, shared));
     }
 
     private void show(String when, Host proposer, Command command) {

@@ -89,6 +89,11 @@ final class Scenario {
         play();
     }
 
+    void playWithSharedConfirmations() {
+        cluster.log().shareConfirmations(dice.millis(20, 900));
+        play();
+    }
+
     void play() {
         InterruptibleWaits.sleep(Duration.ofSeconds(2));
         TaskGroup.forEach(List.of(Archive.values()), archive -> {

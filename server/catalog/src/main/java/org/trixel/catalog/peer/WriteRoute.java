@@ -1,0 +1,22 @@
+package org.trixel.catalog.peer;
+
+import org.trixel.model.federation.Member;
+
+/**
+ * Where a node sends its proposals. A learner sends them to the voter that it follows, which forwards them. So the
+ * leader has fourteen callers whatever the size of the federation, and a new one need not shake hands with every node.
+ *
+ * @param via the leader itself, or a voter that hears from it
+ */
+record WriteRoute(Member leader, Member via) {
+    /** The first in which every voter forwards. */
+    static final int FIRST_FORMAT_WITH_FORWARDING = 7;
+
+    static WriteRoute direct(Member leader) {
+        return new WriteRoute(leader, leader);
+    }
+
+    boolean isDirect() {
+        return via.equals(leader);
+    }
+}
