@@ -96,8 +96,10 @@ final class TestFederation implements AutoCloseable {
     TestFederation(Path root, int... nodesBySite) throws IOException {
         this.root = root;
         this.sizes = nodesBySite;
-        this.federation =
-                TestNode.federation(freePorts(2 * IntStream.of(nodesBySite).sum()), nodesBySite);
+        int ports = 2 * IntStream.of(nodesBySite).sum();
+        this.federation = ports < PORTS_A_CLAIM
+                ? TestNode.federation(freePorts(ports), nodesBySite)
+                : TestNode.federationOnManyAddresses(freePorts(2), nodesBySite);
         AUTHORITY.issue("node", List.of(TestNode.LOOPBACK), root);
         for (String name : names()) {
             certify(name);
@@ -110,7 +112,10 @@ final class TestFederation implements AutoCloseable {
         NodeCredentials credentials = TestNode.credentials(root, name);
         return Files.exists(credentials.key())
                 ? credentials
-                : AUTHORITY.issue(name, List.of(TestNode.LOOPBACK), TestNode.keysOf(root, name));
+                : AUTHORITY.issue(
+                        name,
+                        List.of(federation.find(name).map(Member::host).orElse(TestNode.LOOPBACK)),
+                        TestNode.keysOf(root, name));
     }
 
     BootstrapPermit permit(String name) {

@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -70,8 +71,8 @@ final class TestNode implements AutoCloseable {
         NodeCredentials credentials = credentials(root, self.name());
         revocations = Revocations.beside(credentials);
         Dialer dialer = Dialer.with(TlsContexts.forPeer(credentials, revocations));
-        RaftSettings settings =
-                new RaftSettings(seedMembers, self, credentials, revocations, LOOPBACK, retention, maxSilence, health);
+        RaftSettings settings = new RaftSettings(
+                seedMembers, self, credentials, revocations, self.host(), retention, maxSilence, health);
         try {
             catalog = new RatisCatalog(
                     settings,
@@ -87,13 +88,18 @@ final class TestNode implements AutoCloseable {
             throw e;
         }
         server = NettyServerBuilder.forAddress(
-                        new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), self.port()),
+                        new InetSocketAddress(InetAddress.ofLiteral(self.host()), self.port()),
                         TlsContexts.forServer(credentials))
                 .maxInboundMessageSize(64 << 20)
                 .addService(catalog.service())
                 .intercept(this::intercept)
                 .build()
                 .start();
+    }
+
+    /** The nodes to which this one has opened a channel, apart from Raft's. */
+    Set<Member> called() {
+        return Set.copyOf(channels.keySet());
     }
 
     /** From now on, calls that bring a proposal go to {@code answer}, and never reach the catalog. */
@@ -171,6 +177,16 @@ final class TestNode implements AutoCloseable {
         for (Member member : Samples.federation(nodesBySite).members()) {
             int port = firstPort + 2 * members.size();
             members.add(new Member(member.name(), member.site(), LOOPBACK, port, port + 1));
+        }
+        return new Federation(members, Tiling.DEFAULT);
+    }
+
+    /** For more nodes than there are ports. Each has an address of its own, which only Linux has without being told. */
+    static Federation federationOnManyAddresses(int port, int... nodesBySite) {
+        List<Member> members = new ArrayList<>();
+        for (Member member : Samples.federation(nodesBySite).members()) {
+            String host = "127.77.%d.%d".formatted(members.size() / 250, members.size() % 250 + 1);
+            members.add(new Member(member.name(), member.site(), host, port, port + 1));
         }
         return new Federation(members, Tiling.DEFAULT);
     }

@@ -4,8 +4,12 @@ import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +18,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.peer.BlankCallers;
 import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.placement.InitialVoters;
@@ -36,6 +41,7 @@ import org.trixel.protocol.rpc.IdleTimeout;
  *   <li>No node that answers holds pieces.
  *   <li>All the initial voters answer.
  *   <li>The silent nodes are too few to form a Raft majority of their own, as they could if seats had passed to them.
+ *       A node that has just told a voter that it is blank counts as having answered.
  *   <li>The node has a {@link BootstrapPermit}, since there may be later nodes that none of these remember.
  * </ul>
  *
@@ -49,6 +55,13 @@ final class CatalogBootstrap {
     /** For nodes that joined later, and have the catalog now. Their leader calls the initial voters every second. */
     private static final Duration TIME_TO_BE_CALLED = Duration.ofSeconds(10);
 
+    /** Each costs a handshake, which takes a new process some ten milliseconds. */
+    private static final int MAX_ASKED_AT_ONCE = 32;
+
+    /** By the last survey. */
+    private final Set<String> vouchedFor = new HashSet<>();
+
+    private List<Member> unasked = List.of();
     private final IdleTimeout timeToBeCalled = new IdleTimeout(TIME_TO_BE_CALLED);
     private final CatalogNodeContext node;
     private final BootstrapPermit permit;
@@ -61,12 +74,38 @@ final class CatalogBootstrap {
         this.voters = InitialVoters.of(node.seedMembers().initialMembers());
     }
 
-    /** The peers to ask about the bootstrap, and about what they remember of this node's disk. */
-    List<Member> whomToAsk(CatalogPeerClient peers) {
-        return node.identity().bootstrap().isEmpty() && mayBootstrap()
-                ? Stream.concat(eligibleBut(Set.of()).stream(), node.unknownCallers().stream())
-                        .toList()
-                : peers.contacts();
+    /** Whether this is the bootstrap node, and knows of no catalog. */
+    boolean wouldFound() {
+        return node.identity().bootstrap().isEmpty() && mayBootstrap();
+    }
+
+    /**
+     * For the bootstrap node: the answers on which it may found the catalog. In a large federation it asks the voters
+     * for their {@link BlankCallers}, and asks the other nodes only once few are left, or once their silence would not
+     * stop it.
+     */
+    Map<Member, Description> survey(CatalogPeerClient peers) throws InterruptedException {
+        List<Member> rest = new ArrayList<>(eligibleBut(Set.of()));
+        Map<Member, Description> answers = new HashMap<>();
+        unasked = List.of();
+        vouchedFor.clear();
+        if (rest.size() > MAX_ASKED_AT_ONCE) {
+            answers.putAll(peers.describeWithCallers(voters.subList(1, voters.size())));
+            vouchedFor.addAll(node.blankCallers().names());
+            answers.values().forEach(answer -> vouchedFor.addAll(answer.getBlankCallersList()));
+            rest.removeIf(member -> voters.contains(member) || vouchedFor.contains(member.name()));
+            boolean couldFound = answers.size() == voters.size() - 1
+                    && !InitialVoters.couldBeMajority(node.seedMembers().initialMembers(), rest);
+            if (!couldFound && rest.size() > MAX_ASKED_AT_ONCE) {
+                // One of them may have a catalog.
+                Collections.shuffle(rest);
+                unasked = rest.subList(1, rest.size());
+                rest = rest.subList(0, 1);
+            }
+        }
+        answers.putAll(peers.describe(
+                Stream.concat(rest.stream(), node.unknownCallers().stream()).toList()));
+        return answers;
     }
 
     /** Whether this node can do nothing until a peer {@link #hasNews has news}. */
@@ -138,7 +177,14 @@ final class CatalogBootstrap {
         if (!mayBootstrap() || answers.size() < voters.size() - 1 || !differing.isEmpty()) {
             return Optional.empty();
         }
-        if (InitialVoters.couldBeMajority(node.seedMembers().initialMembers(), eligibleBut(allAnswers.keySet()))) {
+        if (!unasked.isEmpty()) {
+            findsCatalogLost |= node.knowsOfPieces(allAnswers.values());
+            return Optional.empty();
+        }
+        List<Member> silent = eligibleBut(allAnswers.keySet()).stream()
+                .filter(member -> !vouchedFor.contains(member.name()))
+                .toList();
+        if (InitialVoters.couldBeMajority(node.seedMembers().initialMembers(), silent)) {
             return Optional.empty();
         }
         if (!permit.isValid() && !timeToBeCalled.isOver()) {

@@ -34,6 +34,9 @@ import org.trixel.protocol.rpc.LocalHealth;
 public final class MembershipManager implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipManager.class);
     private static final Duration JOINING_PAUSE = Duration.ofMillis(200);
+    /** With the last, a voter of a federation of 1,000 nodes is asked 66 times a second for the bootstrap. */
+    private static final Duration CROWD_PAUSE = Duration.ofMillis(800);
+
     private static final Duration SETTLED_PAUSE = Duration.ofMillis(500);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
     /** Longer than Ratis's own limit, which it checks only while no writes come and no seats change. */
@@ -265,9 +268,10 @@ public final class MembershipManager implements AutoCloseable {
 
     private void join(boolean shouldStart) throws InterruptedException, IOException {
         if (catalogBootstrap.awaitsBootstrapNode() && !peers.sampleHasNews(catalogBootstrap::hasNews)) {
+            Thread.sleep(peers.isInCrowd() ? CROWD_PAUSE : Duration.ZERO);
             return;
         }
-        Map<Member, Description> answers = peers.describe(supervisor.whomToAsk(catalogBootstrap.whomToAsk(peers)));
+        Map<Member, Description> answers = askPeers(shouldStart);
         if (!catalogBootstrap.joinOrBootstrap(answers)
                 || node.recovery().successor().isPresent()) {
             return;
@@ -283,6 +287,20 @@ public final class MembershipManager implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** About the bootstrap, and about what they remember of this node's disk. */
+    private Map<Member, Description> askPeers(boolean shouldStart) throws InterruptedException {
+        if (catalogBootstrap.wouldFound()) {
+            return catalogBootstrap.survey(peers);
+        }
+        if (shouldStart) {
+            return peers.describe(supervisor.whomToAsk(peers.contacts()));
+        }
+        String own = node.identity().bootstrapId();
+        return peers.describeContacts(
+                (_, _) -> false,
+                answer -> own.isEmpty() ? !answer.getBootstrapId().isEmpty() : own.equals(answer.getBootstrapId()));
     }
 
     /** A seat is given up only once the catalog is seen to work, which also brings the replica up to date. */

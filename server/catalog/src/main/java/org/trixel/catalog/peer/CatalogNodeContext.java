@@ -1,7 +1,9 @@
 package org.trixel.catalog.peer;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +43,10 @@ public final class CatalogNodeContext {
 
     private final Queue<Member> callers = EvictingQueue.create(MAX_UNKNOWN_CALLERS);
     private final AtomicReference<@Nullable Member> leadingCaller = new AtomicReference<>();
+    private final BlankCallers blankCallers = new BlankCallers();
     private final SeedMembers seedMembers;
+    private final List<String> federationText;
+    private final long federationHash;
     private final Member self;
     private final NodeIdentity identity;
     private final HeldPieces pieces;
@@ -65,6 +70,10 @@ public final class CatalogNodeContext {
             SeatOffer offer,
             Executor threads) {
         this.seedMembers = seedMembers;
+        this.federationText = textOf(seedMembers.initialMembers());
+        this.federationHash = Hashing.sha256()
+                .hashString(String.join("\n", federationText), StandardCharsets.UTF_8)
+                .asLong();
         this.self = self;
         this.identity = identity;
         this.pieces = pieces;
@@ -239,7 +248,15 @@ public final class CatalogNodeContext {
     }
 
     public List<String> federationText() {
-        return textOf(seedMembers.initialMembers());
+        return federationText;
+    }
+
+    long federationHash() {
+        return federationHash;
+    }
+
+    public BlankCallers blankCallers() {
+        return blankCallers;
     }
 
     /** A federation as a bootstrap records it. */

@@ -17,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -34,6 +35,7 @@ import org.trixel.catalog.v1.Standing;
 import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
@@ -49,10 +51,18 @@ public final class CatalogPeerClient {
 
     private static final int OTHERS_ASKED = 5;
     private static final int SAMPLE_SIZE = 3;
+    private static final int MAX_ASKED_IN_TURN = 7;
 
     /** With no more members than this, a voter can afford a handshake with each. */
     private static final int MAX_UNCROWDED = 2 * InitialVoters.MAX_SEATS;
 
+    /** How often a waiting node in a crowd tries a contact at random, which costs a handshake. */
+    private static final Duration STRANGER_PERIOD = Duration.ofSeconds(10);
+
+    /** The same, while its own voters are silent. */
+    private static final Duration LONELY_STRANGER_PERIOD = Duration.ofSeconds(2);
+
+    private final IdleTimeout sinceStranger = new IdleTimeout(STRANGER_PERIOD);
     private final CatalogNodeContext node;
     private final Function<Member, Channel> channels;
     private final LocalHealth health;
@@ -91,21 +101,20 @@ public final class CatalogPeerClient {
     }
 
     /** Whether this node is one of so many without a seat that they must not all call every voter. */
-    private boolean isInCrowd() {
+    public boolean isInCrowd() {
         return node.federation().members().size() > MAX_UNCROWDED
                 && !node.voters().contains(node.self());
     }
 
     /**
-     * Asks the {@link #contacts}. A node in a crowd first asks three voters, and no more if all three answer, are of one
-     * catalog, and one has what it needs. Fewer would not do, since a removed node may still answer.
+     * Asks the {@link #contacts}. A node in a crowd first asks voters until three have answered, and no more if those
+     * are of one catalog, and one has what it needs. Fewer would not do, since a removed node may still answer.
      */
     public Map<Member, Description> describeContacts(
             BiPredicate<Member, Description> enough, Predicate<Description> isNeeded) throws InterruptedException {
         if (isInCrowd()) {
-            List<Member> few = voterChoice("").few();
-            Map<Member, Description> answers = describe(few);
-            if (answers.size() == few.size()
+            Map<Member, Description> answers = describeAFewVoters();
+            if (answers.size() >= SAMPLE_SIZE
                     && answers.values().stream()
                                     .map(Description::getBootstrapId)
                                     .distinct()
@@ -118,12 +127,28 @@ public final class CatalogPeerClient {
         return describe(contacts(), enough);
     }
 
+    /** One more at each try. A voter may be late because of handshakes, and asking all would add to those. */
+    private Map<Member, Description> describeAFewVoters() throws InterruptedException {
+        List<Member> voters = voterChoice("").all();
+        Map<Member, Description> answers = new LinkedHashMap<>();
+        for (int count = SAMPLE_SIZE; count <= MAX_ASKED_IN_TURN && answers.size() < SAMPLE_SIZE; count++) {
+            answers.putAll(describe(voters.stream()
+                    .limit(count)
+                    .filter(voter -> !answers.containsKey(voter))
+                    .toList()));
+        }
+        return answers;
+    }
+
     /**
      * Whether any of a few contacts has news: the first voter, and others at random. A waiting node polls by this, as
      * in gossip, and only then asks all its contacts. If all waiting nodes kept asking all others, the calls would grow
      * with the square of their number, and starve the bootstrap or the election that they wait for.
      */
     public boolean sampleHasNews(Predicate<Description> isNews) throws InterruptedException {
+        if (isInCrowd()) {
+            return ownVoterHasNews(isNews);
+        }
         List<Member> contacts = new ArrayList<>(contacts());
         if (contacts.size() <= SAMPLE_SIZE) {
             // Asking them all costs no more.
@@ -132,6 +157,26 @@ public final class CatalogPeerClient {
         Collections.shuffle(contacts.subList(1, contacts.size()));
         return describe(contacts.subList(0, SAMPLE_SIZE), (_, answer) -> isNews.test(answer)).values().stream()
                 .anyMatch(isNews);
+    }
+
+    /** The voters poll each other, so a node in a crowd need seldom ask any but its own. */
+    private boolean ownVoterHasNews(Predicate<Description> isNews) throws InterruptedException {
+        List<Description> answers = new ArrayList<>();
+        for (Member voter : voterChoice("").all().stream().limit(2).toList()) {
+            if (answers.isEmpty()) {
+                answers.addAll(describe(List.of(voter)).values());
+            }
+        }
+        if (sinceStranger.waited().compareTo(answers.isEmpty() ? LONELY_STRANGER_PERIOD : STRANGER_PERIOD) > 0) {
+            sinceStranger.progressed();
+            List<Member> contacts = contacts();
+            Member stranger = contacts.get(ThreadLocalRandom.current().nextInt(contacts.size()));
+            answers.addAll(describe(Stream.concat(Stream.of(stranger), node.callerAhead().stream())
+                            .distinct()
+                            .toList())
+                    .values());
+        }
+        return answers.stream().anyMatch(isNews);
     }
 
     /** Asks them all at once, and returns the answers that come within a second, or a few on a starved machine. */
@@ -143,6 +188,11 @@ public final class CatalogPeerClient {
     Map<Member, Description> describe(List<Member> members, BiPredicate<Member, Description> enough)
             throws InterruptedException {
         return ask(members, question().build(), enough);
+    }
+
+    /** For the bootstrap node. As {@link #describe}, but the answers have their {@link BlankCallers}. */
+    public Map<Member, Description> describeWithCallers(List<Member> members) throws InterruptedException {
+        return ask(members, question().setWantsBlankCallers(true).build(), (_, _) -> false);
     }
 
     /** For the leader. As {@link #describe}, but also asks these nodes to start Ratis. */
@@ -198,6 +248,7 @@ public final class CatalogPeerClient {
     }
 
     private DescribePeerRequest.Builder question() {
+        boolean lacksBootstrap = node.identity().bootstrap().isEmpty();
         return DescribePeerRequest.newBuilder()
                 .setRecovery(node.identity()
                         .bootstrap()
@@ -210,7 +261,20 @@ public final class CatalogPeerClient {
                 .setAskerLeads(node.voter().filter(RaftVoter::leads).isPresent())
                 .setAsker(node.identity().registration())
                 .setAskerAddress(MemberRegistry.encode(node.self(), MemberSettings.DEFAULT))
-                .setWantsBootstrap(node.identity().bootstrap().isEmpty());
+                .setAskerIsBlank(lacksBootstrap
+                        && node.replica().index() < 0
+                        && !node.pieces().exist())
+                .setFederationHash(node.federationHash())
+                .setWantsBootstrap(lacksBootstrap);
+    }
+
+    private Description spelledOut(Description answer) {
+        if (!answer.getHasSameFederation()) {
+            return answer;
+        }
+        return answer.toBuilder()
+                .setBootstrap(answer.getBootstrap().toBuilder().addAllFederation(node.federationText()))
+                .build();
     }
 
     private Map<Member, Description> ask(
@@ -219,8 +283,8 @@ public final class CatalogPeerClient {
         BlockingQueue<Optional<Map.Entry<Member, Description>>> arrivals = new LinkedBlockingQueue<>();
         Map<Member, CompletableFuture<Description>> calls = Maps.toMap(members, member -> ask(member, request));
         calls.forEach((member, call) -> {
-            var _ = call.whenComplete(
-                    (answer, _) -> arrivals.add(Optional.ofNullable(answer).map(_ -> Map.entry(member, answer))));
+            var _ = call.whenComplete((answer, _) ->
+                    arrivals.add(Optional.ofNullable(answer).map(_ -> Map.entry(member, spelledOut(answer)))));
         });
         // A node that has just started may have an old list of revocations, and a removed node may answer first.
         boolean hearsAll = !node.replica().isRegistered(node.identity().registration());

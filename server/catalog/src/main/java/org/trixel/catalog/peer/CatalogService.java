@@ -88,6 +88,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 node.offer().backOff();
             }
             node.noteProgressOf(request);
+            node.blankCallers().note(request.getAsker().getNode(), request.getAskerIsBlank());
             complete(reply, describe(request));
         });
     }
@@ -233,9 +234,15 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 .filter(testimony -> testimony.getDisk().equals(description.getDisk()))
                 .ifPresent(description::setTestimony);
         if (request.getWantsBootstrap()) {
-            description.setBootstrap(bootstrap.orElseGet(() -> Bootstrap.newBuilder()
-                    .addAllFederation(node.federationText())
-                    .build()));
+            // A node stops unless its bootstrap's federation is its own.
+            Bootstrap.Builder known = bootstrap
+                    .map(Bootstrap::toBuilder)
+                    .orElseGet(() -> Bootstrap.newBuilder().addAllFederation(node.federationText()));
+            boolean isSame = request.hasFederationHash() && request.getFederationHash() == node.federationHash();
+            description.setHasSameFederation(isSame).setBootstrap(isSame ? known.clearFederation() : known);
+        }
+        if (request.getWantsBlankCallers()) {
+            description.addAllBlankCallers(node.blankCallers().names());
         }
         return description.build();
     }

@@ -1,6 +1,7 @@
 package org.trixel.catalog.peer;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ public final class LogLearner {
     /** How often a node that follows a second best asks whether a better source is back. */
     private static final Duration REVIEW_PERIOD = Duration.ofSeconds(5);
 
+    private static final int FEW_VOTERS = 3;
+
     /** A source's last word of who leads. */
     private record Heard(Member source, String leader) {}
 
@@ -43,6 +46,9 @@ public final class LogLearner {
     private int reviews;
     /** A source that has just failed, and may be frozen. */
     private Optional<Member> failed = Optional.empty();
+
+    /** A voter that knew no leader. A learner waits there during an election, and so hears its outcome at once. */
+    private Optional<Member> standby = Optional.empty();
 
     private volatile @Nullable Heard heard;
 
@@ -106,30 +112,38 @@ public final class LogLearner {
     }
 
     private Optional<Member> chooseSource() throws InterruptedException {
-        Optional<Member> standby = Optional.empty();
+        standby = standby.filter(voter -> isSeatless() && !failed.equals(Optional.of(voter)));
+        // A node that has just started must hear more than one voter, since that one may have been removed.
         if (isSeatless() && node.replica().isRegistered(node.identity().registration())) {
-            VoterChoice choice = peers.voterChoice(lastLeader);
-            List<Member> firstRemote = choice.remote().stream().limit(2).toList();
-            for (List<Member> tier : List.of(choice.first(), choice.local(), firstRemote)) {
+            List<Member> voters = new ArrayList<>(peers.voterChoice(lastLeader).all());
+            failed.ifPresent(voters::remove);
+            for (int count : List.of(1, FEW_VOTERS)) {
                 Map<Member, Description> answers =
-                        peers.describe(withoutFailed(tier), (_, answer) -> isCurrent(answer));
+                        peers.describe(voters.stream().limit(count).toList(), (_, answer) -> isCurrent(answer));
                 if (answers.values().stream().anyMatch(this::isCurrent)) {
                     return best(answers);
                 }
-                standby = standby.or(() -> answers.entrySet().stream()
-                        .filter(answer -> answer.getValue().getRunsRaft() && isOurs(answer.getValue()))
-                        .map(Map.Entry::getKey)
-                        .findFirst());
+                noteStandby(answers);
             }
             foundNoSource |= standby.isPresent();
         }
         failed = Optional.empty();
-        Optional<Member> useful = foundNoSource && !peers.sampleHasNews(this::isUseful)
-                ? Optional.empty()
-                : best(peers.describeContacts(
-                        (member, answer) -> isAtThisSite(member) && isCurrent(answer), this::isUseful));
-        // During an election a learner waits at a voter, which tells it the outcome at once.
-        return useful.isPresent() ? useful : standby;
+        if (foundNoSource && !peers.sampleHasNews(this::isUseful)) {
+            return standby;
+        }
+        Map<Member, Description> answers = peers.describeContacts(
+                (member, answer) -> isAtThisSite(member) && isCurrent(answer),
+                foundNoSource ? this::isUseful : this::isOurs);
+        noteStandby(answers);
+        return best(answers).or(() -> standby);
+    }
+
+    private void noteStandby(Map<Member, Description> answers) {
+        if (standby.isEmpty() && isSeatless()) {
+            standby = peers.voterChoice(lastLeader).all().stream()
+                    .filter(voter -> answers.containsKey(voter) && isOurs(answers.get(voter)))
+                    .findFirst();
+        }
     }
 
     private Optional<Member> best(Map<Member, Description> answers) {
@@ -158,6 +172,7 @@ public final class LogLearner {
             hear(source, leader);
             if (!leader.isEmpty()) {
                 leaderless.progressed();
+                standby = Optional.empty();
             } else if (fetched.filter(answer -> answer.broughtNews()
                             || (isSeatless() && node.voters().contains(source)))
                     .isEmpty()) {
@@ -184,12 +199,6 @@ public final class LogLearner {
     private void hear(Member source, String leader) {
         heard = leader.isEmpty() ? null : new Heard(source, leader);
         lastLeader = leader.isEmpty() ? lastLeader : leader;
-    }
-
-    private List<Member> withoutFailed(List<Member> voters) {
-        return voters.stream()
-                .filter(voter -> !failed.equals(Optional.of(voter)))
-                .toList();
     }
 
     private boolean isSeatless() {

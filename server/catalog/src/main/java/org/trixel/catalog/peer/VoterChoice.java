@@ -45,9 +45,11 @@ record VoterChoice(List<Member> local, List<Member> remote) {
         return Stream.concat(local.stream(), remote.stream()).limit(1).toList();
     }
 
-    /** Two voters at hand, and one elsewhere, which shares no site's fate with them. */
-    List<Member> few() {
-        return Stream.concat(local.stream().limit(2), remote.stream().limit(local.size() < 2 ? 3 - local.size() : 1))
+    /** The first three are two at hand and one elsewhere, which does not share their fate. */
+    List<Member> all() {
+        return Stream.of(local.stream().limit(2), remote.stream().limit(1), local.stream(), remote.stream())
+                .flatMap(voters -> voters)
+                .distinct()
                 .toList();
     }
 }
