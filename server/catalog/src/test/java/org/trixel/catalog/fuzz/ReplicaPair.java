@@ -32,6 +32,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ParsedSize;
 
 /**
  * Two replicas of one log, one of which is restarted now and then. It counts what each entry costs, apart from the
@@ -44,6 +45,9 @@ final class ReplicaPair implements AutoCloseable {
     private static final long MAX_WRITTEN_BYTES = 400 << 20;
     /** Every entry writes it. */
     private static final int MAX_HEAD_BYTES = 8 << 10;
+
+    /** Of a command that the fuzzer parses itself, in the heap that it shares with both replicas. */
+    private static final long MAX_PARSED_BYTES = 32 << 20;
 
     private static final int ENTRIES_A_RESTART = 151;
     private static final long MILLIS_AN_ENTRY = 100;
@@ -88,7 +92,9 @@ final class ReplicaPair implements AutoCloseable {
         if (!ProposalCodec.isKnown(entry.getProposal())) {
             assertThatThrownBy(() -> second.apply(entry)).hasMessageContaining("does not know");
             restartSecond();
-            return Optional.of(ErrorCode.IO_FAILURE);
+            // The rest of it may be a command that no other mutation makes.
+            ByteString known = isCheapToParse(command) ? Samples.withoutUnknownFields(command) : command;
+            return known.equals(command) ? Optional.of(ErrorCode.IO_FAILURE) : apply(known);
         }
         writtenBytes = 0;
         long allocatedBytes = -THREADS.getCurrentThreadAllocatedBytes();
@@ -107,6 +113,14 @@ final class ReplicaPair implements AutoCloseable {
         }
         assertThat(outcomeAt(second, entry)).as("the second replica's outcome").isEqualTo(outcome);
         return outcome instanceof ErrorCode refusal ? Optional.of(refusal) : Optional.empty();
+    }
+
+    private static boolean isCheapToParse(ByteString command) {
+        try {
+            return command.size() + ParsedSize.of(Command.getDescriptor(), command.newInput()) <= MAX_PARSED_BYTES;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** If these were refused once, they would be for ever: no job would be confirmed, and nothing collected. */
