@@ -17,6 +17,7 @@ import org.trixel.catalog.peer.CatalogNodeContext;
 import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.CatalogService;
 import org.trixel.catalog.peer.CommandWriter;
+import org.trixel.catalog.peer.DistanceProbe;
 import org.trixel.catalog.peer.HeldPieces;
 import org.trixel.catalog.peer.LogLearner;
 import org.trixel.catalog.peer.LongPolls;
@@ -117,6 +118,7 @@ public final class RatisCatalog extends LoggedCatalog {
             catalogThreads.repeat(recovery::watchForSuccessor);
             catalogThreads.repeat(logLearner::step);
             catalogThreads.repeat(polls::step);
+            catalogThreads.repeat(new DistanceProbe(node, peers)::step);
             catalogThreads.repeat(membership::step);
             catalogThreads.repeat(membership::stopRatisOnFailedDisk);
             catalogThreads.repeat(new DiskReporter(node, writer, folder)::step);

@@ -232,8 +232,9 @@ class SimulationTest {
                 ? Overlaps.class
                 : Boolean.getBoolean("analyses")
                         ? Analyses.class
-: Boolean.getBoolean("wide") ? WideSites.class
-                        : Boolean.getBoolean("shared") ? SharedEntries.class : Player.class;
+                        : Boolean.getBoolean("wide")
+                                ? WideSites.class
+                                : Boolean.getBoolean("shared") ? SharedEntries.class : Player.class;
         Schedules chosen = new Schedules(folder, jvm, script);
 
         assertThat(chosen.replay(Long.getLong("replay"), trace).failure())

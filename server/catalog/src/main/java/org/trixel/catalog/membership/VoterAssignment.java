@@ -1,5 +1,7 @@
 package org.trixel.catalog.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,8 +24,11 @@ import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.raft.RaftVoter;
 import org.trixel.catalog.v1.Description;
+import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.Testimony;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
@@ -32,7 +37,8 @@ import org.trixel.protocol.rpc.LocalHealth;
  * works towards the next {@link SeatPlan}, which also takes the seats of draining nodes away.
  *
  * <p>One change runs at a time. A voter is removed only in exchange for one that has caught up, or if the plan has
- * fewer seats. A seat does not return to its former node merely because that node is back.
+ * fewer seats. A seat does not return to its former node merely because that node is back. When the seats are in
+ * order, the lead passes to the best-placed site ({@link LeaderPlacement}).
  */
 final class VoterAssignment {
     private static final Logger LOG = LoggerFactory.getLogger(VoterAssignment.class);
@@ -47,10 +53,19 @@ final class VoterAssignment {
 
     static final int MAX_ENTRIES_BEHIND = 1000;
 
+    /** The time for which a leader first leads, and then between its looks at where it should sit. */
+    private static final Duration PLACEMENT_PERIOD = Duration.ofSeconds(20);
+
+    /** A site that loses the lead again and again, as with a bad link, is given it no more often than this. */
+    private static final Duration PAUSE_AFTER_MOVE = Duration.ofMinutes(10);
+
     private final CatalogNodeContext node;
     private final CatalogPeerClient peers;
     private final Duration maxSilence;
     private final LocalHealth health;
+    private final IdleTimeout nextPlacement = new IdleTimeout(PLACEMENT_PERIOD);
+    private long placementTerm = -1;
+    private IdleTimeout nextMove = new IdleTimeout(Duration.ZERO);
     private PendingReconfiguration change =
             PendingReconfiguration.withoutNewcomers(CompletableFuture.completedFuture(null));
 
@@ -138,6 +153,7 @@ final class VoterAssignment {
         Federation federation = node.federation();
         SeatPlan plan = node.replica().view().seatPlan().next(federation);
         if (new ReconfigurationPlanner(federation, plan, seats, Set.of()).isDone()) {
+            moveLeadIfDue(leader);
             return;
         }
         ReconfigurationPlanner reconfigurationPlanner =
@@ -166,6 +182,55 @@ final class VoterAssignment {
                     next.stream().map(VoterSeat::node).toList());
             changeSeats(leader, next);
         }
+    }
+
+    private void moveLeadIfDue(RaftVoter leader) throws InterruptedException, IOException {
+        long term = node.replica().head().getTerm();
+        boolean isDue = term == placementTerm && nextPlacement.isOver() && nextMove.isOver();
+        if (isDue || term != placementTerm) {
+            placementTerm = term;
+            nextPlacement.progressed();
+        }
+        Optional<VoterSeat> successor = isDue ? betterPlacedSeat(leader) : Optional.empty();
+        if (successor.isPresent()) {
+            LOG.info(
+                    "Transferring leadership to {}, whose site is nearer to the others.",
+                    successor.get().id());
+            nextMove = new IdleTimeout(PAUSE_AFTER_MOVE);
+            change = PendingReconfiguration.withoutNewcomers(leader.transferLeadership(successor.get()));
+        }
+    }
+
+    /** Only sound voters count: those that hear this leader, have caught up, and have room. */
+    private Optional<VoterSeat> betterPlacedSeat(RaftVoter leader) throws InterruptedException {
+        List<VoterSeat> followers = new ArrayList<>(leader.seats());
+        followers.remove(node.identity().seat());
+        Map<Member, Description> answers =
+                peers.describe(followers.stream().map(this::nodeOf).toList());
+        Map<Member, Map<String, Long>> roundTrips =
+                new HashMap<>(Map.of(node.self(), node.distances().bySite()));
+        followers.removeIf(
+                seat -> !isFitToLead(seat, answers.getOrDefault(nodeOf(seat), Description.getDefaultInstance())));
+        followers.stream()
+                .map(this::nodeOf)
+                .forEach(voter ->
+                        roundTrips.put(voter, requireNonNull(answers.get(voter)).getRoundTripMicrosMap()));
+        Collections.shuffle(followers);
+        return new LeaderPlacement(roundTrips, leader.seats().size())
+                .betterSiteThan(node.self().site())
+                .flatMap(site -> followers.stream()
+                        .filter(seat -> nodeOf(seat).site().equals(site))
+                        .findFirst());
+    }
+
+    private boolean isFitToLead(VoterSeat seat, Description answer) {
+        Head head = node.replica().head();
+        return answer.getLeader().equals(node.self().name())
+                && answer.getRegistered()
+                && answer.getDisk().equals(seat.disk())
+                && answer.getTestimony().getStanding() == Testimony.Standing.PROVEN
+                && !head.getLaggingList().contains(seat.id())
+                && !head.containsFullDisks(seat.id());
     }
 
     /** The voters are asked too, since a leader that is new has had no time to miss any. */

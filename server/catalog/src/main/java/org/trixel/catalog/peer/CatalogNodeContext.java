@@ -44,6 +44,7 @@ public final class CatalogNodeContext {
     private final Queue<Member> callers = EvictingQueue.create(MAX_UNKNOWN_CALLERS);
     private final AtomicReference<@Nullable Member> leadingCaller = new AtomicReference<>();
     private final BlankCallers blankCallers = new BlankCallers();
+    private final SiteDistances distances = new SiteDistances();
     private final SeedMembers seedMembers;
     private final List<String> federationText;
     private final long federationHash;
@@ -253,6 +254,10 @@ public final class CatalogNodeContext {
 
     long federationHash() {
         return federationHash;
+    }
+
+    public SiteDistances distances() {
+        return distances;
     }
 
     public BlankCallers blankCallers() {

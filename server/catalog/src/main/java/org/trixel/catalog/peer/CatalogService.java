@@ -217,6 +217,7 @@ public final class CatalogService extends CatalogPeerGrpc.CatalogPeerImplBase {
                 .setNewestFormat(StateFormat.NEWEST)
                 .addAllRevocations(node.revocations().beyond(request.getRevokedList()))
                 .addAllRevokedOnDisk(node.revocations().namesOnDisk())
+                .putAllRoundTripMicros(node.distances().bySite())
                 .setRunsRaft(node.voter().isPresent())
                 .setDeclinesSeat(node.offer().isDeclined())
                 .setAskerHasLeft(federation
