@@ -31,3 +31,21 @@ So a tile that has such a driving step at its first instant fetches those partne
 Any statistic over time moves, maxima too. A variable without `cell_methods` stays, unless it is an accumulated amount: CAM writes
 its instantaneous fields so, on a time axis that has bounds, and CF's default for such quantities is `point`. A visit has only one
 time, so a job that reads both kinds is refused, but only at a step where the two times give different groups or partners.
+
+## Where the bounds are lost
+
+Saving one variable with xarray drops the bounds, and January's mean fell in February again. Such a file looks just like NCEP's, whose months are stamped at their start.
+
+| option | why not |
+|---|---|
+| Ask about every mean without bounds | It is sound CF, and very common. Most are stamped at their start or middle. |
+| Ship "stamped at its end" for CESM | Users often shift those times themselves, and the newest CESM stamps the middle. |
+| **Ask if the stamps lie on edges and something else points to an end** | Chosen. The commonest sign is the `bounds` attribute that the tool leaves behind. |
+
+The answer supplies bounds, so nothing changes on the nodes. Hourly sums that never had bounds, as ERA5's and Stage IV's, stay at their stamps unless the user says otherwise, as they do in xarray.
+
+## A noleap model's 28 February
+
+It ends on 1 March, so a millisecond earlier was the empty 29 February. Storing the stamp as 29 February would have been the smallest change. But the instants of the same file would have moved with it,
+a join `within: 0s` would have missed that step, and stored datasets would have stayed wrong. So `StampRule` moves such a step by a day more. A dataset does not record that it was `noleap`, so the rule
+goes by the bounds. A true mean of 28 and 29 February is therefore put in the 28th too, which is still within its bounds.

@@ -15,3 +15,20 @@ like a sum, since it is one divided by a count. It does not follow a total into 
 
 The remedy needs the step before, which no join names: `cell` with `direction: backward` finds the step itself. Taking the `min` of
 the two steps fails for totals that are negative, such as evaporation. So the offered job joins their `sum`, and subtracts.
+
+## Knowing when totals start again
+
+The offered job first took a total that fell to have started again. That misses a dry day that is followed by a wet hour, and so loses the dry day's rain. Testing it at uneven steps showed a worse fault:
+where a forecast thins from 3 to 6 hours, the join found no step before, and each total counted whole.
+
+| option | why not |
+|---|---|
+| Look for a fall anywhere in the field | A small domain may have none, and packing makes some cell fall at every step. |
+| Infer the period from the sample | One restart in a day's file cannot tell ERA5-Land from a series of two-day forecasts. |
+| **Take it from the bounds, or ask once** | Chosen. `--restart` costs one more option, beside one that is needed anyway. |
+
+The condition is written from the stored steps, and uneven steps carry the total before them as a running value.
+
+Sums that overlap are found in the same way, from the catalog's bounds. A check at ingest would not see them, since a rolling product often has one step in a file.
+
+A variable without a name or units is asked about only if the pattern of its rises shifts between neighbours. Uneven rises alone would have questioned any smooth growth.

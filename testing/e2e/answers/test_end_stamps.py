@@ -87,3 +87,22 @@ def test_a_join_by_bounds_meets_the_day_that_a_step_ends(mirror, tmp_path, curvi
         assert report["expected"].values["x"].tolist() == [2 * LAT.size * LON.size] * 20
     others = [{"match": "radius", "km": 1500, "reduce": "count", "within": "bounds"}, {"match": "cell"}]
     mirror.check_all([job | {"join": {"days": join}} for join in others])
+
+
+@pytest.mark.parametrize("year", [2016, 2020, 2024, 2028])
+def test_a_noleap_28_february_stays_in_a_leap_year(mirror, tmp_path, year):
+    """In these years, buckets begin on each of the days around it."""
+    name, day = f"noleap{year}", np.arange(56, 62)
+    edges = ((year - 2016) * 365 + day) * 24
+    mirror.load(name, steps(tmp_path / "a.nc", edges, edges[1:], day[:-1], calendar="noleap", v=MEAN))
+    real = ((np.datetime64(f"{year}-01-01") - np.datetime64("2016-01-01")).astype(int) + np.arange(56, 63)) * 24
+    mirror.load(f"real{year}", steps(tmp_path / "b.nc", real, real[:-1] + 12, [26, 27, 28, 29, 1, 2], v=MEAN))
+    job = {"from": name, "time": [f"{year}-02-27", f"{year}-03-02"], "group": {"time": "day"}}
+    means = job | {"compute": {"x": f"mean({name}.v)"}}
+    np.testing.assert_array_equal(values(mirror, means), [57, 58, np.nan, 59])
+    np.testing.assert_array_equal(values(mirror, means | {"time": [f"{year}-02-28", f"{year}-02-29"]}), [58])
+    np.testing.assert_array_equal(values(mirror, means | {"time": [f"{year}-02-29", f"{year}-03-02"]}), [np.nan, 59])
+    for match in ({"match": "cell"}, {"match": "trixel", "level": 0, "reduce": "mean"}):
+        join = {"real": {"dataset": f"real{year}", "within": "bounds", "halo": "exchange"} | match}
+        days = values(mirror, job | {"join": join, "compute": {"x": "mean(real.v)"}})
+        np.testing.assert_array_equal(days, [27, 28, np.nan, 1])

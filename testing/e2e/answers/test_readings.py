@@ -196,12 +196,13 @@ def test_what_may_be_running_totals_is_asked_about(mirror, tmp_path, random):
         "unmarked": grid(restarting, units="m", long_name="rain"),
         "negative": grid(-restarting, units="mm", long_name="Evaporation"),
         "unnamed": grid(restarting, units="kg m**-2"),
+        "unitless": grid(restarting),
     }
 
     def check(name):
         file = save(cases[name], tmp_path / f"{name}.nc")
         assert "`--totals v=running`" in trixel("inspect", file).failed()
-        load(mirror, name, file, totals="running")
+        load(mirror, name, file, totals="running", restart="6h")
         assert mirror.cluster.json("dataset", "show", name)["variables"][0]["sampling"]["method"] == "running total"
         assert ask(mirror, name, "max(@.v)") == [cases[name].v.max()]
 
@@ -211,7 +212,14 @@ def test_what_may_be_running_totals_is_asked_about(mirror, tmp_path, random):
     assert (
         "dataset does not" in mirror.cluster.call("ingest", "hourly", tmp_path / "marked.nc", totals="running").failed()
     )
-    sound = [grid(showers, units="mm", long_name="rain"), grid(restarting, units="K")]
+    for name in ("var228", "param8.1.0"):
+        assert "running" in trixel("inspect", save(grid(ONES).rename(v=name), tmp_path / "coded.nc")).failed()
+    sound = [
+        grid(showers),
+        grid(np.arange(48.0).reshape(12, 2, 2) ** 3),
+        grid(showers, units="mm", long_name="rain"),
+        grid(restarting, units="K"),
+    ]
     sound += [grid(restarting, units="kg m-2", standard_name="surface_snow_amount")]
     for data in [*sound, grid(showers, units="kg m-2 yr-1", long_name="snow accumulation rate")]:
         trixel("inspect", save(data, tmp_path / "sound.nc")).succeeded()

@@ -31,7 +31,11 @@ def test_the_hour_of_a_restart_counts_once(mirror, tmp_path):
     mirror.ingest("wrf", wrfout(tmp_path / "b", [2, 3]))
     mirror.ingest("wrf", wrfout(tmp_path / "c", [4]))
     assert ask(mirror, "wrf", "count(@.T2)") + ask(mirror, "wrf", "mean(@.T2)") == [60, 292]
-    assert "swath" in mirror.cluster.call("ingest", "wrf", wrfout(tmp_path / "d", [5, 6], drift=1)).failed()
+    moving = wrfout(tmp_path / "d", [5, 6], drift=1)
+    moved = save(xr.load_dataset(moving, decode_times=False).isel(Time=[1]), tmp_path / "e")
+    for file in (moving, moved):
+        assert "`--positions moving`" in mirror.cluster.call("ingest", "wrf", file).failed()
+    assert load(mirror, "moved", tmp_path / "a", moving, moved, positions="moving")["cells"] == 12
 
 
 def test_a_nest_that_moves_is_a_swath_even_while_it_rests(mirror, tmp_path):

@@ -38,6 +38,11 @@ def monthly_sums():
     return data.assign(time_bnds=(("time", "bnds"), np.stack([edges[:-1], edges[1:]], 1)))
 
 
+def monthly_means():
+    data = monthly_sums()
+    return data.assign(pr=data.pr.assign_attrs(cell_methods="time: mean"))
+
+
 def curvilinear():
     y, x = np.mgrid[:5, :6]
     coords = {"lat": (("y", "x"), y + x / 7, LATITUDE), "lon": (("y", "x"), 178 + x - y / 9, LONGITUDE), "time": DAYS}
@@ -102,6 +107,7 @@ def test_refused_data_changes_nothing(store):
         "needs a granule": ("never", swath(1)),
         "timeless=True": ("never", datasets()["land"]),
         "sum without time bounds": ("never", monthly_sums().drop_vars("time_bnds")),
+        "stamped at its end": ("never", monthly_means().drop_vars("time_bnds")),
         "does not exist": ("kept", "absent.nc"),
     }
     for message, (name, bad) in refused.items():
@@ -137,6 +143,20 @@ def test_sums_that_are_stamped_at_their_end_are_all_covered(store):
     result = store["stamped"].pr.resample(time="MS").sum().compute()
     assert result.time.dt.month.values.tolist() == [1, 2, 3]
     np.testing.assert_array_equal(result, data.pr)
+
+
+def test_what_the_first_data_left_unsaid_is_asked_for(store):
+    means = monthly_means()
+    store.ingest("unsaid", means.assign(pr=means.pr.drop_attrs(deep=False)), create=True)
+    with pytest.raises(tx.Refused, match="did not say"):
+        store.ingest("unsaid", means)
+    assert store.ingest("unsaid", means, stamps="as-given")["replaced"] == 3
+    totals = monthly_sums().drop_vars("time_bnds")
+    with pytest.raises(tx.Refused, match="start again"):
+        store.ingest("totals", totals, create=True, totals={"pr": "running"})
+    store.ingest("totals", totals, create=True, totals={"pr": "running"}, restart="never")
+    with pytest.raises(tx.Refused, match="running totals"):
+        store["totals"].pr.sum().compute()
 
 
 def test_a_curvilinear_result_has_the_grids_own_positions(cluster, store, tmp_path):

@@ -86,7 +86,7 @@ def _may_be_eligible(join, drivers, unit):
     if join.by_bounds and not unit.bounds:
         return False
     first, last = unit.bounds if join.by_bounds else (unit.span[0] - join.within, unit.span[1] + join.within)
-    return first <= drivers.unit.span[1] and drivers.unit.span[0] <= last
+    return first <= drivers.unit.span[1] and drivers.unit.span[0] - drivers.shift <= last
 
 
 def _eligible(join, drivers, pairs):

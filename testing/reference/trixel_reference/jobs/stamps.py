@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 
+from ..calendars import DAY, STANDARD
 from ..cells import Unit
 from ..errors import require
 
@@ -21,11 +22,18 @@ def shifts_of(driver: Any, read: list[str]) -> tuple[int, ...]:
 def shift_of(job: Any, unit: Unit) -> int:
     if not (unit.bounds and unit.bounds[0] < unit.bounds[1] == unit.key):
         return 0
-    times = [unit.key - shift for shift in job.shifts]
+    shifts = [shift + DAY if shift and _passes_leap_day(job, unit) else shift for shift in job.shifts]
+    times = [unit.key - shift for shift in shifts]
     periods = {_period(job, time) for time in times}
     joins_by_bounds = periods != {None} and any(join.by_bounds for join in job.joins.values())
     require(len(times if joins_by_bounds else periods) == 1, "instants and means of one step lie apart")
-    return job.shifts[-1]
+    return shifts[-1]
+
+
+def _passes_leap_day(job: Any, unit: Unit) -> bool:
+    """A `noleap` model's 28 February ends on 1 March, which in a leap year is a day later."""
+    start, end = (STANDARD.date(np.int64(time // DAY))[1:] for time in (unit.bounds[0], unit.key - 1))
+    return job.driver.schema.calendar is STANDARD and (*start, *end) == (2, 28, 2, 29) and unit.key % DAY == 0
 
 
 def _period(job: Any, time: int) -> tuple[int, ...] | None:

@@ -1,6 +1,7 @@
 """Streams an `xarray.Dataset` to a node as plain cells, a few megabytes at a time. It needs no command and no file."""
 
 import math
+import re
 import uuid
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -22,7 +23,10 @@ from trixel.v1.datasets_pb2 import CreateRequest
 from trixel.v1.ingest_pb2 import Slab, SlabSourceProto
 from trixel.v1.model_pb2 import DatasetProto, HaloProto
 
-_OPTIONS = "variables halo_km halo_time force replace timeless swath latitude longitude time totals timeout".split()
+_OPTIONS = "variables halo_km halo_time force replace timeless swath latitude longitude time timeout".split()
+_OPTIONS += ["totals", "restart", "stamps"]
+_LENGTH = r"\d{1,9}[smhd]"
+_RESTART = re.compile(rf"never|falls|(?!0)({_LENGTH}|([1-9]\d? ?)?(month|year)s?)(\+{_LENGTH})?")
 _SLAB_BYTES = 2 << 20
 
 
@@ -44,7 +48,7 @@ def store(
     names = (
         [each.name for each in known.variables] if known else chosen.split(",") if isinstance(chosen, str) else chosen
     )
-    cells = _Cells(positions, variables.schema_of(positions, names, known, _totals(options)))
+    cells = _Cells(positions, variables.schema_of(positions, names, known, _totals(options), options.get("stamps")))
     if known is None:
         # Refused values must not leave an empty dataset behind.
         cells.check_ranges()
@@ -67,6 +71,12 @@ def _create(catalog: Catalog, name: str, cells: "_Cells", options: Mapping[str, 
     )
     metadata = metadata_of(cells.positions, (each.name for each in cells.schema.variables))
     reading = {option: "true" for option in ("timeless", "swath") if options.get(option)}
+    if "running" in _totals(options).values() and (cells.schema.timing == "INSTANTS" or "restart" in options):
+        if not _RESTART.fullmatch(str(options.get("restart"))):
+            raise bad_argument(
+                "Say when the running totals start again, as in restart='1d', 'month', 'never' or 'falls'."
+            )
+        reading["restart"] = options["restart"]
     dataset = DatasetProto(name=name, halo=halo, ingest_halo=halo, metadata=metadata, reader_options=reading)
     dataset.MergeFrom(cells.schema)
     request_id, force = str(uuid.uuid4()), bool(options.get("force"))

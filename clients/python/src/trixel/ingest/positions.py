@@ -50,6 +50,7 @@ class Positions:
         self.per_cell: dict[str, NDArray[Any]] = {}
         self.steps: Integers = np.zeros(1, np.int64)
         self.bounds: Integers = np.zeros(0, np.int64)
+        self.lost_bounds = ""
         if self.time is not None:
             calendar = getattr(next(iter(data[self.time].values.flat), None), "calendar", "")
             self.schema.calendar = _OWN_CALENDARS.get(calendar, "STANDARD")
@@ -111,6 +112,8 @@ class Positions:
             self.names.add(bounds)
             self.schema.timing = "BOUNDED"
             self.bounds = np.sort(_millis(self.data[bounds].transpose(*time.dims, ...)))
+        else:
+            self.lost_bounds = bounds or ""
         if _NO_TIME in self.steps or _NO_TIME in self.bounds:
             raise unfit("a step has no time")
         if not np.diff(self.steps).all():

@@ -11,6 +11,7 @@ from trixel.ingest.positions import Positions, unfit
 from trixel.v1.model_pb2 import DatasetProto
 
 _RUNNING_TOTAL = "running total"
+_DAY_MILLIS = 86_400_000
 _OF_ONE_FILE = {"crs", "spatial_ref", "expver", "step", "year", "month", "day", "hour", "dayofyear", "season"}
 _OF_A_SERIES = ("variant_label", "source_id", "frequency")
 
@@ -25,7 +26,11 @@ def names_in(positions: Positions) -> list[str]:
 
 
 def schema_of(
-    positions: Positions, names: Iterable[str], known: DatasetProto | None, totals: Mapping[str, str]
+    positions: Positions,
+    names: Iterable[str],
+    known: DatasetProto | None,
+    totals: Mapping[str, str],
+    stamps: str | None,
 ) -> DatasetProto:
     """`known` is the dataset that it is to join, if that exists. `totals` says which sums are running totals."""
     schema, usable = DatasetProto(), names_in(positions)
@@ -35,10 +40,43 @@ def schema_of(
         if name not in usable:
             raise unfit(f"it has no variable '{name}' with a number for every cell. It has: {', '.join(usable)}")
         schema.variables.append(_variable(positions, name, stored.get(name), totals.get(name)))
+    if stamps != "as-given":
+        _check_stamps(positions, schema, stored)
     lengths = np.diff(positions.bounds).ravel()
     if lengths.any() and any(each.time_method.endswith("sum") for each in schema.variables):
         schema.accumulation_millis = int(np.median(lengths[lengths > 0]))
     return schema
+
+
+def _check_stamps(positions: Positions, schema: DatasetProto, stored: Mapping[str, DatasetProto.Variable]) -> None:
+    """A mean that is stamped at its end falls a period late, unless its dataset knows its bounds and its method."""
+    remedy = "or to take its times as they are, give stamps='as-given'"
+    for each in (each for each in schema.variables if each.time_method not in ("", "point", _RUNNING_TOTAL)):
+        if positions.lost_bounds and _lie_on_edges(positions) and not stored:
+            raise unfit(
+                f"'{each.name}' may be stamped at its end, and lacks '{positions.lost_bounds}'. Add that, {remedy}"
+            )
+        ends_steps = positions.bounds.size and (np.diff(positions.bounds).ravel() > 0) & (
+            positions.bounds[..., 1].ravel() == np.ravel(positions.steps)
+        )
+        is_known_sum = each.time_method.endswith("sum")
+        if stored and not stored[each.name].time_method and not is_known_sum and np.any(ends_steps):
+            raise unfit(
+                f"'{each.name}' is a {each.time_method} that is stamped at its end, which the dataset's first data"
+                f" did not say. Create the dataset from this, {remedy}"
+            )
+
+
+def _lie_on_edges(positions: Positions) -> bool:
+    """Whether all steps begin hours, days or months, whichever they seem to last. A step's middle needs no bounds."""
+    times = positions.data[positions.time].dt
+    gaps = np.diff(np.sort(np.ravel(positions.steps))).astype(np.float64)
+    if not gaps.size:
+        return bool(((times.minute == 0) & (times.hour != 12) & ~((times.hour == 0) & times.day.isin([15, 16]))).all())
+    gap = max(1, int(np.median(gaps)))
+    return not (positions.steps % min(gap, _DAY_MILLIS)).any() and (
+        gap < 28 * _DAY_MILLIS or bool((times.day == 1).all())
+    )
 
 
 def _variable(

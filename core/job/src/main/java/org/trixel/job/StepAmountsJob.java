@@ -3,31 +3,52 @@ package org.trixel.job;
 import com.google.common.collect.ImmutableMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.trixel.model.cells.IngestUnit.Step;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Restart;
+import org.trixel.model.time.Calendar;
 import org.trixel.model.time.Durations;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
 
 /**
  * Writes the job that {@link RunningTotals} offers in place of one that it refuses. A self-join gives the sum of each
- * total and the one before it, from which the step's own amount follows.
+ * total and the one before it, from which the step's own amount follows. Steps at uneven intervals carry the total
+ * before them as a running value instead.
  *
  * @param alias by which the refused job reads the totals
+ * @param steps those that the job reads, after the one before them if there is one; at least two
+ * @param skipsFirst whether there is that one
  */
-record StepAmountsJob(String alias, String dataset, String variable, long stepMillis) {
+record StepAmountsJob(String alias, Dataset dataset, String variable, List<Step> steps, boolean skipsFirst) {
     /** Packing makes a total fall a little, which is no new start. */
-    private static final String AMOUNT = "if(abs(%1$s) < 0.99 * abs(%2$s - %1$s), %1$s, 2 * %1$s - %2$s)";
+    private static final String FALLS = "abs(%s) < 0.99 * abs(%s)";
+
+    /** Empty unless the job rests on an assumption. */
+    String caveat() {
+        return guessesRestarts()
+                ? " It takes a total that falls to have started again. If the totals start again at known times, create"
+                        + " the dataset with those as --restart."
+                : "";
+    }
 
     /** @param entries those that add the totals up */
     String from(JobSpec refused, Set<String> entries) {
-        String pair = dataset + "_" + variable + "_pair";
-        String total = dataset + "." + variable;
-        String amount = AMOUNT.formatted(total, pair + "." + variable);
+        String prefix = dataset.name() + "_" + variable;
+        String pair = prefix + "_pair";
+        String total = dataset.name() + "." + variable;
+        String joined = "(%s.%s - %s)".formatted(pair, variable, total);
+        boolean isEven = IntStream.range(1, steps.size()).allMatch(step -> gapBefore(step) == gapBefore(1));
+        String amount = amount(total, isEven ? joined : prefix + "_before");
         Map<String, Object> job = refused.toMap();
         Map<String, Object> joins = refused.get("join").toMap();
         Map<String, Object> select = refused.get("select").toMap();
+        Map<String, Object> running = refused.get("running").toMap();
         Map<String, Object> compute = refused.get("compute").toMap();
         if (alias.equals(refused.get("from").text())) {
             Pattern name = Pattern.compile("\\b" + Pattern.quote(total) + "\\b");
@@ -37,35 +58,79 @@ record StepAmountsJob(String alias, String dataset, String variable, long stepMi
         } else {
             // Only a driving cell can be joined to the step before its own.
             job.keySet().retainAll(List.of("from", "time", "region", "group"));
-            job.put("from", dataset);
-            List.of(joins, select, compute).forEach(Map::clear);
+            job.put("from", dataset.name());
+            List.of(joins, select, running, compute).forEach(Map::clear);
             compute.put("amount", "sum(" + amount + ")");
         }
-        joins.put(
-                pair,
-                ImmutableMap.of(
-                        "dataset",
-                        dataset,
-                        "match",
-                        "radius",
-                        "km",
-                        0,
-                        "within",
-                        Durations.format(stepMillis),
-                        "direction",
-                        "backward",
-                        "reduce",
-                        "sum",
-                        "halo",
-                        "exchange"));
+        joins.put(pair, joinReaching(isEven || skipsFirst ? gapBefore(1) : 0));
         job.put("join", joins);
+        if (!isEven) {
+            running.put(prefix + "_before", ImmutableMap.of("start", 0, "next", prefix + "_now"));
+            running.put(prefix + "_now", ImmutableMap.of("start", joined, "next", total));
+            job.put("running", running);
+        }
         job.put("compute", compute);
         refused.get("select").get(alias).optional().ifPresent(levels -> {
-            List.of(dataset, pair).forEach(reader -> select.put(reader, levels.toMap()));
+            List.of(dataset.name(), pair).forEach(reader -> select.put(reader, levels.toMap()));
             job.put("select", select);
         });
+        return textOf(job);
+    }
+
+    static String textOf(Map<String, Object> job) {
         DumperOptions style = new DumperOptions();
         style.setSplitLines(false);
         return new Yaml(style).dump(job).strip();
+    }
+
+    private String amount(String total, String before) {
+        Optional<String> restarts = guessesRestarts()
+                ? Optional.of(FALLS.formatted(total, before))
+                : StepCondition.of(steps, this::restartsAt, dataset.schema());
+        return restarts.map(when -> "if(%s, %s, %2$s - %s)".formatted(when, total, before))
+                .orElse("(%s - %s)".formatted(total, before));
+    }
+
+    private boolean guessesRestarts() {
+        return Restart.of(dataset) instanceof Restart.WhereTotalsFall
+                && steps.stream().allMatch(step -> step.bounds().length() == 0);
+    }
+
+    /** Where the reading is silent, each total's bounds say when it began. */
+    private boolean restartsAt(int index) {
+        Step step = steps.get(index);
+        long before = step.time() - gapBefore(Math.max(1, index));
+        Calendar calendar = dataset.schema().calendar();
+        return switch (Restart.of(dataset)) {
+            case Restart.Never _ -> false;
+            case Restart.Every(var period) ->
+                period.periodOf(step.time() - 1, calendar) != period.periodOf(before - 1, calendar);
+            case Restart.WhereTotalsFall _ ->
+                index == 0
+                        ? step.bounds().start() >= before
+                        : step.bounds().start() != steps.get(index - 1).bounds().start();
+        };
+    }
+
+    private long gapBefore(int step) {
+        return steps.get(step).time() - steps.get(step - 1).time();
+    }
+
+    private Map<String, Object> joinReaching(long millis) {
+        return ImmutableMap.of(
+                "dataset",
+                dataset.name(),
+                "match",
+                "radius",
+                "km",
+                0,
+                "within",
+                Durations.format(millis),
+                "direction",
+                "backward",
+                "reduce",
+                "sum",
+                "halo",
+                "exchange");
     }
 }

@@ -1,5 +1,9 @@
 package org.trixel.job.group;
 
+import static org.trixel.model.time.Calendar.DAY_MILLIS;
+
+import java.time.LocalDate;
+import java.time.Month;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.trixel.model.cells.IngestUnit;
@@ -7,12 +11,16 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 
 /**
  * The time that a job takes a driving step to have, given its <i>stamp</i>, which is the time that was stored. Many
  * models stamp January's mean with the end of its bounds, 1 February. A job takes such a step as one millisecond
  * earlier, for its range, its periods and its joins by bounds. Other joins measure from the stamp.
+ *
+ * <p>A {@code noleap} model's 28 February ends on 1 March. So in a leap year, a step that begins on the 28th and is
+ * stamped with that end is taken as the 28th's last millisecond.
  */
 public enum StampRule {
     /** No step moves. */
@@ -20,7 +28,10 @@ public enum StampRule {
     /** The job reads statistics over the steps' bounds, such as means or sums. */
     BEFORE_END,
     /** It reads instantaneous variables too, and is refused at a step where the two rules give different answers. */
-    MIXED;
+    MIXED,
+    /** As those two, in a calendar whose years are all alike. */
+    BEFORE_END_IN_EQUAL_YEARS,
+    MIXED_IN_EQUAL_YEARS;
 
     private static final String POINT = "point";
 
@@ -30,22 +41,19 @@ public enum StampRule {
             return AS_STAMPED;
         }
         List<Variable> read = layers.length == 0 ? driver.variables() : driver.variablesOf(layers);
-        if (read.stream().noneMatch(variable -> isStatistic(variable, driver))) {
+        if (read.stream().noneMatch(variable -> driver.isStatistic(variable))) {
             return AS_STAMPED;
         }
         boolean readsInstants =
                 read.stream().anyMatch(variable -> variable.sampling().method().equals(POINT));
-        return readsInstants && layers.length > 0 ? MIXED : BEFORE_END;
+        if (readsInstants && layers.length > 0) {
+            return driver.calendar() == Calendar.STANDARD ? MIXED : MIXED_IN_EQUAL_YEARS;
+        }
+        return ofStatistics(driver.calendar());
     }
 
-    /** Without a method, CF takes an amount for a sum, and anything else for an instant. */
-    public static boolean isStatistic(Variable variable, Schema schema) {
-        String method = variable.sampling().method();
-        return method.isEmpty()
-                ? schema.accumulation().isPresent()
-                        && schema.variables().stream()
-                                .noneMatch(other -> other.sampling().method().endsWith("sum"))
-                : !method.equals(POINT);
+    public static StampRule ofStatistics(Calendar calendar) {
+        return calendar == Calendar.STANDARD ? BEFORE_END : BEFORE_END_IN_EQUAL_YEARS;
     }
 
     public long timeOf(IngestUnit unit, long stamp) {
@@ -57,8 +65,12 @@ public enum StampRule {
         if (this == AS_STAMPED || !(unit instanceof IngestUnit.Step step && step.isStampedAtEnd())) {
             return function.applyAsLong(stamp);
         }
-        long value = function.applyAsLong(stamp - 1);
-        if (this == MIXED && value != function.applyAsLong(stamp)) {
+        long length = step.bounds().length();
+        boolean passesLeapDay = length > DAY_MILLIS
+                && length <= 2 * DAY_MILLIS
+                && leapDayAround(stamp - 1).end() == stamp;
+        long value = function.applyAsLong(stamp - 1 - (passesLeapDay ? DAY_MILLIS : 0));
+        if ((this == MIXED || this == MIXED_IN_EQUAL_YEARS) && value != function.applyAsLong(stamp)) {
             throw new TrixelException(
                     ErrorCode.BAD_JOB,
                     "The job reads both instantaneous variables and means or sums from its driving dataset, at a step"
@@ -70,11 +82,31 @@ public enum StampRule {
 
     /** Holds the stamps of all steps that are taken to be at these times. */
     public TimeRange stampsOf(TimeRange times) {
-        return this == AS_STAMPED ? times : new TimeRange(times.start(), times.end() + 1);
+        return this == AS_STAMPED
+                ? times
+                : new TimeRange(
+                        times.start(),
+                        Math.max(times.end(), leapDayAround(times.end()).end()) + 1);
     }
 
     /** Holds the times that steps with these stamps are taken to have. */
     public TimeRange timesOf(TimeRange stamps) {
-        return this == AS_STAMPED ? stamps : new TimeRange(stamps.start() - 1, stamps.end());
+        return this == AS_STAMPED ? stamps : new TimeRange(earliestTimeOf(stamps), stamps.end());
+    }
+
+    private long earliestTimeOf(TimeRange stamps) {
+        TimeRange leapDay = leapDayAround(stamps.start() - 1);
+        return (leapDay.length() > 0 && stamps.contains(leapDay.end()) ? leapDay.start() : stamps.start()) - 1;
+    }
+
+    /** The 29 February that holds a time; or else an empty range there. */
+    private TimeRange leapDayAround(long time) {
+        if ((this == BEFORE_END || this == MIXED) && TimeRange.ALWAYS.contains(time)) {
+            LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(time, DAY_MILLIS));
+            if (date.getMonth() == Month.FEBRUARY && date.getDayOfMonth() == 29) {
+                return new TimeRange(date.toEpochDay() * DAY_MILLIS, (date.toEpochDay() + 1) * DAY_MILLIS);
+            }
+        }
+        return new TimeRange(time, time);
     }
 }

@@ -56,6 +56,15 @@ public record Schema(
                 .findFirst();
     }
 
+    /** Whether its values are over their steps' bounds. Without a method, CF takes an amount for a sum, and anything else for an instant. */
+    public boolean isStatistic(Variable variable) {
+        return variable.sampling().method().isEmpty()
+                ? accumulation.isPresent()
+                        && variables.stream()
+                                .noneMatch(other -> other.sampling().method().endsWith("sum"))
+                : variable.sampling().isStatistic();
+    }
+
     /** The variables that have any of these layers, which must ascend. */
     public List<Variable> variablesOf(int... layers) {
         List<Variable> found = new ArrayList<>();

@@ -20,6 +20,11 @@ public record TimeSampling(String method, String period) {
         return differ(method, other.method) || differ(period, other.period);
     }
 
+    /** Whether it is known to stand for a period. */
+    public boolean isStatistic() {
+        return !method.isEmpty() && !method.equals("point");
+    }
+
     /** As in {@code time: mean over 1 month}; empty if nothing is known. */
     public String describe() {
         return ((method.isEmpty() ? "" : "time: " + method) + (period.isEmpty() ? "" : " over " + period)).strip();

@@ -106,6 +106,10 @@ public record Variable(
                 .toList();
     }
 
+    public Variable with(TimeSampling other) {
+        return new Variable(name, units, dimensions, scalars, other);
+    }
+
     Variable withoutRootGroup() {
         return new Variable(
                 name,

@@ -140,7 +140,7 @@ final class DatasetCoverage {
         boolean mayMove = !JobFormats.hasEarlierRules(catalog.view().formatOf(snapshot));
         TimeRange stamps = span(survey);
         List<Boolean> moves = schema.variables().stream()
-                .map(variable -> mayMove && StampRule.isStatistic(variable, schema))
+                .map(variable -> mayMove && schema.isStatistic(variable))
                 .toList();
         boolean firstMayMove =
                 moves.contains(true) && isStampedAtEnd(survey.first().orElseThrow(), schema);
@@ -149,8 +149,13 @@ final class DatasetCoverage {
         description
                 .setTimes(ModelWire.encode(stamps))
                 .getCoverageBuilder()
-                .setJobTimes(ModelWire.encode(
-                        new TimeRange(stamps.start() - (firstMayMove ? 1 : 0), stamps.end() - (lastMustMove ? 1 : 0))));
+                .setJobTimes(ModelWire.encode(new TimeRange(
+                        firstMayMove
+                                ? StampRule.ofStatistics(schema.calendar())
+                                        .timesOf(stamps)
+                                        .start()
+                                : stamps.start(),
+                        stamps.end() - (lastMustMove ? 1 : 0))));
     }
 
     private static boolean isStampedAtEnd(StoredBatch.Unit step, Schema schema) {

@@ -79,6 +79,19 @@ final class ReaderOptions {
     List<String> totals = List.of();
 
     @Option(
+            names = "--stamps",
+            paramLabel = "end|as-given",
+            description =
+                    "Whether each time is the end of the period that a mean or sum covers, where the file does not say.")
+    Optional<String> stamps = Optional.empty();
+
+    @Option(
+            names = "--period",
+            paramLabel = "T|month|year",
+            description = "The length of that period. Default: that between the steps.")
+    Optional<String> period = Optional.empty();
+
+    @Option(
             names = "--valid-range",
             paramLabel = "[VARIABLE=]applied|ignored",
             description = "Whether values outside the valid range are missing.")
@@ -125,6 +138,8 @@ final class ReaderOptions {
         if (ignoreLevels) {
             options.put("ignore-levels", "true");
         }
+        stamps.ifPresent(value -> options.put("stamps", value));
+        period.ifPresent(value -> options.put("period", value));
         roundTimes.ifPresent(value -> options.put("round-times", value));
         Map.of(
                         "totals",

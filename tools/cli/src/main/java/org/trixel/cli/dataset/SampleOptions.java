@@ -35,6 +35,13 @@ final class SampleOptions {
             description = "Keep the outer rows and columns that repeat other cells.")
     Optional<String> repeated = Optional.empty();
 
+    @Option(
+            names = "--restart",
+            paramLabel = "T|never|falls",
+            description =
+                    "When running totals start again: after each period, such as 1d or month; never; or where one falls.")
+    Optional<String> restart = Optional.empty();
+
     @Mixin
     ReaderOptions reader;
 
@@ -48,6 +55,7 @@ final class SampleOptions {
             options.put("variables", String.join(",", variables));
         }
         positions.ifPresent(value -> options.put("positions", value));
+        restart.ifPresent(value -> options.put("restart", value));
         repeated.ifPresent(value -> options.put("repeated", value));
         return Reading.of(options).over(file.map(ReadingFile::read).orElse(Reading.EMPTY));
     }

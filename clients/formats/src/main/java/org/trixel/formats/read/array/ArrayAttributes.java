@@ -27,6 +27,9 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
     /** Not a file's attribute: a Zarr array's fill value, where the store does not say what that means. */
     public static final String ZARR_FILL = "/zarr_fill";
 
+    /** Not a file's attribute: the code of the coordinate system that GDAL gives a Zarr array. */
+    public static final String EPSG = "/epsg";
+
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
     private static final Pattern FORTRAN_EXPONENT = Pattern.compile("(?<=[\\d.])[dD](?=[-+]?\\d)");
 

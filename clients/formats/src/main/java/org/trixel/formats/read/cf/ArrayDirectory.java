@@ -95,6 +95,14 @@ final class ArrayDirectory {
         return all().stream().anyMatch(variable -> lists(variable, coordinate));
     }
 
+    /** How many auxiliary coordinates along just these dimensions declare themselves as some variable's time. */
+    long listedTimesAlong(List<ArrayDimension> dimensions) {
+        return all().stream()
+                .filter(array -> array.dimensions().equals(dimensions) && !array.isAxis())
+                .filter(array -> CoordinateRole.standardName(array).equals("time") && isListed(array))
+                .count();
+    }
+
     boolean lists(FileArray variable, FileArray coordinate) {
         return listedBy(variable).anyMatch(coordinate::isSameAs);
     }

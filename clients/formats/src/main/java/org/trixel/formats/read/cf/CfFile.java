@@ -21,6 +21,7 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
 
 /**
  * Interprets an {@link ArrayFile} by a {@link Reading} and the CF conventions, as a dataset's schema, units (time steps
@@ -36,6 +37,9 @@ public final class CfFile {
     private final CoordinateFrame frame;
     private final ChunkCache cache;
     private final FileIngestUnits fileUnits;
+    /** For each of those, its index in the file. */
+    private final List<Integer> stored;
+
     private final Experiment experiment;
     private final String timeSource;
     private final Schema schema;
@@ -71,7 +75,8 @@ public final class CfFile {
         }
         CoordinateHints hints = CoordinateHints.of(draft.settled());
         PackingChoice packing = PackingChoice.of(draft.settled());
-        List<FileArray> arrays = RaggedArrays.unfold(ProductAttributes.restate(file, packing, cache), variables, cache);
+        List<FileArray> arrays = RaggedArrays.unfold(
+                ProductAttributes.restate(GdalRasters.restate(file), packing, cache), variables, cache);
         var directory =
                 new ArrayDirectory(ProjectedPositions.addTo(TextTimes.restate(arrays, hints, shipped), hints, cache));
         var finder = new CoordinateFinder(directory, hints, packing);
@@ -99,38 +104,47 @@ public final class CfFile {
             new RivalTimes(directory, frame, frame.time().get(), cache).checkNone(chosen, global);
         }
         OptionalLong granuleTime = GranuleTime.of(frame, dated, global, hints);
-        fileUnits = granuleTime.isPresent()
+        FileIngestUnits inFile = granuleTime.isPresent()
                 ? FileIngestUnits.ofGranule(granule)
                 : CoarseTimes.settle(frame, dated, asks, draft, cache);
-        experiment = fileUnits.areTimeSteps() ? SeriesAttributes.experimentOf(global) : Experiment.UNKNOWN;
+        experiment = inFile.areTimeSteps() ? SeriesAttributes.experimentOf(global) : Experiment.UNKNOWN;
         timeSource = coverage.map(TimeCoverage::source).orElse(frame.timeNames());
 
-        FileGeometry layout = FileGeometry.of(frame, fileUnits, cache);
-        Function<Reading, LayerReaders> valuesBy = reading -> new LayerReaders(
-                chosen, frame, layout.plane(), fileUnits.units().size(), reading, cache);
+        FileGeometry layout = FileGeometry.of(frame, inFile, cache);
+        Function<Reading, LayerReaders> valuesBy = reading ->
+                new LayerReaders(chosen, frame, layout.plane(), inFile.units().size(), reading, cache);
         if (isSample) {
             ZarrFills.settle(chosen, valuesBy.apply(ZarrFills.allAsData(chosen)), draft);
-            RangeCheck.settle(chosen, valuesBy.apply(draft.settled().with(ReadingKey.VALID_RANGE, "")), draft);
+            RangeCheck.settle(chosen, frame, valuesBy.apply(draft.settled().with(ReadingKey.VALID_RANGE, "")), draft);
         } else if (!asks) {
             ZarrFills.settleAsBeforeReadings(chosen, file, draft);
         }
         LayerReaders toCheck = valuesBy.apply(draft.settled());
         if (asks) {
-            new RunningTotalsCheck(directory, frame, fileUnits, shipped, cache)
+            new RunningTotalsCheck(directory, frame, inFile, shipped, cache)
                     .settle(chosen, Optional.of(toCheck).filter(_ -> isSample), draft);
         }
-        var everyPosition =
-                new PositionReader(frame, granuleTime, layout.plane(), RepeatedEdges.NONE, draft.settled(), cache);
+        var everyPosition = new PositionReader(
+                frame, granuleTime, layout.plane(), RepeatedEdges.NONE, draft.settled(), asks, cache);
+        if (isSample && inFile.isGranule()) {
+            everyPosition.checkRanges();
+        }
         RepeatedEdges repeated = layout.isCurvilinear()
                 ? RepeatFinder.settle(everyPosition, toCheck, isSample, draft)
                 : RepeatedEdges.NONE;
-        positions = new PositionReader(frame, granuleTime, layout.plane(), repeated, draft.settled(), cache);
+        positions = new PositionReader(frame, granuleTime, layout.plane(), repeated, draft.settled(), asks, cache);
         layers = valuesBy.apply(draft.settled());
 
-        var describer = new VariableDescriber(directory, global, frame, fileUnits, draft.settled(), dataset, cache);
+        var endStamps = new EndStamps(frame, inFile, shipped, draft);
+        FileIngestUnits bounded = endStamps.settle(chosen, asks);
+        var describer = new VariableDescriber(directory, global, frame, bounded, draft.settled(), dataset, cache);
         List<FileArray> ofOneStepEach =
                 chosen.stream().filter(each -> !describer.isRunningTotal(each)).toList();
-        levelOrder = LevelOrder.of(describer.describe(chosen), dataset);
+        List<Variable> described = describer.describe(chosen);
+        levelOrder = LevelOrder.of(
+                isSample ? EndStamps.withDeclaredMethods(described, draft.settled()) : described, dataset);
+        stored = Accumulations.stepsWorthStoring(chosen, levelOrder.variables(), frame, bounded);
+        fileUnits = bounded.only(stored);
         schema = new Schema(
                 layout.geometry(positions),
                 fileUnits.timing(),
@@ -146,10 +160,12 @@ public final class CfFile {
             sources.settle(shipped, draft);
             held = constants.settle(schema.variables(), !fileUnits.isGranule(), draft);
         } else {
+            fixed.checkUnmoved(schema.geometry(), dataset.get().geometry(), granule);
             sources.check(draft);
             held = constants.check(dataset.get(), draft);
         }
         if (asks) {
+            dataset.ifPresent(wanted -> endStamps.checkMethods(described, wanted));
             new Leftovers(directory, frame, harmless, draft, cache).ask(chosen, schema.variables(), held);
         }
     }
@@ -175,7 +191,7 @@ public final class CfFile {
     }
 
     public LayerValues read(int unit, int layer, int firstRow, int rowCount) throws IOException {
-        return layers.readSettled(unit, levelOrder.fileLayers().get(layer), firstRow, rowCount);
+        return layers.readSettled(stored.get(unit), levelOrder.fileLayers().get(layer), firstRow, rowCount);
     }
 
     public long outOfRange() {

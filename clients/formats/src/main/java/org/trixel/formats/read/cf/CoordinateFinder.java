@@ -194,11 +194,14 @@ final class CoordinateFinder {
             return Optional.of(new TimeCoordinates.DateFields(given));
         }
         // A forecast's reference time is the last resort. A cell's own time beats its step's, except on a plain grid.
+        // An axis beats a listed time, unless variables list different ones along it.
         Comparator<FileArray> preference = Comparator.<FileArray, Boolean>comparing(
                         array -> !CoordinateRole.standardName(array).matches("time|"))
                 .thenComparing(array -> !isNamedBy(variable, array))
                 .thenComparing(array ->
                         spatial.hasAxes() != Collections.disjoint(array.dimensions(), spatial.positionDimensions()))
+                .thenComparing(array ->
+                        !(directory.lists(variable, array) && directory.listedTimesAlong(array.dimensions()) > 1))
                 .thenComparing(array -> !array.isAxis())
                 .thenComparing(array -> !CoordinateRole.isMeantAsTime(array));
         Optional<FileArray> time = given.stream()

@@ -33,6 +33,10 @@ record CoordinateFrame(
         return new CoordinateFrame(latitude, longitude, time, ignoredDimensions, true);
     }
 
+    Stream<FileArray> arrays() {
+        return Stream.concat(Stream.of(latitude, longitude), time.stream().flatMap(found -> found.arrays().stream()));
+    }
+
     Calendar calendar() {
         return time.map(TimeCoordinates::calendar).orElse(Calendar.STANDARD);
     }

@@ -91,7 +91,13 @@ record FileGeometry(Optional<Geometry> swathOrAxes, ArrayPlane plane) {
         }
         var decoder = new ValueDecoder(axis);
         boolean isFloat32 = decoder.type() == NumberType.FLOAT32 && !decoder.isPacked();
-        LayerValues values = PlaneReader.readAll(axis, ArrayPlane.oneColumn(axis.dimensions()), cache);
+        // An axis has no missing values, so a valid range that hides sound degrees is left over from others.
+        LayerValues unbounded =
+                PlaneReader.readAll(ValidRange.without(axis), ArrayPlane.oneColumn(axis.dimensions()), cache);
+        LayerValues values =
+                IntStream.range(0, unbounded.length()).allMatch(index -> Math.abs(unbounded.value(index)) <= 360)
+                        ? unbounded
+                        : PlaneReader.readAll(axis, ArrayPlane.oneColumn(axis.dimensions()), cache);
         return IntStream.range(0, values.length())
                 .mapToDouble(values::value)
                 .map(value -> isFloat32 ? Double.parseDouble(Float.toString((float) value)) : value)

@@ -79,6 +79,10 @@ record FileIngestUnits(Schema.Timing timing, List<IngestUnit> units) {
                                 .toList());
     }
 
+    FileIngestUnits only(List<Integer> indices) {
+        return new FileIngestUnits(timing, indices.stream().map(units::get).toList());
+    }
+
     boolean isGranule() {
         return units.getFirst() instanceof IngestUnit.Granule;
     }
@@ -113,7 +117,13 @@ record FileIngestUnits(Schema.Timing timing, List<IngestUnit> units) {
             throws IOException {
         var columns = new ArrayList<LayerValues>();
         for (FileArray array : timeCoordinates.arrays()) {
-            columns.add(PlaneReader.readAll(array, plane, cache));
+            // An axis has no missing values, and tools that join files keep the first one's valid range. Flags are
+            // negative.
+            LayerValues all = PlaneReader.readAll(array.isAxis() ? ValidRange.without(array) : array, plane, cache);
+            columns.add(
+                    IntStream.range(0, all.length()).anyMatch(step -> all.stored(step) < 0)
+                            ? PlaneReader.readAll(array, plane, cache)
+                            : all);
         }
         long[] times = timeCoordinates.times(columns);
         if (Arrays.stream(times).anyMatch(time -> time == TimeUnits.NONE)) {

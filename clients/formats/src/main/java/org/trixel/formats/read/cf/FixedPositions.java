@@ -16,6 +16,8 @@ import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.formats.read.reading.ShippedReading;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Geometry;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 
 /**
  * Recognises a grid whose file repeats its positions for each step, as WRF and xarray's {@code concat} do. Taken for a
@@ -35,7 +37,7 @@ record FixedPositions(CoordinateFrame frame, ChunkCache cache) {
             return required();
         }
         boolean hasSeveralSteps = frame.timeDimensions().stream().anyMatch(steps -> steps.length() > 1);
-        if ((hasSeveralSteps || shipped.isGrid()) && hasShapeOfGrid(global) && !move()) {
+        if ((hasSeveralSteps || shipped.has("grid")) && hasShapeOfGrid(global) && !move()) {
             draft.settle(ReadingKey.POSITIONS, "fixed");
             return frame.asGrid();
         }
@@ -45,6 +47,18 @@ record FixedPositions(CoordinateFrame frame, ChunkCache cache) {
     /** For a later file. One whose positions move stays a swath, which a grid's dataset then refuses. */
     CoordinateFrame heldTo(Geometry wanted) throws IOException {
         return frame.isSwath() && wanted instanceof Geometry.CurvilinearGrid && !move() ? frame.asGrid() : frame;
+    }
+
+    /** Names the option that a domain needs if it moves, which only a file that repeats its positions can have. */
+    void checkUnmoved(Geometry found, Geometry wanted, String file) {
+        if (frame.isSwath() && wanted instanceof Geometry.CurvilinearGrid && !wanted.equals(found)) {
+            throw new TrixelException(
+                    ErrorCode.SCHEMA_MISMATCH,
+                    "%s has other positions than the dataset's grid. If it is another domain, create a dataset for it."
+                            + " If the domain moves, as a nest or a swath does, create the dataset again with"
+                            + " `--positions moving`.",
+                    file);
+        }
     }
 
     private CoordinateFrame required() throws IOException {

@@ -141,7 +141,7 @@ final class LayerReaders {
     private static FileArray asChosen(FileArray variable, Reading reading) {
         FileArray chosen = ZarrFills.asChosen(variable, reading);
         return reading.choiceFor(ReadingKey.VALID_RANGE, variable.name()).equals(Optional.of("ignored"))
-                ? chosen.with(chosen.attributes().without("valid_range", "valid_min", "valid_max"))
+                ? ValidRange.without(chosen)
                 : chosen;
     }
 }

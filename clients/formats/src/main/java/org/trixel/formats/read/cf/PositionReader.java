@@ -3,13 +3,17 @@ package org.trixel.formats.read.cf;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.trixel.formats.read.array.ChunkCache;
+import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.reading.Reading;
+import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.mesh.Microdegrees;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.LayerValues;
@@ -23,38 +27,51 @@ final class PositionReader {
     static final int BAND_CELLS = 1 << 19;
 
     private final ArrayPlane plane;
-    private final PlaneReader latitudes;
-    private final PlaneReader longitudes;
+    private final CoordinateReader latitudes;
+    private final CoordinateReader longitudes;
     private final Optional<TimeCoordinates> timeCoordinates;
-    private final List<PlaneReader> timeReaders;
+    private final List<CoordinateReader> timeReaders;
+    private final boolean hasRanges;
     private final OptionalLong granuleTime;
     private final RepeatedEdges repeated;
     private final long timeStep;
 
-    /** @param granuleTime that of every cell, if this is a swath whose frame has no times for them */
+    /** @param granuleTime that of every cell, if this is a swath whose frame has no times for them
+     * @param asks false for a dataset from before readings, whose valid ranges apply unless the user says otherwise */
     PositionReader(
             CoordinateFrame frame,
             OptionalLong granuleTime,
             ArrayPlane plane,
             RepeatedEdges repeated,
             Reading reading,
+            boolean asks,
             ChunkCache cache) {
         this.repeated = repeated;
         timeStep = CoarseTimes.stepOf(reading);
         this.granuleTime = granuleTime;
         this.plane = plane;
-        latitudes = new PlaneReader(frame.latitude(), plane, cache);
-        longitudes = new PlaneReader(frame.longitude(), plane, cache);
+        Map<String, String> choices = reading.pairs(ReadingKey.VALID_RANGE);
+        Function<FileArray, CoordinateReader> readerOf = array -> new CoordinateReader(
+                array,
+                plane,
+                Optional.ofNullable(choices.getOrDefault(Reading.asItem(array.name()), asks ? null : "applied")),
+                cache);
+        hasRanges = frame.arrays().anyMatch(array -> !ValidRange.without(array).equals(array));
+        latitudes = readerOf.apply(frame.latitude());
+        longitudes = readerOf.apply(frame.longitude());
         timeCoordinates = frame.time().filter(_ -> frame.isSwath());
         timeReaders = timeCoordinates.stream()
                 .flatMap(time -> time.arrays().stream())
-                .map(array -> new PlaneReader(array, plane, cache))
+                .map(readerOf)
                 .toList();
     }
 
     CellPositions read(int firstRow, int rowCount) throws IOException {
-        LayerValues north = latitudes.read(Map.of(), firstRow, rowCount);
-        LayerValues east = longitudes.read(Map.of(), firstRow, rowCount);
+        CoordinateReader.Band northward = latitudes.read(firstRow, rowCount);
+        CoordinateReader.Band eastward = longitudes.read(firstRow, rowCount);
+        checkNoPlaceHidden(northward, eastward);
+        LayerValues north = northward.values();
+        LayerValues east = eastward.values();
         var positions = new CellPositions(new int[north.length()], new int[north.length()], times(firstRow, rowCount));
         boolean hasRepeats = !repeated.lines().isEmpty();
         boolean isTimed = timeCoordinates.isPresent() || granuleTime.isPresent();
@@ -75,6 +92,40 @@ final class PositionReader {
             }
         }
         return positions;
+    }
+
+    /** For a sample file, whose positions are not otherwise read. */
+    void checkRanges() throws IOException {
+        if (hasRanges) {
+            forEachBand(_ -> {});
+        }
+    }
+
+    /** A flag such as -999 is no place, with or without a valid range. */
+    private static void checkNoPlaceHidden(CoordinateReader.Band north, CoordinateReader.Band east) {
+        for (int cell = 0;
+                (north.hidden().isPresent() || east.hidden().isPresent())
+                        && cell < north.values().length();
+                cell++) {
+            if ((north.hides(cell) || east.hides(cell))
+                    && Math.abs(north.unbounded().value(cell)) <= 90
+                    && Math.abs(east.unbounded().value(cell)) <= 360) {
+                throw (north.hides(cell) ? north : east).doubt(cell);
+            }
+        }
+    }
+
+    /** Any number could be a time, but flags are few. */
+    private static void checkNoTimesHidden(CoordinateReader.Band times) {
+        var hidden = new HashSet<Double>();
+        for (int cell = 0; times.hidden().isPresent() && cell < times.values().length(); cell++) {
+            if (times.hides(cell)
+                    && times.unbounded().value(cell) > 0
+                    && hidden.add(times.unbounded().value(cell))
+                    && hidden.size() > 1) {
+                throw times.doubt(cell);
+            }
+        }
     }
 
     void forEachBand(Consumer<CellPositions> action) throws IOException {
@@ -102,8 +153,10 @@ final class PositionReader {
             return new long[0];
         }
         var columns = new ArrayList<LayerValues>();
-        for (PlaneReader reader : timeReaders) {
-            columns.add(reader.read(Map.of(), firstRow, rowCount));
+        for (CoordinateReader reader : timeReaders) {
+            CoordinateReader.Band band = reader.read(firstRow, rowCount);
+            checkNoTimesHidden(band);
+            columns.add(band.values());
         }
         long[] times = timeCoordinates.get().times(columns);
         if (timeStep > 1) {

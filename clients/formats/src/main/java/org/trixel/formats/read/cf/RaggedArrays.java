@@ -137,7 +137,8 @@ final class RaggedArrays {
     }
 
     private FileArray repeated(FileArray coordinate, Link link) throws IOException {
-        LayerValues values = ofInstances(coordinate);
+        // The valid range is applied later, so that it can be doubted.
+        LayerValues values = ofInstances(ValidRange.without(coordinate));
         int length = link.observations().length();
         int chunkLength = Math.clamp(length, 1, CHUNK_LENGTH);
         ArrayChunks chunks = new ArrayChunks() {
@@ -165,6 +166,7 @@ final class RaggedArrays {
         };
         var attributes = new HashMap<>(coordinate.attributes().values());
         attributes.keySet().removeAll(APPLIED);
+        attributes.put("valid_range", ValidRange.ofValues(coordinate, values.packing()));
         return new FileArray(
                 coordinate.group(),
                 coordinate.name(),

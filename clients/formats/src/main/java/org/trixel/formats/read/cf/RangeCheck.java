@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.formats.read.reading.Reading;
@@ -20,7 +22,8 @@ final class RangeCheck {
 
     private RangeCheck() {}
 
-    static void settle(List<FileArray> variables, LayerReaders values, ReadingDraft draft) throws IOException {
+    static void settle(List<FileArray> variables, CoordinateFrame frame, LayerReaders values, ReadingDraft draft)
+            throws IOException {
         var doubts = new HashMap<String, String>();
         for (FileArray variable : variables) {
             NumberType type = variable.numbers().type();
@@ -46,7 +49,15 @@ final class RangeCheck {
                                 .formatted(Reading.asItem(variable.name()), 100 * outside / all));
             }
         }
+        // A choice for a coordinate must name it. PositionReader asks for those.
+        Set<String> named = draft.settled().pairs(ReadingKey.VALID_RANGE).keySet();
         draft.settleEach(
-                ReadingKey.VALID_RANGE, variables.stream().map(FileArray::name).toList(), doubts);
+                ReadingKey.VALID_RANGE,
+                Stream.concat(
+                                variables.stream(),
+                                frame.arrays().filter(array -> named.contains(Reading.asItem(array.name()))))
+                        .map(FileArray::name)
+                        .toList(),
+                doubts);
     }
 }

@@ -117,7 +117,8 @@ final class RivalTimes {
         boolean isListed = variables.stream().anyMatch(variable -> directory.lists(variable, array));
         String units = array.attributes().text("units");
         if (TimeUnits.resembles(units) && array.holdsNumbers()) {
-            if (mayReplace(array, isListed)
+            if (!areAllOnOtherTimes(array, variables)
+                    && mayReplace(array, isListed)
                     && differs(array, isEarlierByName(array) ? RivalTimes::isLater : RivalTimes::isApart)) {
                 throw doubt(array.path(), "If so, give `--time %s`".formatted(array.path()));
             }
@@ -135,6 +136,20 @@ final class RivalTimes {
                         "If so, make that numbers with units like 'hours since 2020-01-01', and name it with --time");
             }
         }
+    }
+
+    /** NEMO keeps the times of its means and of its instants side by side, and each variable lists its own. */
+    private boolean areAllOnOtherTimes(FileArray array, List<FileArray> variables) {
+        return isDeclared(array)
+                && !says(array, VALID)
+                && (!array.isAxis() || directory.listedTimesAlong(array.dimensions()) > 1)
+                && variables.stream()
+                        .allMatch(variable -> !directory.lists(variable, array)
+                                && directory
+                                        .listedBy(variable)
+                                        .anyMatch(own -> isDeclared(own)
+                                                && !own.isAxis()
+                                                && own.dimensions().equals(array.dimensions())));
     }
 
     /** For an array with CF's units of time. */
@@ -281,7 +296,9 @@ final class RivalTimes {
 
     /** Whether the chosen time calls itself the start of a forecast, or a reference. */
     private boolean isStart() {
-        return time instanceof TimeCoordinates.Elapsed && says(first, START) && !says(first, VALID);
+        // A "time since initialization" only counts from the start.
+        String names = TimeWords.namesOf(first).replaceFirst("(?is) (since|after|from|relative to) .*", "");
+        return time instanceof TimeCoordinates.Elapsed && TimeWords.say(names, START) && !says(first, VALID);
     }
 
     /** It says so, or the forecast's start is in another variable. */

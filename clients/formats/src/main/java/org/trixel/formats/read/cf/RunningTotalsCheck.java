@@ -1,11 +1,13 @@
 package org.trixel.formats.read.cf;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
@@ -34,6 +36,14 @@ record RunningTotalsCheck(
             Pattern.compile("(s|hr?|hour|d|day|month|yr?|year|a)-1|/(s|hr?|hour|d|day|month|yr?|year|a)\\b");
     private static final int MAX_STEPS_READ = 64;
 
+    /** The less a variable says of being an amount, the more its values must show. */
+    private enum Evidence {
+        RISES,
+        UNEVEN_RISES,
+        /** Of two neighbours, now one and now the other rises more, as where showers pass. A trend does not do that. */
+        SHIFTING_PATTERN
+    }
+
     /** @param values of a sample file, which are looked at too; a later file is judged by what it says */
     void settle(List<FileArray> variables, Optional<LayerReaders> values, ReadingDraft draft) throws IOException {
         var doubts = new HashMap<String, String>();
@@ -51,19 +61,47 @@ record RunningTotalsCheck(
         }
         draft.settleEach(
                 ReadingKey.TOTALS, variables.stream().map(FileArray::name).toList(), doubts);
+        if (values.isPresent()) {
+            settleRestart(variables, draft);
+        }
+    }
+
+    /** Bounds say when each total began. Without them only the user can, and a job needs it to find each step's amount. */
+    private void settleRestart(List<FileArray> variables, ReadingDraft draft) {
+        Optional<FileArray> total = variables.stream()
+                .filter(variable -> draft.settled()
+                        .choiceFor(ReadingKey.TOTALS, variable.name())
+                        .equals(Optional.of("running")))
+                .findFirst();
+        if (total.isEmpty()) {
+            draft.settle(ReadingKey.RESTART, "");
+        } else if (hasNoBounds() && !draft.settled().has(ReadingKey.RESTART)) {
+            draft.ask(
+                    ("nothing says when the running totals of %s start again. Give `--restart 1d` if they do after each"
+                                    + " midnight, as in ERA5-Land, or another period, such as 12h+6h or month; `--restart never`"
+                                    + " for one forecast or run; or `--restart falls` to go by the values, which can miss a start")
+                            .formatted(total.get().name()),
+                    ReadingKey.RESTART,
+                    Reading.OPEN);
+        }
+    }
+
+    private boolean hasNoBounds() {
+        return fileUnits.areTimeSteps()
+                && fileUnits.units().stream()
+                        .allMatch(unit -> ((IngestUnit.Step) unit).bounds().length() == 0);
     }
 
     private static String doubt(FileArray variable, String cause) {
-        return ("%1$s %2$s, so it may hold running totals. If each step includes earlier ones, as in ERA5-Land and most"
-                        + " forecasts, give `--totals %1$s=running`; if each has only its own amount, as in ERA5,"
+        return ("%1$s %2$s, so it may hold running totals. If each step includes earlier ones, give"
+                        + " `--totals %1$s=running`, with `--restart 1d` for ERA5-Land or `--restart never` for a forecast; if"
+                        + " each has only its own amount, as in ERA5,"
                         + " `--totals %1$s=per-step`")
                 .formatted(Reading.asItem(variable.name()), cause);
     }
 
     private boolean lacksBounds(FileArray variable) throws IOException {
-        return fileUnits.areTimeSteps()
-                && fileUnits.units().stream()
-                        .allMatch(unit -> ((IngestUnit.Step) unit).bounds().length() == 0)
+        return hasNoBounds()
                 && Accumulations.lengthByLeadTimes(variable, frame, fileUnits, directory, cache)
                         .isEmpty();
     }
@@ -101,13 +139,17 @@ record RunningTotalsCheck(
                 ? isNamed || CoordinateRole.standardName(variable).matches("|unknown")
                 : (isNamed && units.matches("m(ofwater.*)?|s"))
                         || (units.isEmpty() && variable.name().equals("tp"));
-        return isAmount
-                && values.units() >= 3
-                && (grows(variable, values, isNamed, 1) || grows(variable, values, isNamed, -1));
+        boolean isUnknown = CoordinateRole.standardName(variable).matches("|unknown")
+                && (!Leftovers.hasUnits(variable) || units.equals("m"));
+        if (!(isAmount || isUnknown) || values.units() < 3) {
+            return false;
+        }
+        Evidence needed = !isAmount ? Evidence.SHIFTING_PATTERN : isNamed ? Evidence.RISES : Evidence.UNEVEN_RISES;
+        return grows(variable, values, needed, 1) || grows(variable, values, needed, -1);
     }
 
     /** @param sign -1 for totals below zero, as ECMWF's evaporation is */
-    private static boolean grows(FileArray variable, LayerReaders values, boolean isNamed, int sign)
+    private static boolean grows(FileArray variable, LayerReaders values, Evidence needed, int sign)
             throws IOException {
         int layer = values.firstLayerOf(variable);
         int rows = values.bandRows();
@@ -115,11 +157,14 @@ record RunningTotalsCheck(
         int rises = 0;
         int restarts = 0;
         boolean hasJustRestarted = false;
+        var pattern = new RisePattern();
         var growth = new DoubleSummaryStatistics();
         LayerValues before = values.read(0, layer, firstRow, rows);
         for (int step = 1; step < Math.min(values.units(), MAX_STEPS_READ); step++) {
             LayerValues after = values.read(step, layer, firstRow, rows);
-            DoubleSummaryStatistics changes = changesBetween(before, after, sign);
+            double[] each = changesBetween(before, after, sign);
+            DoubleSummaryStatistics changes =
+                    DoubleStream.of(each).filter(Double::isFinite).summaryStatistics();
             boolean falls = changes.getMin() < -noiseOf(after, variable);
             if (falls && hasJustRestarted) {
                 return false;
@@ -130,6 +175,7 @@ record RunningTotalsCheck(
             } else {
                 rises += changes.getMax() > 0 ? 1 : 0;
                 growth.combine(changes);
+                pattern.add(each, noiseOf(after, variable));
             }
             before = after;
         }
@@ -137,14 +183,36 @@ record RunningTotalsCheck(
                 IntStream.range(0, before.length()).mapToDouble(before::value).anyMatch(value -> sign * value > 0);
         return hasThatSign
                 && rises >= restarts
-                && (isNamed ? rises >= 2 : rises >= 3 && growth.getMin() < growth.getMax() / 4);
+                && switch (needed) {
+                    case RISES -> rises >= 2;
+                    case UNEVEN_RISES -> rises >= 3 && growth.getMin() < growth.getMax() / 4;
+                    case SHIFTING_PATTERN ->
+                        rises >= 3 && growth.getMin() < growth.getMax() / 4 && pattern.hasShifted();
+                };
     }
 
-    private static DoubleSummaryStatistics changesBetween(LayerValues before, LayerValues after, int sign) {
+    private static double[] changesBetween(LayerValues before, LayerValues after, int sign) {
         return IntStream.range(0, after.length())
                 .mapToDouble(cell -> sign * (after.value(cell) - before.value(cell)))
-                .filter(Double::isFinite)
-                .summaryStatistics();
+                .toArray();
+    }
+
+    private static final class RisePattern {
+        private final BitSet hasLed = new BitSet();
+        private final BitSet hasLagged = new BitSet();
+
+        void add(double[] rises, double noise) {
+            for (int cell = 1; cell < rises.length; cell++) {
+                double lead = rises[cell] - rises[cell - 1];
+                if (Math.abs(lead) > noise) {
+                    (lead > 0 ? hasLed : hasLagged).set(cell);
+                }
+            }
+        }
+
+        boolean hasShifted() {
+            return hasLed.intersects(hasLagged);
+        }
     }
 
     /** Totals that were packed step by step, as in GRIB, fall a little where nothing was added. */

@@ -2,10 +2,14 @@ package org.trixel.formats.read.cf;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
+import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.array.NumberType;
 import org.trixel.model.cells.LayerValues;
+import org.trixel.model.cells.Packing;
 
 /**
  * A variable's valid range, from {@code valid_range} or from {@code valid_min} and {@code valid_max}. A bound normally
@@ -25,6 +29,26 @@ record ValidRange(Optional<Number> min, Optional<Number> max) {
         double spare = Math.abs(attributes.number("scale_factor", 0).orElse(1).doubleValue()) / 100;
         return new ValidRange(
                 range.min.map(min -> min.doubleValue() - spare), range.max.map(max -> max.doubleValue() + spare));
+    }
+
+    /** The least and the greatest value that an array's two ranges admit, once it is unpacked. */
+    static List<Object> ofValues(FileArray array, Packing packing) {
+        NumberType type =
+                ValueDecoder.typeOf(array.attributes(), array.numbers().type());
+        ValidRange stored = ofStored(array.attributes(), type);
+        ValidRange unpacked = ofUnpacked(array.attributes(), type);
+        double[] ends = Stream.of(
+                        stored.min.orElse(Double.NEGATIVE_INFINITY), stored.max.orElse(Double.POSITIVE_INFINITY))
+                .mapToDouble(end -> MissingValues.Floats.cast(type, end) * packing.scale() + packing.offset())
+                .sorted()
+                .toArray();
+        return List.of(
+                Math.max(ends[0], unpacked.min.orElse(ends[0]).doubleValue()),
+                Math.min(ends[1], unpacked.max.orElse(ends[1]).doubleValue()));
+    }
+
+    static FileArray without(FileArray array) {
+        return array.with(array.attributes().without("valid_range", "valid_min", "valid_max"));
     }
 
     boolean isUnbounded() {

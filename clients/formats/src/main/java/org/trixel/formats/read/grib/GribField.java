@@ -37,6 +37,7 @@ record GribField(
     private static final int NEGATIVELY_PERTURBED = 2;
     private static final int HYDROLOGY = 1;
     private static final int INLAND_WATER = 2;
+    private static final int EVENT_PROBABILITY = 8;
     private static final int MRMS = 209;
     private static final int NONE = 255;
 
@@ -57,6 +58,7 @@ record GribField(
                 + (statistic < 0 || statistic == ACCUMULATION ? "" : "_" + statisticName(statistic))
                 + innerStatistics().map(inner -> "_of_" + statisticName(inner)).collect(Collectors.joining())
                 + processSuffix().orElse("_process_" + product().getGenProcessType())
+                + (isProbabilityOfParameter() ? "_probability" : "")
                 + (product().getLevelType1() == SURFACE ? "" : "_" + levelName());
     }
 
@@ -84,6 +86,12 @@ record GribField(
                             + " 4.11 are read. Convert it to NetCDF, with cfgrib for example",
                     definition.getPDSTemplateNumber());
         }
+        if (isProbabilityOfParameter()) {
+            throw new UnreadableFile(
+                    "its type of processed data is 8, so its values are the probabilities of some event,"
+                            + " and not the parameter's own. If they are its own, say so with `grib_set -s typeOfProcessedData=1`;"
+                            + " otherwise convert it to NetCDF, with cfgrib for example");
+        }
         if (processSuffix().isEmpty()) {
             throw new UnreadableFile(
                     "its type of generating process is %d, so its values may be probabilities or the like, and not the"
@@ -91,6 +99,13 @@ record GribField(
                             + " otherwise convert it to NetCDF, with cfgrib for example",
                     product().getGenProcessType());
         }
+    }
+
+    /** Code table 1.4 may be all that says so. Some parameters, such as that of thunderstorms, are probabilities anyway. */
+    private boolean isProbabilityOfParameter() {
+        return identification.getTypeOfProcessedData() == EVENT_PROBABILITY
+                && entry().filter(entry -> words(entry.getName()).contains("probability"))
+                        .isEmpty();
     }
 
     String units() {

@@ -11,8 +11,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.trixel.model.dataset.Restart;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.Recurrence;
 
 /**
  * How a dataset's files become cells. {@code dataset create} completes it from a sample file, and the catalog keeps it
@@ -166,6 +168,11 @@ public record Reading(Map<ReadingKey, String> entries) {
                 || chosen.contains(OPEN)
                 || !(key.choices().isEmpty() || key.choices().containsAll(chosen))) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Option '%s' is '%s'. %s", key, value, key.help());
+        }
+        switch (key) {
+            case RESTART -> Restart.parse(value);
+            case PERIOD -> Recurrence.parse(value);
+            default -> {}
         }
     }
 

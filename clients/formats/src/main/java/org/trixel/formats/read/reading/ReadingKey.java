@@ -28,6 +28,15 @@ public enum ReadingKey {
             "Whether an accumulation is a running total, or covers only its own step.",
             "running",
             "per-step"),
+    RESTART(
+            Kind.TEXT,
+            "When running totals start again: each period, such as 1d or 12h+6h; 'never'; or where one 'falls'."),
+    STAMPS(
+            Kind.CHOICE,
+            "Whether each step's time is the end of the period that its means or sums cover.",
+            "end",
+            "as-given"),
+    PERIOD(Kind.TEXT, "The length of those periods, such as 6h or month."),
     IGNORE_LEVELS(Kind.CHOICE, "Whether files may differ in groups, and in what looks like a level.", "true", "false"),
     CONSTANT(Kind.LIST, "Numbers that are no packing and no lead time, and that every file must repeat."),
     IGNORE(Kind.LIST, "Attributes and arrays that change no cell, and may differ from file to file."),

@@ -39,10 +39,10 @@ public final class ShippedReading {
                 .toList();
     }
 
-    /** Whether its positions stay where they are, which a file of one step cannot show. */
-    public boolean isGrid() {
+    /** Whether any of its products has such an entry, as {@code grid: true}. */
+    public boolean has(String trait) {
         return products.stream()
-                .anyMatch(product -> product.getOrDefault("grid", false).equals(true));
+                .anyMatch(product -> product.getOrDefault(trait, false).equals(true));
     }
 
     public List<String> list(String name) {

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayDimension;
@@ -82,6 +84,11 @@ sealed interface ZarrArray permits ZarrV2Array, ZarrV3Array {
                             : parts.filter(part -> part.isValueNode() && !part.isNull())
                                     .<Object>map(part -> part.isNumber() ? part.numberValue() : part.asText())
                                     .toList());
+        }
+        Matcher epsg = Pattern.compile(".*/EPSG/0/(\\d{1,6})")
+                .matcher(object.at("/_CRS/url").asText());
+        if (epsg.matches()) {
+            values.put(ArrayAttributes.EPSG, List.of(Integer.valueOf(epsg.group(1))));
         }
         return new ArrayAttributes(values);
     }

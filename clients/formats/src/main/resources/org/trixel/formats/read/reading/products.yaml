@@ -3,6 +3,7 @@
 #   when           global attributes, each with a text that it must contain. Without any, the entry is for all files.
 #   reading        entries of the dataset's reading, as in a file for --reading
 #   grid           positions that run along time are a grid's, even in a file of one step
+#   stamps-ends    means may be stamped with the end of their periods
 #   accumulations  variables that are sums over time, though nothing in the file says so
 #   text-times     the array of text that gives the times, in a file without a time coordinate
 #
@@ -28,9 +29,9 @@
     threshold, cutoff, tolerance, quality, qc,
     # Storage.
     chunk*, digit, digits, precision, resolution, nsd, nsb, deflate, shuffle, compression, dimension*, dims, pixel size, cell size, lines, cols, rows, columns,
-    mdims, tiled, netcdf, hdf, orig*, calibrated nt, sampling,
+    mdims, tiled, netcdf, hdf, orig*, calibrated nt, sampling, tifftag, block*, ovr, n, ni, nj, nx, ny, count, ensemble size, cell area,
     # Catalogues of parameters.
-    grib*, code, table, param*, id, version, edition, stash*, lb*, cdi, truncation, index, wmo, product, field type,
+    grib*, code, table, param*, id, version, edition, stash*, lb*, cdi, truncation, index, wmo, product, field type, serial,
     # The grid, which the positions give.
     grid, spatial, res, transform, geotransform, epsg, crs, geospatial, lat, latitude, lon, longitude, radius, angle,
     # Levels, bands and members, which every file of a dataset must share.
@@ -40,9 +41,12 @@
     # Text that happens to be a number.
     name, title, description, note*]
   arrays: [crs, spatial ref, projection, proj, orbit*, rev, granule, scan, file, version, edition, expver, id, idx, index,
-    year, month, day, date, datesec, doy, dayofyear, week, season, nobs, n, num, number of, count, qc, quality, status, flag*]
+    year, month, day, date, datesec, doy, dayofyear, week, season, nobs, n, num, number of, count, serial, lb*, tiled, tifftag, qc, quality, status, flag*]
   absent: ["*time*", "* time", "* * time", "time *", height above ground, mean sea, t, date, step, lat, latitude, lon, longitude, x, "y", height*, surface, number, expver, crs, spatial ref,
     forecast period, platform, month, year, day, dayofyear, season]
+  # CDO names a GRIB field by its numbers if it lacks the table. These are ECMWF's sums over time, and NCEP's and WMO's rain.
+  accumulations: [var44, var45, var61, var62, var63, var142, var143, var144, var146, var147, var169, var175, var176, var177, var178, var179, var180, var181,
+    var182, var205, var228, param8.1.0, param9.1.0, param10.1.0, param52.1.0, param193.1.0]
   held: [threshold, cutoff, wavelength, frequency, realization]
   lengths: [average, length, duration, width, interval, weight*, month, timestep, time step, dt*, "*dt", current, base, tau*, relax*, scale]
   angles: ["*zenith*", "*azimuth*", "*angle*", "*dir", direction, elevation, incidence, heading, slope, aspect, glint, phase,
@@ -61,6 +65,8 @@
   text-times: [Times]
   varying: ["*"]
   reading:
+    # Each run's first step is zero, so no new start is missed.
+    restart: falls
     totals: {RAINC: running, RAINNC: running, RAINSH: running, SNOWNC: running, GRAUPELNC: running, HAILNC: running,
       I_RAINC: running, I_RAINNC: running, SFROFF: running, UDROFF: running, SFCEVP: running, POTEVP: running,
       ACSNOW: running, ACSNOM: running, ACRUNOFF: running, ACGRDFLX: running, ACHFX: running, ACLHF: running,
@@ -87,11 +93,29 @@
 
 - product: CESM's atmosphere
   when: {source: CAM}
+  stamps-ends: true
   varying: [ndbase, nsbase, nbsec, mdt]
 
 - product: E3SM's atmosphere
   when: {source: E3SM}
+  stamps-ends: true
   varying: [ndbase, nsbase, nbsec, mdt]
+
+- product: CESM's land
+  when: {title: CLM History}
+  stamps-ends: true
+
+- product: E3SM's land
+  when: {title: ELM History}
+  stamps-ends: true
+
+- product: CESM's ocean
+  when: {source: POP}
+  stamps-ends: true
+
+- product: CICE
+  when: {source: CICE}
+  stamps-ends: true
 
 - product: GOES-R
   when: {project: GOES}

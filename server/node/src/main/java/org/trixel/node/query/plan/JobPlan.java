@@ -22,6 +22,7 @@ import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.job.Job;
+import org.trixel.job.OverlappingSums;
 import org.trixel.job.RunningTotals;
 import org.trixel.job.Stage;
 import org.trixel.job.group.Chunk;
@@ -269,7 +270,8 @@ public final class JobPlan {
         try {
             if (estimate == null) {
                 estimate = memory.step(record.getUser(), () -> {
-                    RunningTotals.check(job, (dataset, times) -> StoredSteps.stampsOf(this, dataset, times));
+                    RunningTotals.check(job, (dataset, times) -> StoredSteps.listOf(this, dataset, times));
+                    OverlappingSums.check(job, (dataset, times) -> StoredSteps.listOf(this, dataset, times));
                     return CostEstimate.of(this);
                 });
             }

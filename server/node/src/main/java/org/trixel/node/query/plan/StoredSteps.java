@@ -3,6 +3,7 @@ package org.trixel.node.query.plan;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.ImmutableLongArray;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -110,22 +111,19 @@ public final class StoredSteps {
     }
 
     /** Ascending, and each once. */
-    static long[] stampsOf(JobPlan plan, Dataset dataset, TimeRange range) {
+    static List<IngestUnit.Step> listOf(JobPlan plan, Dataset dataset, TimeRange range) {
         Optional<Stage> stage = plan.planOf(dataset).flatMap(JobPlan::stage);
         if (stage.isPresent()) {
-            return stage.get()
-                    .stepsIn(range)
-                    .mapToLong(step -> stage.get().step(step).time())
-                    .toArray();
+            return stage.get().stepsIn(range).mapToObj(stage.get()::step).toList();
         }
-        ImmutableLongArray.Builder stamps = ImmutableLongArray.builder();
+        List<IngestUnit.Step> steps = new ArrayList<>();
         for (DatasetSpan span : plan.spans(dataset, range)) {
             Collection<IngestUnit.Step> found = stepsIn(plan, dataset, span.times(), _ -> true);
             MemoryAccount.current().release(MemoryUse.BATCHES);
-            MemoryAccount.current().add(MemoryUse.TILES, BYTES_PER_STEP / 3 * found.size());
-            found.forEach(step -> stamps.add(step.time()));
+            MemoryAccount.current().add(MemoryUse.TILES, BYTES_PER_STEP * found.size());
+            steps.addAll(found);
         }
-        return stamps.build().toArray();
+        return steps;
     }
 
     private static boolean isInRange(Job job, IngestUnit.Step step) {

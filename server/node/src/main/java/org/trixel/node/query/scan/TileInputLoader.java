@@ -94,7 +94,11 @@ final class TileInputLoader {
                                 .span(chunk.firstPeriod(), chunk.endPeriod())
                                 .end()
                         == tile.period().start()
-                ? this::endsAtStart
+                ? unit -> unit instanceof IngestUnit.Step step
+                        && step.isStampedAtEnd()
+                        && StampRule.ofStatistics(plan.job().driver().schema().calendar())
+                                        .timeOf(step, step.time())
+                                < tile.period().start()
                 : EVERY_UNIT;
         return owned(
                 plan.job().driver(),
@@ -155,11 +159,16 @@ final class TileInputLoader {
      * halo holds them, but a driving step that is stamped there with its own end is taken to lie in them.
      */
     List<Patch> endingAtStart(Join join, Dataset dataset, List<Patch> driving, NeighbourSource neighbours) {
+        long start = driving.stream()
+                .map(patch -> patch.unit(0))
+                .filter(IngestUnit.Step.class::isInstance)
+                .mapToLong(step -> join.eligibility().stamps().timeOf(step, ((IngestUnit.Step) step).time()) + 1)
+                .min()
+                .orElse(Long.MAX_VALUE);
         if (join.eligibility().stamps() == StampRule.AS_STAMPED
-                || driving.stream().noneMatch(patch -> endsAtStart(patch.unit(0)))) {
+                || start > tile.period().start()) {
             return List.of();
         }
-        long start = tile.period().start();
         TimeRange before = new TimeRange(start - 1, start);
         List<StoredBatch> batches = plan.batches(dataset, before);
         Predicate<IngestUnit> isStampedBefore = unit -> before.contains(((IngestUnit.Step) unit).time());
@@ -190,16 +199,10 @@ final class TileInputLoader {
         return patchesOf(neighbours.gather(target, reach, wanted.pieces()).parts(), dataset, target, reach, wanted);
     }
 
-    private boolean endsAtStart(IngestUnit unit) {
-        return unit instanceof IngestUnit.Step step
-                && step.isStampedAtEnd()
-                && step.time() == tile.period().start();
-    }
-
     /** Long steps are left to the timeless tiles. */
     private boolean liesJustBefore(IngestUnit unit) {
         return unit instanceof IngestUnit.Step step
-                && step.bounds().end() == tile.period().start()
+                && step.bounds().end() <= tile.period().start()
                 && !step.isLong(plan.tiling().bucketMillis());
     }
 
