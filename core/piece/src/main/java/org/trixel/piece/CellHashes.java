@@ -5,6 +5,7 @@ import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.YieldPoint;
+import org.trixel.piece.codec.value.FrameBounds;
 import org.trixel.piece.codec.value.FrameReader;
 
 /**
@@ -36,6 +37,7 @@ public final class CellHashes {
             for (int frame = 0; frame < frameCount; frame++) {
                 if (verifiesValues) {
                     frames.at(frame).verifyValues();
+                    FrameBounds.verify(frames, shape.cells(), patch.bounds(piece, block));
                 }
                 frames.at(frame).decode(values);
                 long[] ofFrame = hashes[frame];

@@ -5,6 +5,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
+import org.trixel.piece.codec.PieceFormat;
 
 /**
  * Builds a piece out of other pieces, within a limit on its size, for a split, a compaction or a halo supplement.
@@ -24,10 +25,24 @@ public final class DerivedPiece {
     private static final int HEAP_BYTES_PER_HEADER_BYTE = 8;
 
     private final MemoryAccount account = MemoryAccount.current();
-    private final PieceWriter writer = new PieceWriter();
+    private final PieceFormat format;
+    private final PieceWriter writer;
     private long length;
     private long heapBytes;
     private long expectedDigest;
+
+    /**
+     * @param format its source's. A piece of a later format exists only once every node can read it, so no derived piece
+     *     needs to ask the catalog.
+     */
+    public DerivedPiece(PieceFormat format) {
+        this.format = format;
+        this.writer = new PieceWriter(format);
+    }
+
+    PieceFormat format() {
+        return format;
+    }
 
     /**
      * Counts a block of the next patch against the limit, and returns it. Fails with {@link ErrorCode#LIMIT_EXCEEDED}.
@@ -41,9 +56,11 @@ public final class DerivedPiece {
     /** All the patch's blocks must have passed through {@link #count}. */
     public void add(EncodedPatch patch) {
         int before = writer.headerSize();
+        long overheadBefore = writer.overhead();
         writer.add(patch);
         int entry = writer.headerSize() - before;
-        grow(entry, (long) entry * HEAP_BYTES_PER_HEADER_BYTE);
+        int indexed = (int) (writer.overhead() - overheadBefore);
+        grow(entry + indexed, (long) entry * HEAP_BYTES_PER_HEADER_BYTE + indexed);
     }
 
     /** Adds some of its sources' cells, by their digest of {@link CellHashes}, to those that the piece must have. */

@@ -1,7 +1,11 @@
 package org.trixel.piece;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.trixel.model.error.TrixelException;
+import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockParts;
+import org.trixel.piece.codec.value.FrameBounds;
 
 /**
  * A patch whose blocks are encoded, ready for a {@link PieceWriter} to add to a piece.
@@ -13,6 +17,27 @@ public record EncodedPatch(boolean isOwned, PatchShape shape, PatchSteps steps, 
     public static EncodedPatch of(boolean isOwned, PatchShape shape, PatchSteps steps, List<byte[]> blocks) {
         return new EncodedPatch(
                 isOwned, shape, steps, blocks.stream().map(BlockParts::of).toList());
+    }
+
+    /** Its blocks, with the bounds of each layer found if they were not known. */
+    List<BlockParts> blocksWithBounds() {
+        List<BlockParts> bounded = new ArrayList<>(blocks);
+        for (int index = shape.leadingBlocks(); index < blocks.size(); index++) {
+            BlockParts block = blocks.get(index);
+            if (block.bounds().equals(BlockBounds.UNKNOWN) && !block.isPlaceholder()) {
+                bounded.set(index, block.withBounds(boundsOf(block)));
+            }
+        }
+        return bounded;
+    }
+
+    private BlockBounds boundsOf(BlockParts block) {
+        try {
+            return FrameBounds.ofBlock(block.join(), steps.entries().size(), shape.cells());
+        } catch (TrixelException _) {
+            // Every new piece is verified, which blames its maker. From here, the error would blame its sources.
+            return BlockBounds.UNKNOWN;
+        }
     }
 
     /** The bytes of all its blocks. */

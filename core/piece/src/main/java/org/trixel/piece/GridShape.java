@@ -16,6 +16,7 @@ public final class GridShape implements PatchShape {
     private final int firstColumn;
     private final long[] rowMasks;
     private final CellMask cells;
+    private final PatchBox box;
 
     /** Takes ownership of the array of masks. */
     public GridShape(int firstRow, int firstColumn, long[] rowMasks) {
@@ -23,6 +24,22 @@ public final class GridShape implements PatchShape {
         this.firstColumn = firstColumn;
         this.cells = CellMask.of(rowMasks);
         this.rowMasks = cells.words();
+        int rows = 0;
+        long columns = 0;
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            rows |= rowMasks[row] == 0 ? 0 : 1 << row;
+            columns |= rowMasks[row];
+        }
+        this.box = new PatchBox(
+                firstRow + Integer.numberOfTrailingZeros(rows),
+                firstRow + GridPatch.ROWS - 1 - Integer.numberOfLeadingZeros(rows),
+                firstColumn + Long.numberOfTrailingZeros(columns),
+                firstColumn + GridPatch.COLUMNS - 1 - Long.numberOfLeadingZeros(columns));
+    }
+
+    /** The rows and columns that have cells. */
+    PatchBox box() {
+        return box;
     }
 
     public int firstRow() {

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.FrameSlicer;
 
 /**
@@ -24,8 +25,14 @@ public final class LazySlices implements PieceBytes {
     private final NavigableMap<Integer, Slice> byFirstBlock = new TreeMap<>();
     private final List<PatchSteps> stepLists = new ArrayList<>();
     private final List<PatchEntry> entries = new ArrayList<>();
+    private final PieceFormat format;
     private int blocks;
     private long bytesHeld;
+
+    /** @param format that of the piece which is sliced */
+    public LazySlices(PieceFormat format) {
+        this.format = format;
+    }
 
     /** Takes what {@link PatchSlicer#slice} does. */
     public void add(boolean isOwned, long[] cells, int[] steps, PatchSlicer slicer) {
@@ -39,7 +46,8 @@ public final class LazySlices implements PieceBytes {
                 isOwned,
                 slicer.shapeOf(cells),
                 stepLists.size() - 1,
-                IntStream.rangeClosed(first, blocks).toArray()));
+                new BlockTable.Listed(IntStream.rangeClosed(first, blocks).toArray()),
+                0));
         byFirstBlock.put(first, new Slice(slicer.patch(), cells, steps));
         // Its own entry, and that of the patch which it is a slice of.
         bytesHeld += 2 * PieceHeader.bytesOf(entries.getLast());
@@ -47,14 +55,14 @@ public final class LazySlices implements PieceBytes {
     }
 
     public Piece toPiece() {
-        return new Piece(this, new PieceHeader(stepLists, entries, true, false, bytesHeld));
+        return new Piece(this, new PieceHeader(format, stepLists, entries, true, false, 0, bytesHeld));
     }
 
     byte[] block(int number) {
         Map.Entry<Integer, Slice> found = requireNonNull(byFirstBlock.floorEntry(number));
         Slice slice = found.getValue();
         return new PatchSlicer((Patch) slice.patch(), new FrameSlicer(Patch.MAX_CELLS))
-                .blockOf(slice.cells(), slice.steps(), number - found.getKey());
+                .blockOf(slice.cells(), slice.steps(), number - found.getKey(), format);
     }
 
     /** Unknown until every block is sliced, so the most that it could be. */

@@ -4,6 +4,7 @@ import org.trixel.mesh.Box;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.time.TimeRange;
+import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockBuffer;
 
 /**
@@ -43,6 +44,11 @@ public sealed interface Patch permits GridPatch, PointPatch {
     int unitIndex(int step);
 
     long time(int step, int cell);
+
+    /** Holds for a layer's values at every step. It reads an index, but no block. */
+    default BlockBounds bounds(int layer) {
+        return BlockBounds.UNKNOWN;
+    }
 
     /** Reads a layer and verifies its checksum; throws {@link ErrorCode#CORRUPT_DATA} if it is corrupt. */
     default Layer layer(int layer) {

@@ -9,6 +9,7 @@ import org.trixel.model.cells.CellPositions;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameReader;
@@ -63,13 +64,13 @@ public final class PatchSlicer {
         if (count == shape.cellCount()) {
             for (int block = 0; block < blocks.length; block++) {
                 boolean isWhole = block < shape.leadingBlocks() || steps.length == patch.steps.frameCount();
-                sliced.add(target.count(isWhole ? verified(block) : someSteps(block, steps)));
+                sliced.add(target.count(isWhole ? verified(block) : someSteps(block, steps, target.format())));
             }
             return EncodedPatch.of(isOwned, shape, units(steps), sliced);
         }
         CellMask remaining = shape instanceof GridShape ? CellMask.of(cells) : CellMask.first(count);
         for (int block = shape.leadingBlocks(); block < blocks.length; block++) {
-            sliced.add(target.count(someCells(block, steps, cells, remaining)));
+            sliced.add(target.count(someCells(block, steps, cells, remaining, target.format())));
         }
         if (shape instanceof GridShape grid) {
             GridShape part = new GridShape(grid.firstRow(), grid.firstColumn(), cells.clone());
@@ -106,11 +107,13 @@ public final class PatchSlicer {
     }
 
     /** One block of a {@link #slice}. */
-    byte[] blockOf(long[] cells, int[] steps, int block) {
+    byte[] blockOf(long[] cells, int[] steps, int block, PieceFormat format) {
         PatchShape shape = patch.entry.shape();
         boolean isLeading = block < shape.leadingBlocks();
         if (countOf(cells) == shape.cellCount()) {
-            return isLeading || steps.length == patch.steps.frameCount() ? verified(block) : someSteps(block, steps);
+            return isLeading || steps.length == patch.steps.frameCount()
+                    ? verified(block)
+                    : someSteps(block, steps, format);
         }
         return isLeading
                 ? somePoints(cells).block()
@@ -118,7 +121,8 @@ public final class PatchSlicer {
                         block,
                         steps,
                         cells,
-                        shape instanceof GridShape ? CellMask.of(cells) : CellMask.first(countOf(cells)));
+                        shape instanceof GridShape ? CellMask.of(cells) : CellMask.first(countOf(cells)),
+                        format);
     }
 
     StoredPatch patch() {
@@ -150,23 +154,25 @@ public final class PatchSlicer {
         return PointWriter.encode(points.positions(), indexes, points::indexInFile);
     }
 
-    private byte[] someSteps(int block, int[] steps) {
+    private byte[] someSteps(int block, int[] steps, PieceFormat format) {
         FrameReader open = open(block);
         return ByteAlignedCodes.toBlock(
                         Arrays.stream(steps)
                                 .mapToObj(step -> ByteAlignedCodes.narrowed(frame(open, step)))
                                 .toList(),
-                        patch.entry.shape().cells())
+                        patch.entry.shape().cells(),
+                        format)
                 .join();
     }
 
-    private byte[] someCells(int block, int[] steps, long[] cells, CellMask remaining) {
+    private byte[] someCells(int block, int[] steps, long[] cells, CellMask remaining, PieceFormat format) {
         FrameReader open = open(block);
         return ByteAlignedCodes.toBlock(
                         Arrays.stream(steps)
                                 .mapToObj(step -> slicer.slice(frame(open, step), cells, remaining))
                                 .toList(),
-                        remaining)
+                        remaining,
+                        format)
                 .join();
     }
 

@@ -3,7 +3,10 @@ package org.trixel.piece;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -16,7 +19,10 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.codec.BlockBounds;
+import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.Corruption;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.FrameReader;
 
 /**
@@ -28,6 +34,12 @@ import org.trixel.piece.codec.value.FrameReader;
  * {@link ErrorCode#CORRUPT_DATA}.
  */
 public final class Piece {
+    /** Opening a piece reads this much at once, which mostly has the whole header. It is about a page of a disk. */
+    public static final int HEAD_BYTES = 4000;
+
+    /** A shorter block takes less heap as a copy. */
+    private static final int MIN_PLACEHOLDER_BYTES = 128;
+
     private final PieceBytes bytes;
     private final PieceHeader header;
 
@@ -38,7 +50,7 @@ public final class Piece {
 
     /** Reads and verifies the header alone. */
     public static Piece open(PieceBytes bytes) {
-        return open(bytes, bytes.length());
+        return open(bytes, Integer.MAX_VALUE);
     }
 
     /** For an untrusted piece. A header takes up to 50 times its length in the heap. */
@@ -50,12 +62,14 @@ public final class Piece {
     public static Piece openWithin(PieceBytes bytes, Dataset dataset, Box places) {
         return new Piece(
                 bytes,
-                PieceHeader.read(
+                PieceHeader.readWithin(
                         bytes,
-                        Integer.MAX_VALUE,
-                        shape -> !(shape instanceof GridShape cells
-                                        && dataset.schema().geometry() instanceof RectilinearGrid grid)
-                                || StoredGridPatch.extentOf(cells, grid).overlaps(places)));
+                        box -> !(dataset.schema().geometry() instanceof RectilinearGrid grid)
+                                || box.extentOn(grid).overlaps(places)));
+    }
+
+    public PieceFormat format() {
+        return header.format();
     }
 
     /** False if {@link #openWithin} has left patches out. */
@@ -79,9 +93,7 @@ public final class Piece {
 
     /** An uncut piece as that of its larger tile, and any other as it is. */
     public Piece unmarked() {
-        return new Piece(
-                bytes,
-                new PieceHeader(header.stepLists(), header.patches(), header.isWhole(), false, header.bytesHeld()));
+        return new Piece(bytes, header.unmarked());
     }
 
     /** Its bytes as they are stored. */
@@ -89,9 +101,9 @@ public final class Piece {
         return bytes.length();
     }
 
-    /** Returns the piece for another scan, which then need not read the header. */
-    public Piece reopen() {
-        return new Piece(bytes.reopen(), header);
+    /** Returns the piece to be read by a plan, which counts the bytes. */
+    public Piece readBy(ReadPlan plan) {
+        return new Piece(plan.open(bytes, header.bytesRead()), header);
     }
 
     /** Roughly the size of its header in the heap. */
@@ -146,26 +158,38 @@ public final class Piece {
         return patches;
     }
 
-    /** One piece with the patches of several, as they are. Blocks are copied once, straight to their places. */
+    /** One piece with the patches of several, as they are. Long blocks are copied once, straight to their places. */
     public static byte[] concatenate(List<byte[]> pieces) {
-        PieceWriter headers = new PieceWriter();
-        List<ByteBuffer> blocks = new ArrayList<>();
+        PieceFormat format = pieces.stream()
+                .map(bytes -> PieceHeader.formatOf(PieceBytes.of(bytes)))
+                .max(Comparator.naturalOrder())
+                .orElse(PieceFormat.V3);
+        PieceWriter writer = new PieceWriter(format);
+        IdentityHashMap<byte[], ByteBuffer> placeholders = new IdentityHashMap<>();
         for (byte[] bytes : pieces) {
-            Piece piece = open(PieceBytes.of(bytes));
-            int length = 0;
-            for (PatchEntry entry : piece.header.patches()) {
-                EncodedPatch patch = entry.withoutContent(piece.stepsOf(entry));
-                headers.add(patch);
-                length += patch.size();
-            }
-            blocks.add(ByteBuffer.wrap(bytes, bytes.length - length, length));
+            PieceBytes source = PieceBytes.of(bytes);
+            PieceHeader.forEachPatch(source, (entry, steps) -> {
+                List<BlockParts> blocks = new ArrayList<>(entry.blockCount());
+                for (int block = 0; block < entry.blockCount(); block++) {
+                    int start = entry.start(source, block);
+                    int length = entry.end(source, block) - start;
+                    BlockBounds bounds = entry.bounds(source, block);
+                    if (length < MIN_PLACEHOLDER_BYTES) {
+                        blocks.add(BlockParts.of(source.read(start, length)).withBounds(bounds));
+                    } else {
+                        blocks.add(BlockParts.placeholder(length, bounds));
+                        placeholders.put(blocks.getLast().parts().getFirst(), ByteBuffer.wrap(bytes, start, length));
+                    }
+                }
+                writer.add(new EncodedPatch(entry.isOwned(), entry.shape(), steps, blocks));
+            });
         }
-        MemoryAccount.current().add(MemoryUse.PIECES, headers.size());
-        byte[] header = headers.toBytes();
+        MemoryAccount.current().add(MemoryUse.PIECES, writer.size());
+        List<byte[]> parts = writer.toParts();
+        Function<byte[], ByteBuffer> content = part -> placeholders.getOrDefault(part, ByteBuffer.wrap(part));
         ByteBuffer whole = ByteBuffer.allocate(
-                header.length + blocks.stream().mapToInt(ByteBuffer::remaining).sum());
-        whole.put(header);
-        blocks.forEach(whole::put);
+                parts.stream().map(content).mapToInt(ByteBuffer::remaining).sum());
+        parts.stream().map(content).forEach(whole::put);
         return whole.array();
     }
 
@@ -191,9 +215,5 @@ public final class Piece {
                     entry.readBlock(bytes, block), frameCount, entry.shape().cells());
             IntStream.range(0, frameCount).forEach(frame -> frames.at(frame).verify());
         }
-    }
-
-    private PatchSteps stepsOf(PatchEntry entry) {
-        return header.stepLists().get(entry.steps());
     }
 }

@@ -1,5 +1,6 @@
 package org.trixel.piece;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Objects;
 import org.trixel.model.error.ErrorCode;
 
@@ -25,10 +26,14 @@ public interface PieceBytes {
         return read(0, length());
     }
 
-    /** The same bytes, without any notes on which of them are in the page cache, since those soon go out of date. */
-    default PieceBytes reopen() {
+    /** Starts to bring a range into memory, without waiting. Returns the same piece, quick to read in that range. */
+    @CanIgnoreReturnValue
+    default PieceBytes prefetch(int offset, int length) {
         return this;
     }
+
+    /** Waits for the range that this was {@link #prefetch}ed for. A failure shows only when it is read. */
+    default void await() {}
 
     static PieceBytes of(byte[] bytes) {
         return new PieceBytes() {

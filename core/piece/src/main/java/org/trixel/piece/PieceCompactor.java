@@ -12,6 +12,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.PieceFormat;
 
 /**
  * Compacts several pieces of the same tile and dataset into one. A holder runs it when the batches of many small
@@ -41,15 +42,22 @@ public final class PieceCompactor {
 
     private record Scattered(PointShape shape, ByteBuffer positions) implements Place {}
 
-    private final DerivedPiece compacted = new DerivedPiece();
+    /** Of the first source's format. */
+    private DerivedPiece compacted = new DerivedPiece(PieceFormat.V3);
+
+    private boolean hasSource;
     private final Map<Cells, StepStack> stacks = new LinkedHashMap<>();
 
     /** @param newIndex takes a unit's index in this piece, and gives that in the result or {@link #LEFT_OUT} */
     public void add(PieceBytes piece, IntUnaryOperator newIndex) {
-        PieceHeader header = PieceHeader.read(piece, piece.length());
+        PieceHeader header = PieceHeader.read(piece, Integer.MAX_VALUE);
         if (header.isUncut()) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED, "A piece that was too large to cut cannot be compacted.");
+        }
+        if (!hasSource) {
+            compacted = new DerivedPiece(header.format());
+            hasSource = true;
         }
         MemoryAccount.current().add(MemoryUse.PATCHES, header.bytesHeld());
         for (PatchEntry patch : header.patches()) {
@@ -67,7 +75,11 @@ public final class PieceCompactor {
             expect(source, kept);
             if (!kept.isEmpty() && steps.isGranule()) {
                 compacted.add(
-                        copy(source, new PatchSteps(List.of(kept.getFirst().entry()))));
+                        header.format() == compacted.format()
+                                ? copy(
+                                        source,
+                                        new PatchSteps(List.of(kept.getFirst().entry())))
+                                : StepStack.join(kept, compacted));
             } else if (!kept.isEmpty()) {
                 MemoryAccount.current().add(MemoryUse.PATCHES, (long) BYTES_PER_STEP * kept.size());
                 stacks.computeIfAbsent(cellsOf(source), PieceCompactor::newStack)

@@ -1,26 +1,36 @@
 package org.trixel.piece;
 
 import com.google.common.primitives.Bytes;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.trixel.piece.codec.ByteWriter;
+import org.trixel.piece.codec.PieceFormat;
 
 /**
  * Serialises {@link EncodedPatch}es as one piece: a header that lists them, and then their blocks. It keeps references
- * to the blocks, and copies them only in {@link #toBytes}. Not thread-safe.
+ * to the blocks, and copies them only in {@link #toBytes}. The piece may have the patches in another order. Not
+ * thread-safe.
  */
 public final class PieceWriter {
+    private final PieceLayout layout;
     private final Map<PatchSteps, Integer> stepListNumbers = new HashMap<>();
     private final ByteWriter stepLists = new ByteWriter(32);
-    private final ByteWriter entries = new ByteWriter(32);
-    private final List<byte[]> blocks = new ArrayList<>();
+    private final ByteWriter scratch = new ByteWriter(32);
+    private int entryBytes;
     private long blockBytes;
     private @Nullable PatchSteps lastSteps;
     private int lastStepsNumber;
+
+    /** The blocks must be of that format, or of an earlier one. */
+    public PieceWriter(PieceFormat format) {
+        layout = switch (format) {
+            case V3 -> new LayoutByPatch();
+            case V4 -> new LayoutByLayer();
+        };
+    }
 
     public void add(EncodedPatch patch) {
         // Many patches in a row share one list, which is slow to hash.
@@ -31,8 +41,16 @@ public final class PieceWriter {
                 return stepListNumbers.size();
             });
         }
-        PatchEntry.write(patch, lastStepsNumber, entries);
-        patch.blocks().forEach(block -> blocks.addAll(block.parts()));
+        scratch.clear();
+        switch (patch.shape()) {
+            case GridShape grid -> grid.write(scratch);
+            case PointShape points -> points.write(scratch);
+        }
+        byte[] shape = scratch.toByteArray();
+        scratch.clear();
+        LayoutByPatch.writeEntry(patch, shape, lastStepsNumber, scratch);
+        entryBytes += scratch.size();
+        layout.add(patch, shape, lastStepsNumber);
         blockBytes += patch.size();
     }
 
@@ -45,30 +63,33 @@ public final class PieceWriter {
         return stepListNumbers.keySet();
     }
 
-    /** The length of the piece so far, or a few bytes more. */
+    /** The length of the piece so far, or a little more. */
     public long size() {
-        return headerSize() + blockBytes;
+        return headerSize() + overhead() + blockBytes;
     }
 
-    /** Likewise, of its header. */
+    /** What its pages and indexes add to the {@link #headerSize}. */
+    long overhead() {
+        return layout.overhead();
+    }
+
+    /**
+     * The length of its header if each patch is spelt out, as in format 3. The heap that a reader needs goes by that.
+     */
     public int headerSize() {
-        return PieceHeader.PREFIX_BYTES + Long.BYTES + stepLists.size() + entries.size();
+        return PieceHeader.PREFIX_BYTES + Long.BYTES + stepLists.size() + entryBytes;
     }
 
     public byte[] toBytes() {
         return join(toParts());
     }
 
-    /** The piece is these, one after the other. */
+    /** The piece is these, one after the other. The first has its header and its directory. */
     public List<byte[]> toParts() {
-        ByteWriter body = new ByteWriter(Long.BYTES + stepLists.size() + entries.size());
-        body.writeVarint(stepListNumbers.size());
-        body.write(stepLists.toByteArray());
-        body.write(entries.toByteArray());
-        List<byte[]> parts = new ArrayList<>(1 + blocks.size());
-        parts.add(PieceHeader.withPrefix(body.toByteArray()));
-        parts.addAll(blocks);
-        return parts;
+        ByteWriter lists = new ByteWriter(2 * Long.BYTES + stepLists.size());
+        lists.writeVarint(stepListNumbers.size());
+        lists.write(stepLists.toByteArray());
+        return layout.toParts(lists.toByteArray());
     }
 
     public static byte[] join(List<byte[]> parts) {

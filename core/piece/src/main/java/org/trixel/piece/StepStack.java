@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 import org.trixel.piece.codec.value.FrameReader;
 
@@ -65,13 +66,15 @@ final class StepStack {
         return generations;
     }
 
-    private static EncodedPatch join(List<Step> run, DerivedPiece piece) {
+    static EncodedPatch join(List<Step> run, DerivedPiece piece) {
         Source first = run.getFirst().source();
         PatchEntry like = first.patch();
         List<byte[]> blocks = new ArrayList<>();
         for (int block = 0; block < like.blockCount(); block++) {
             blocks.add(piece.count(
-                    block < like.shape().leadingBlocks() ? verified(first.block(block)) : layer(run, block)));
+                    block < like.shape().leadingBlocks()
+                            ? verified(first.block(block))
+                            : layer(run, block, piece.format())));
         }
         return EncodedPatch.of(
                 like.isOwned(),
@@ -80,7 +83,7 @@ final class StepStack {
                 blocks);
     }
 
-    private static byte[] layer(List<Step> run, int block) {
+    private static byte[] layer(List<Step> run, int block, PieceFormat format) {
         IdentityHashMap<Source, FrameReader> opened = new IdentityHashMap<>();
         List<byte[]> frames = run.stream()
                 .map(step -> opened.computeIfAbsent(step.source(), source -> source.frames(block))
@@ -88,7 +91,7 @@ final class StepStack {
                 .map(ByteAlignedCodes::narrowed)
                 .toList();
         return ByteAlignedCodes.toBlock(
-                        frames, run.getFirst().source().patch().shape().cells())
+                        frames, run.getFirst().source().patch().shape().cells(), format)
                 .join();
     }
 

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.mesh.Box;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.codec.Corruption;
 
 /** A {@link GridPatch} of an open {@link Piece}. Its cells' positions come from the axes of the dataset's grid. */
 final class StoredGridPatch extends StoredPatch implements GridPatch {
@@ -22,7 +21,7 @@ final class StoredGridPatch extends StoredPatch implements GridPatch {
         super(bytes, entry, steps);
         this.grid = grid;
         this.shape = (GridShape) entry.shape();
-        this.extent = extentOf(shape, grid);
+        this.extent = shape.box().extentOn(grid);
     }
 
     @Override
@@ -95,22 +94,5 @@ final class StoredGridPatch extends StoredPatch implements GridPatch {
             }
         }
         return found;
-    }
-
-    static Box extentOf(GridShape shape, RectilinearGrid grid) {
-        int rows = 0;
-        long columns = 0;
-        for (int row = 0; row < ROWS; row++) {
-            rows |= shape.rowMask(row) == 0 ? 0 : 1 << row;
-            columns |= shape.rowMask(row);
-        }
-        int lastRow = shape.firstRow() + ROWS - 1 - Integer.numberOfLeadingZeros(rows);
-        int lastColumn = shape.firstColumn() + COLUMNS - 1 - Long.numberOfLeadingZeros(columns);
-        Corruption.check(lastRow < grid.rows() && lastColumn < grid.columns(), "a patch lies outside its grid");
-        return PatchExtents.around(
-                grid.latitude(shape.firstRow() + Integer.numberOfTrailingZeros(rows)),
-                grid.latitude(lastRow),
-                grid.longitude(shape.firstColumn() + Long.numberOfTrailingZeros(columns)),
-                grid.longitude(lastColumn));
     }
 }

@@ -2,7 +2,10 @@ package org.trixel.piece;
 
 import java.util.Objects;
 import org.trixel.model.cells.Packing;
+import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.bitmap.CellMask;
+import org.trixel.piece.codec.value.FrameBounds;
 import org.trixel.piece.codec.value.FrameReader;
 
 /**
@@ -13,8 +16,12 @@ final class StoredLayer implements Layer {
     private final FrameReader frames;
     private final int[] frameOfStep;
     private final int bytesHeld;
+    private final CellMask cells;
+    private final BlockBounds blockBounds;
 
-    StoredLayer(PatchShape shape, VisibleSteps steps, BlockBuffer block) {
+    StoredLayer(PatchShape shape, VisibleSteps steps, BlockBuffer block, BlockBounds bounds) {
+        this.cells = shape.cells();
+        this.blockBounds = bounds;
         this.frames = new FrameReader(block, steps.frameCount(), shape.cells());
         this.frameOfStep = steps.frames();
         this.bytesHeld = 2048 + block.capacity();
@@ -27,7 +34,9 @@ final class StoredLayer implements Layer {
 
     @Override
     public int verify(int step) {
-        return at(step).verifyValues();
+        int length = at(step).verifyValues();
+        FrameBounds.verify(at(step), cells, blockBounds);
+        return length;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.trixel.piece;
 
 import org.trixel.model.cells.IngestUnit;
+import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockBuffer;
 
 /**
@@ -39,7 +40,15 @@ abstract class StoredPatch {
     }
 
     public Layer layer(int layer, BlockBuffer buffer) {
-        entry.readBlock(bytes, entry.shape().leadingBlocks() + layer, buffer);
-        return new StoredLayer(entry.shape(), steps, buffer);
+        int block = entry.shape().leadingBlocks() + layer;
+        if (bytes instanceof PlannedBytes planned) {
+            planned.plan(block);
+        }
+        entry.readBlock(bytes, block, buffer);
+        return new StoredLayer(entry.shape(), steps, buffer, bounds(layer));
+    }
+
+    public BlockBounds bounds(int layer) {
+        return entry.bounds(bytes, entry.shape().leadingBlocks() + layer);
     }
 }

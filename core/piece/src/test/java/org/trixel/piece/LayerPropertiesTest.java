@@ -12,6 +12,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.value.FrameBounds;
 import org.trixel.piece.codec.value.FrameEncoder;
 import org.trixel.piece.cut.RandomValues;
 
@@ -149,7 +150,8 @@ class LayerPropertiesTest {
         assertThat((double) frame.length)
                 .isLessThanOrEqualTo(FrameEncoder.MAX_OVERHEAD_BYTES + count * FrameEncoder.MAX_BYTES_PER_CELL);
         VisibleSteps steps = new VisibleSteps(List.of(), new int[] {0}, 1, TimeRange.ALWAYS, new long[1]);
-        return new StoredLayer(shape, steps, new BlockBuffer(FrameEncoder.toBlock(List.of(frame))));
+        byte[] block = FrameEncoder.toBlock(List.of(frame));
+        return new StoredLayer(shape, steps, new BlockBuffer(block), FrameBounds.ofBlock(block, 1, shape.cells()));
     }
 
     private static GridShape randomShape(Random random) {

@@ -13,7 +13,10 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.piece.SamplePieces.Sample;
+import org.trixel.piece.codec.ByteReader;
+import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.LittleEndian;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.cut.CellOwners;
 import org.trixel.piece.verify.PieceVerifier;
 import org.trixel.testing.RandomSearch;
@@ -114,14 +117,41 @@ class PieceFuzzTest {
             LittleEndian.putInt(
                     bytes, 3 * Integer.BYTES, LittleEndian.checksum(bytes, PieceHeader.PREFIX_BYTES, length));
         }
-        for (PatchEntry patch :
-                PieceHeader.read(PieceBytes.of(bytes), bytes.length).patches()) {
+        PieceBytes piece = PieceBytes.of(bytes);
+        if (PieceHeader.formatOf(piece) == PieceFormat.V4
+                && length >= 0
+                && length <= bytes.length - PieceHeader.PREFIX_BYTES) {
+            repairPages(bytes, PieceHeader.PREFIX_BYTES + length);
+        }
+        for (PatchEntry patch : PieceHeader.read(piece, bytes.length).patches()) {
             for (int block = 0; block < patch.blockCount(); block++) {
-                int start = patch.blockStarts()[block];
-                int end = patch.blockStarts()[block + 1] - Integer.BYTES;
-                LittleEndian.putInt(bytes, end, LittleEndian.checksum(bytes, start, end - start));
+                repair(bytes, patch.start(piece, block), patch.end(piece, block));
             }
         }
+    }
+
+    private static void repairPages(byte[] bytes, int headerEnd) {
+        ByteReader in = new ByteReader(bytes, PieceHeader.PREFIX_BYTES, headerEnd);
+        IntStream.range(0, in.readCount()).forEach(_ -> PatchSteps.read(in));
+        in.readInt();
+        for (int start = headerEnd; in.remaining() > 0; ) {
+            DirectoryPage.Summary summary = DirectoryPage.Summary.read(in, bytes.length);
+            repair(bytes, start, (long) start + summary.length());
+            ByteReader page = new ByteReader(bytes, start, start + summary.length());
+            int[] indexStarts = IntStream.generate(page::readInt)
+                    .limit(summary.blockCount())
+                    .toArray();
+            int indexLength = BlockIndex.length(page.readBetween(1, DirectoryPage.MAX_PATCHES));
+            Arrays.stream(indexStarts).forEach(index -> repair(bytes, index, (long) index + indexLength));
+            start += summary.length();
+        }
+    }
+
+    /** Of a part that ends in its checksum. */
+    private static void repair(byte[] bytes, int start, long end) {
+        Corruption.check(start >= 0 && end <= bytes.length, "it is cut short");
+        int checked = (int) end - Integer.BYTES;
+        LittleEndian.putInt(bytes, checked, LittleEndian.checksum(bytes, start, checked - start));
     }
 
     private static boolean survives(Runnable read) {

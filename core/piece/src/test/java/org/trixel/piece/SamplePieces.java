@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.cut.Scenario;
 
 /** Small pieces of every geometry and encoding. */
@@ -16,12 +18,14 @@ final class SamplePieces {
 
     static final List<Sample> ALL = LongStream.range(0, 24)
             .mapToObj(seed -> Scenario.random(seed * 7919))
-            .flatMap(scenario -> scenario.cut().stream()
-                    .flatMap(batch -> batch.pieces().entrySet().stream())
-                    .filter(piece -> piece.getValue().length < 2500)
-                    .max(Comparator.comparingInt(piece -> piece.getValue().length))
-                    .map(piece -> new Sample(scenario.dataset(), scenario.tiling(), piece.getKey(), piece.getValue()))
-                    .stream())
+            .flatMap(scenario -> Stream.of(PieceFormat.V4, PieceFormat.V3)
+                    .flatMap(format -> scenario.cut(format).stream()
+                            .flatMap(batch -> batch.pieces().entrySet().stream())
+                            .filter(piece -> piece.getValue().length < 2500)
+                            .max(Comparator.comparingInt(piece -> piece.getValue().length))
+                            .map(piece ->
+                                    new Sample(scenario.dataset(), scenario.tiling(), piece.getKey(), piece.getValue()))
+                            .stream()))
             .toList();
 
     private SamplePieces() {}

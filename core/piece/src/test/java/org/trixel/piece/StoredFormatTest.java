@@ -1,7 +1,11 @@
 package org.trixel.piece;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +25,20 @@ class StoredFormatTest {
             01 01 00 d0 0f 00 00 \
             01 00 00 00 05 00 00 00 02 00 02 00 01 11 \
             08 0a 04 0a 01 01 01 0a 02 00 00 00 00 5c d7 8b 4e""");
+
+    /** The file has pieces of each geometry that the last release of format 3 wrote, with their cells' digests. */
+    @Test
+    void piecesOfFormat3AreReadAndWrittenAsTheyWere() throws IOException {
+        List<String> lines = Resources.readLines(Resources.getResource(getClass(), "format-3.txt"), UTF_8);
+        assertThat(lines).hasSizeGreaterThan(5);
+        for (String line : lines) {
+            int space = line.indexOf(' ');
+            byte[] piece = Base64.getDecoder().decode(line.substring(space + 1));
+
+            assertThat(CellHashes.digestOf(PieceBytes.of(piece))).isEqualTo(Long.parseLong(line.substring(0, space)));
+            assertThat(Piece.concatenate(List.of(piece))).isEqualTo(piece);
+        }
+    }
 
     @Test
     void theDocumentedPieceIsStillRead() {

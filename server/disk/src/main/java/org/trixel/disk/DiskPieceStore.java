@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
@@ -140,6 +141,17 @@ public final class DiskPieceStore implements PieceStore {
     @Override
     public Optional<PieceBytes> open(PieceKey key) {
         return SegmentPieceBytes.open(segments, inventory, PieceKeyCodec.encode(key));
+    }
+
+    @Override
+    public void prefetch(PieceKey key, IntUnaryOperator bytes) {
+        inventory.find(PieceKeyCodec.encode(key)).ifPresent(location -> {
+            SegmentMapping mapping = segments.map(location.segment());
+            int wanted = Math.min(location.length(), bytes.applyAsInt(location.length()));
+            if (mapping != null) {
+                mapping.prefetch(location.offset(), RecordHeader.BYTES + wanted);
+            }
+        });
     }
 
     @Override

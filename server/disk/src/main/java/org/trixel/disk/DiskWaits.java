@@ -3,8 +3,8 @@ package org.trixel.disk;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Tells the caller of a scan whether the scan missed the page cache and had to wait for the disk. A node uses that to
- * steer other scans to the pieces that have just been read.
+ * Tells the caller of a scan whether the scan missed the page cache and had to ask the disk. A node then reads ahead,
+ * and steers other scans to the pieces that have just been read.
  */
 public final class DiskWaits {
     private static final ScopedValue<AtomicBoolean> HAS_WAITED = ScopedValue.newInstance();

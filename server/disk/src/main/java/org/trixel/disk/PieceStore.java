@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.tile.PieceKey;
@@ -43,6 +44,13 @@ public interface PieceStore extends AutoCloseable {
      * opens too, since its checksums guard what is read.
      */
     Optional<PieceBytes> open(PieceKey key);
+
+    /**
+     * Starts to bring the start of a piece into memory, so that opening it later need not wait. It is only advice.
+     *
+     * @param bytes takes the piece's length, and says how much of it to fetch
+     */
+    default void prefetch(PieceKey key, IntUnaryOperator bytes) {}
 
     /** The ingests that have pieces here. Lazy: changes made meanwhile may or may not show. */
     Stream<UUID> ingests();

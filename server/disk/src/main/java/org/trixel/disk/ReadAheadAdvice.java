@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadAheadAdvice {
     private static final int WILL_NEED = 3;
-    /** A multiple of the usual sizes of a page. */
-    private static final long ALIGNMENT = 16 << 10;
+    /** Linux reads no more for one call than a disk's read-ahead or its largest request, which may be this little. */
+    private static final long MAX_BYTES_PER_CALL = 128 << 10;
+
+    /** Larger pages refuse an address that is not a multiple of their size. */
+    private static final long[] PAGE_SIZES = {4 << 10, 64 << 10};
 
     private static final @Nullable MethodHandle MADVISE = findMadvise();
 
@@ -37,14 +40,23 @@ final class ReadAheadAdvice {
      * Starts the reads, without waiting for them. It is only advice, and harmless even if the mapping has been closed.
      */
     static void request(MemorySegment mapped, long offset, long length) {
-        long start = offset - offset % ALIGNMENT;
         long end = Math.min(mapped.byteSize(), offset + length);
-        if (MADVISE != null && start < end) {
-            try {
-                var _ = (int) MADVISE.invokeExact(mapped.address() + start, end - start, WILL_NEED);
-            } catch (Throwable e) {
-                throw new IllegalStateException(e);
+        for (long pageSize : PAGE_SIZES) {
+            long start = offset - offset % pageSize;
+            while (start < end && advise(mapped.address() + start, Math.min(MAX_BYTES_PER_CALL, end - start))) {
+                start += MAX_BYTES_PER_CALL;
             }
+            if (start >= end) {
+                return;
+            }
+        }
+    }
+
+    private static boolean advise(long address, long length) {
+        try {
+            return MADVISE != null && (int) MADVISE.invokeExact(address, length, WILL_NEED) == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException(e);
         }
     }
 }

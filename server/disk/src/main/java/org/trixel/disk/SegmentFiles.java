@@ -155,22 +155,29 @@ final class SegmentFiles implements AutoCloseable {
         return !lengths.containsKey(segment);
     }
 
-    /**
-     * Waits until some bytes are in the page cache, and returns a mapping through which to read them, if there is one.
-     */
+    /** Null if the segment cannot be mapped. It may not reach to the segment's very end. */
     @Nullable
-    SegmentMapping fetch(int segment, long offset, long length) {
+    SegmentMapping map(int segment) {
         long known = lengths.getOrDefault(segment, 0L);
         SegmentMapping mapping = mappings.find(segment, known);
-        if (mapping == null && known > 0) {
-            mapping = mappings.open(segment, known, path(segment));
+        return mapping == null && known > 0 ? mappings.open(segment, known, path(segment)) : mapping;
+    }
+
+    /** Waits until some bytes are in the page cache, and returns whether they can be read through the mapping. */
+    boolean load(int segment, SegmentMapping mapping, long offset, long length) {
+        if (!mapping.reaches(offset + length)) {
+            return false;
         }
-        if (mapping == null || mapping.isInMemory(offset, length)) {
-            return mapping;
+        if (mapping.prefetch(offset, length)) {
+            return true;
         }
-        DiskWaits.note();
+        // Reads mostly end in the order in which they were started, so waiting for the last byte spares a copy.
+        cache(segment, offset + length - 1, 1);
+        if (mapping.isInMemory(offset, length)) {
+            return true;
+        }
         cache(segment, offset, length);
-        return mapping.isInMemory(offset, length) ? mapping : null;
+        return mapping.isInMemory(offset, length);
     }
 
     /** Only for a segment that is being scanned, since it takes a mapping. */
@@ -182,7 +189,6 @@ final class SegmentFiles implements AutoCloseable {
     }
 
     private void cache(int segment, long offset, long length) {
-        request(segment, offset, length);
         try {
             for (long done = 0; done < length; ) {
                 int count = readSome(

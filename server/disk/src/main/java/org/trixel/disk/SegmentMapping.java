@@ -39,6 +39,23 @@ final class SegmentMapping implements AutoCloseable {
         }
     }
 
+    /** Whether it is open, and has the bytes before an offset. */
+    boolean reaches(long end) {
+        return end <= length() && arena.scope().isAlive();
+    }
+
+    /** Returns whether some bytes are in the page cache. If not, it starts to read them. */
+    boolean prefetch(long offset, long length) {
+        if (isInMemory(offset, length)) {
+            return true;
+        }
+        if (reaches(offset + length)) {
+            DiskWaits.note();
+            request(offset, length);
+        }
+        return false;
+    }
+
     /** See {@link ReadAheadAdvice}. */
     void request(long offset, long length) {
         ReadAheadAdvice.request(bytes, offset, length);

@@ -40,7 +40,7 @@ class MappedReadsTest {
     void aFileThatIsCutShortUnderAReaderGivesAnError() throws IOException {
         try (PieceStore store = DiskPieceStore.open(folder)) {
             store.put(Map.of(key(0), piece));
-            PieceBytes stored = store.open(key(0)).orElseThrow();
+            PieceBytes stored = mapped(store, 0);
             readAtRandom(stored, 1000);
             try (FileChannel file = FileChannel.open(segmentsIn(folder).getFirst(), StandardOpenOption.WRITE)) {
                 file.truncate(1 << 20);
@@ -74,7 +74,7 @@ class MappedReadsTest {
         try (PieceStore store = DiskPieceStore.open(folder)) {
             store.put(Map.of(key(0), piece, key(1), piece));
             String first = segmentsIn(folder).getFirst().toRealPath().toString();
-            PieceBytes stored = store.open(key(0)).orElseThrow();
+            PieceBytes stored = mapped(store, 0);
             readAtRandom(stored, 100);
             assertThat(Files.readString(MAPS)).contains(first);
 
@@ -98,17 +98,21 @@ class MappedReadsTest {
     void aSegmentMayGrowWhileItIsMappedAndAReaderMayBeInterrupted() {
         try (PieceStore store = DiskPieceStore.open(folder)) {
             store.put(Map.of(key(0), piece));
-            PieceBytes first = store.open(key(0)).orElseThrow();
+            PieceBytes first = mapped(store, 0);
             for (int number = 1; number < 6; number++) {
                 readAtRandom(first, 5);
                 store.put(Map.of(key(number), piece));
                 if (number == 3) {
                     Thread.currentThread().interrupt();
                 }
-                readAtRandom(store.open(key(number)).orElseThrow(), 100);
+                readAtRandom(mapped(store, number), 100);
                 assertThat(Thread.interrupted()).isEqualTo(number == 3);
             }
         }
+    }
+
+    private PieceBytes mapped(PieceStore store, int number) {
+        return store.open(key(number)).orElseThrow().prefetch(0, piece.length);
     }
 
     private void readAtRandom(PieceBytes stored, int times) {

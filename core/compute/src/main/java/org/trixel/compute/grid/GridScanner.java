@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PatchFootprint;
+import org.trixel.compute.eval.BoundsFilter;
 import org.trixel.compute.plain.PlainScanner;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.PatchPruner;
@@ -44,6 +45,7 @@ public final class GridScanner implements TileScanner {
     private final Job job;
     private final ScanState state;
     private final PatchPruner patchPruner;
+    private final BoundsFilter bounds;
     private final PeriodFinder periods;
     private final GroupRouter router;
     private final GridFilter filter;
@@ -87,6 +89,7 @@ public final class GridScanner implements TileScanner {
         this.job = job;
         this.state = state;
         patchPruner = new PatchPruner(state.chunk());
+        bounds = BoundsFilter.ofDriver(job);
         periods = new PeriodFinder(state.chunk());
         router = new GroupRouter(state);
         filter = job.where().map(GridFilter::of).orElse((_, _) -> {});
@@ -167,6 +170,7 @@ public final class GridScanner implements TileScanner {
 
     private void scan(Patch patch, StepMatches stepMatches, boolean countsCells) {
         at.enter(patch, stepMatches);
+        boolean isRuledOut = bounds.rulesOut(patch);
         for (int step = 0; step < stepMatches.periods().length; step++) {
             if (stepMatches.periods()[step] != PeriodFinder.OUTSIDE) {
                 at.moveTo(step);
@@ -174,7 +178,7 @@ public final class GridScanner implements TileScanner {
                     at.count(state.cellCounts());
                 }
                 int next = visit.category();
-                if (next != ValueAxis.NONE) {
+                if (next != ValueAxis.NONE && !isRuledOut) {
                     changeGroups(stepMatches.periods()[step], next);
                     collect();
                 }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.trixel.compute.eval.BoundsFilter;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.scan.CellCentres;
 import org.trixel.compute.scan.GroupRouter;
@@ -33,6 +34,7 @@ public final class PlainScanner implements TileScanner, StepScanner {
     private final Job job;
     private final ScanState state;
     private final PatchPruner patchPruner;
+    private final BoundsFilter bounds;
     private final PeriodFinder periods;
     private final GroupRouter router;
 
@@ -45,6 +47,8 @@ public final class PlainScanner implements TileScanner, StepScanner {
     /** The cells of the patch in hand that lie in the chunk. */
     private int[] inChunk = {};
 
+    private boolean isRuledOut;
+
     @SuppressWarnings("NullAway.Init") // Set by enter().
     private LocalGroups localGroups;
 
@@ -52,6 +56,7 @@ public final class PlainScanner implements TileScanner, StepScanner {
         this.job = job;
         this.state = state;
         patchPruner = new PatchPruner(state.chunk());
+        bounds = BoundsFilter.ofDriver(job);
         periods = new PeriodFinder(state.chunk());
         router = new GroupRouter(state);
 
@@ -87,6 +92,7 @@ public final class PlainScanner implements TileScanner, StepScanner {
         inChunk = placement.cells();
         if (inChunk.length > 0) {
             inputs.enter(patch, () -> centres);
+            isRuledOut = bounds.rulesOut(patch);
             localGroups = placement.localGroups();
             state.cellCounts().addOccupied(localGroups.groups());
         }
@@ -144,6 +150,9 @@ public final class PlainScanner implements TileScanner, StepScanner {
     }
 
     private void collect(int period, int[] cells) {
+        if (isRuledOut) {
+            return;
+        }
         filter.forEachVisit(cells, kept -> {
             inputs.evaluate(arguments, kept.cells(), kept.count());
             kept.addTo(router, localGroups, period, inflows);

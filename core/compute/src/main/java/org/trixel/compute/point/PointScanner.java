@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.trixel.compute.eval.BoundsFilter;
 import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.eval.RowBitmaps;
@@ -39,6 +40,7 @@ public final class PointScanner implements TileScanner {
     private final Job job;
     private final ScanState state;
     private final PatchPruner patchPruner;
+    private final BoundsFilter bounds;
     private final PeriodFinder periods;
     private final PointGrouping placement;
     private final PatchPartners[] joins;
@@ -69,6 +71,7 @@ public final class PointScanner implements TileScanner {
         this.job = job;
         this.state = state;
         patchPruner = new PatchPruner(state.chunk());
+        bounds = BoundsFilter.ofDriver(job);
         periods = new PeriodFinder(state.chunk());
         placement = new PointGrouping(state.chunk());
         joins = job.joins().stream().map(PatchPartners::new).toArray(PatchPartners[]::new);
@@ -121,19 +124,26 @@ public final class PointScanner implements TileScanner {
         }
         state.cellCounts().addOccupied(localGroups.groups());
         at.enter(patch, points);
+        boolean isRuledOut = bounds.rulesOut(patch);
         for (PatchSlice slice : slices) {
-            scan(slice, localGroups);
+            count(slice);
+            if (!isRuledOut) {
+                scan(slice, localGroups);
+            }
         }
         return true;
     }
 
-    private void scan(PatchSlice slice, LocalGroups localGroups) {
+    private void count(PatchSlice slice) {
         at.moveTo(slice);
         System.arraycopy(slice.cells(), 0, kept, 0, kept.length);
         state.cellCounts().addScanned(RowBitmaps.count(kept));
         for (int join = 0; join < joins.length; join++) {
             state.cellCounts().addUnmatched(join, joins[join].unmatchedAmong(kept));
         }
+    }
+
+    private void scan(PatchSlice slice, LocalGroups localGroups) {
         filter.narrow(at, kept);
         int count = RowBitmaps.count(kept);
         boolean isEvaluated = false;

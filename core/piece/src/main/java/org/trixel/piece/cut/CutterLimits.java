@@ -1,6 +1,7 @@
 package org.trixel.piece.cut;
 
 import java.util.function.Supplier;
+import org.trixel.piece.codec.PieceFormat;
 
 /**
  * Limits the memory and processor time of a {@link PieceCutter} that shares its process with other work. A node that
@@ -8,17 +9,26 @@ import java.util.function.Supplier;
  */
 public interface CutterLimits {
     /** For a cutter that has its process to itself. */
-    CutterLimits NONE = new CutterLimits() {
-        @Override
-        public long bandBytes() {
-            return Long.MAX_VALUE;
-        }
+    CutterLimits NONE = none(PieceFormat.NEWEST);
 
-        @Override
-        public <T> T compute(Supplier<T> work) {
-            return work.get();
-        }
-    };
+    static CutterLimits none(PieceFormat format) {
+        return new CutterLimits() {
+            @Override
+            public long bandBytes() {
+                return Long.MAX_VALUE;
+            }
+
+            @Override
+            public <T> T compute(Supplier<T> work) {
+                return work.get();
+            }
+
+            @Override
+            public PieceFormat format() {
+                return format;
+            }
+        };
+    }
 
     /** The most memory that one band may take as it is read, and again once it is encoded, halo copies included. */
     long bandBytes();
@@ -34,6 +44,9 @@ public interface CutterLimits {
             throw CutBudget.rowTooLarge();
         }
     }
+
+    /** The newest that all who may be given its pieces can read. It never changes. */
+    PieceFormat format();
 
     /** Runs work that keeps a core busy. That work never waits for a source's {@code fetch} or for the sink. */
     <T> T compute(Supplier<T> work);

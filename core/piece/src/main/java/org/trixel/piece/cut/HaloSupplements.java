@@ -108,7 +108,7 @@ public final class HaloSupplements {
         if (!part.isUncut()) {
             return part;
         }
-        LazySlices slices = new LazySlices();
+        LazySlices slices = new LazySlices(part.format());
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
         PatchCutter.forEachPatch(PieceSplitter.lazily(source, part, dataset, Halo.NONE, tiling), dataset, patch -> {
             if (patch.isOwned()) {
@@ -126,7 +126,7 @@ public final class HaloSupplements {
             Tile target,
             PatchCutter cutter,
             BiConsumer<List<PatchCutter.Part>, DerivedPiece> addPatch) {
-        DerivedPiece supplement = new DerivedPiece();
+        DerivedPiece supplement = new DerivedPiece(source.format());
         try {
             PatchCutter.forEachPatch(source, dataset, patch -> {
                 if (patch.isOwned()) {

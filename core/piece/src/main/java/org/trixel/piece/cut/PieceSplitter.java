@@ -53,7 +53,7 @@ public final class PieceSplitter {
     public static Map<Tile, byte[]> toFirstThatFit(
             List<Tile> targets, Piece source, Dataset dataset, Halo halo, Tiling tiling) {
         List<DerivedPiece> cuts = new ArrayList<>();
-        targets.forEach(_ -> cuts.add(new DerivedPiece()));
+        targets.forEach(_ -> cuts.add(new DerivedPiece(source.format())));
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
         PatchCutter.forEachPatch(source.unmarked(), dataset, patch -> {
             Function<Tile, List<PatchCutter.Part>> parts = cutter.partsOf(patch);
@@ -74,7 +74,7 @@ public final class PieceSplitter {
         if (!stored.isUncut()) {
             return stored;
         }
-        LazySlices slices = new LazySlices();
+        LazySlices slices = new LazySlices(stored.format());
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
         PatchCutter.forEachPatch(
                 stored.unmarked(),

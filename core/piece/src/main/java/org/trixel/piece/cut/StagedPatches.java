@@ -9,6 +9,7 @@ import org.trixel.piece.PatchSteps;
 import org.trixel.piece.PointShape;
 import org.trixel.piece.PointWriter;
 import org.trixel.piece.codec.BlockParts;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.ByteAlignedCodes;
 
 /**
@@ -47,7 +48,7 @@ record StagedPatches(
     }
 
     /** Reads the frames, and joins those of each patch and layer into a block. */
-    List<EncodedPatch> encode(int layers) {
+    List<EncodedPatch> encode(int layers, PieceFormat format) {
         List<List<byte[]>> byStep =
                 frames.stream().map(step -> step.read(index)).toList();
         List<byte[]> points = positions == null ? List.of() : positions.read(index);
@@ -57,7 +58,7 @@ record StagedPatches(
             for (int layer = 0; layer < layers; layer++) {
                 int frame = patches.size() * layers + layer;
                 blocks.add(ByteAlignedCodes.toBlock(
-                        byStep.stream().map(step -> step.get(frame)).toList(), shape.cells()));
+                        byStep.stream().map(step -> step.get(frame)).toList(), shape.cells(), format));
             }
             patches.add(
                     shape instanceof PointShape ofPoints

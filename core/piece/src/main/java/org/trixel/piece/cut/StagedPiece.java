@@ -9,6 +9,7 @@ import java.util.Set;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.piece.PatchSteps;
 import org.trixel.piece.PieceWriter;
+import org.trixel.piece.codec.PieceFormat;
 
 /** The {@link StagedPatches} that will make one piece. */
 final class StagedPiece implements PlannedPiece {
@@ -75,9 +76,10 @@ final class StagedPiece implements PlannedPiece {
 
     @Override
     public byte[] encode() {
-        PieceWriter writer = new PieceWriter();
+        PieceFormat format = budget.cutterLimits().format();
+        PieceWriter writer = new PieceWriter(format);
         ParallelLoop.range(patches.size(), blockBytes / Float.BYTES)
-                .mapToObj(index -> patches.get(index).encode(budget.layers()))
+                .mapToObj(index -> patches.get(index).encode(budget.layers(), format))
                 .toList()
                 .forEach(group -> group.forEach(writer::add));
         return writer.toBytes();

@@ -18,9 +18,15 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 import org.trixel.piece.Patch;
+import org.trixel.piece.codec.PieceFormat;
 
 class CutterLimitsTest {
     private record Bands(long bandBytes) implements CutterLimits {
+        @Override
+        public PieceFormat format() {
+            return PieceFormat.NEWEST;
+        }
+
         @Override
         public <T> T compute(Supplier<T> work) {
             return work.get();

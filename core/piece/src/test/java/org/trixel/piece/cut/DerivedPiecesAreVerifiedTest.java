@@ -32,6 +32,7 @@ import org.trixel.piece.PatchSteps;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceCompactor;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.value.FrameSlicer;
 import org.trixel.testing.fixtures.ArraySource;
 
@@ -110,7 +111,7 @@ class DerivedPiecesAreVerifiedTest {
 
     private static byte[] copy(UnaryOperator<List<EncodedPatch>> fault) {
         GridPatch patch = (GridPatch) onlyPatch();
-        DerivedPiece copy = new DerivedPiece();
+        DerivedPiece copy = new DerivedPiece(PieceFormat.NEWEST);
         EncodedPatch whole = new PatchSlicer(patch, new FrameSlicer(Patch.MAX_CELLS))
                 .slice(true, patch.rowMasks(), new int[] {0}, copy);
         fault.apply(List.of(whole)).forEach(copy::add);

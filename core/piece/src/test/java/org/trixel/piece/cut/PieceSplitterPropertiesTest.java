@@ -3,6 +3,7 @@ package org.trixel.piece.cut;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.trixel.model.time.Calendar.HOUR_MILLIS;
 
 import java.util.ArrayList;
@@ -33,9 +34,11 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
+import org.trixel.piece.CellHashes;
 import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
+import org.trixel.piece.codec.PieceFormat;
 
 /** A piece that is cut down is compared with what the {@link PieceCutter} gives at the finer tiling. */
 @PropertyDefaults(tries = 60, shrinking = ShrinkingMode.OFF)
@@ -146,13 +149,22 @@ class PieceSplitterPropertiesTest {
         }
     }
 
-    @Property(tries = 20)
-    void aPieceCutToItsOwnTileIsUnchangedAndItsCorruptionIsNoticed(@ForAll long seed) {
+    @Property(tries = 30)
+    void aPieceCutToItsOwnTileIsUnchangedAndItsCorruptionIsNoticed(@ForAll long seed, @ForAll PieceFormat format) {
         Scenario scenario = Scenario.random(seed);
-        List<Batch> batches = scenario.cut();
+        List<Batch> batches = scenario.cut(format);
         for (Tile tile : someTiles(batches, new Random(seed))) {
             byte[] piece = piecesOf(batches, tile).getFirst();
-            assertThat(recut(scenario, List.of(piece), List.of(tile)).get(tile)).containsExactly(piece);
+            List<byte[]> again = recut(scenario, List.of(piece), List.of(tile)).getOrDefault(tile, List.of());
+            if (format == PieceFormat.V3) {
+                assertThat(again).containsExactly(piece);
+            } else {
+                // Its shapes and lists of steps may be numbered anew, and a number may take a byte more.
+                assertThat(again).hasSize(1);
+                assertThat(again.getFirst().length).isCloseTo(piece.length, withinPercentage(1));
+                assertThat(CellHashes.digestOf(PieceBytes.of(again.getFirst())))
+                        .isEqualTo(CellHashes.digestOf(PieceBytes.of(piece)));
+            }
 
             byte[] damaged = Arrays.copyOf(piece, piece.length);
             damaged[damaged.length - 1] ^= 1;

@@ -31,6 +31,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
 import org.trixel.piece.Patch;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.testing.fixtures.ArraySource;
 
 /** A random ingest that leans to poles, the seam, trixel edges and bucket edges. */
@@ -73,8 +74,12 @@ public record Scenario(Dataset dataset, Tiling tiling, long budgetBytes, List<Ce
     }
 
     public List<Batch> cut() {
+        return cut(PieceFormat.NEWEST);
+    }
+
+    public List<Batch> cut(PieceFormat format) {
         List<Batch> batches = new ArrayList<>();
-        PieceCutter cutter = new PieceCutter(dataset, tiling, budgetBytes, batches::add);
+        PieceCutter cutter = new PieceCutter(dataset, tiling, budgetBytes, CutterLimits.none(format), batches::add);
         sources.forEach(cutter::add);
         cutter.finish();
         return batches;

@@ -34,6 +34,7 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceWriter;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.PieceFormat;
 
 /**
  * A halo supplement may be far larger than its source, since some cells of a block need not compress as all of them
@@ -113,7 +114,7 @@ class SupplementMemoryTest {
         long[] allCells = new long[ROWS];
         Arrays.fill(allCells, -1);
         PatchSteps steps = new PatchSteps(List.of(new PatchSteps.Entry(0, IngestUnit.Step.at(0))));
-        PieceWriter writer = new PieceWriter();
+        PieceWriter writer = new PieceWriter(PieceFormat.NEWEST);
         writer.add(EncodedPatch.of(
                 true, new GridShape(0, 0, allCells), steps, Collections.nCopies(layers, compressedBlock())));
         return writer.toBytes();

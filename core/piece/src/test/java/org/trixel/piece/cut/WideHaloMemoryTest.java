@@ -28,6 +28,7 @@ import org.trixel.model.dataset.Halo;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.testing.fixtures.ArraySource;
 
 /**
@@ -92,6 +93,11 @@ class WideHaloMemoryTest {
 
     private static CutterLimits confinedTo(long bytes) {
         return new CutterLimits() {
+            @Override
+            public PieceFormat format() {
+                return PieceFormat.NEWEST;
+            }
+
             @Override
             public long bandBytes() {
                 return bytes;

@@ -51,6 +51,7 @@ import org.trixel.piece.PieceBytes;
 import org.trixel.piece.PieceWriter;
 import org.trixel.piece.PointShape;
 import org.trixel.piece.PointWriter;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.FrameEncoder;
 import org.trixel.piece.codec.value.FrameSlicer;
@@ -108,8 +109,12 @@ class PieceVerifierTest {
         Arrays.fill(oneCell, 0);
         oneCell[word] = cell;
         List<EncodedPatch> patches = sample.encodedPatches();
-        patches.add(
-                slicerOf(patch).slice(patch.isOwned(), oneCell, new int[] {patch.stepCount() - 1}, new DerivedPiece()));
+        patches.add(slicerOf(patch)
+                .slice(
+                        patch.isOwned(),
+                        oneCell,
+                        new int[] {patch.stepCount() - 1},
+                        new DerivedPiece(PieceFormat.NEWEST)));
 
         assertThat(assertRefused(sample.with(patches))).contains("twice");
     }
@@ -325,7 +330,8 @@ class PieceVerifierTest {
             List<EncodedPatch> encoded = new ArrayList<>();
             for (Patch patch : patches()) {
                 int[] steps = IntStream.range(0, patch.stepCount()).toArray();
-                encoded.add(slicerOf(patch).slice(patch.isOwned(), cellsOf(patch), steps, new DerivedPiece()));
+                encoded.add(slicerOf(patch)
+                        .slice(patch.isOwned(), cellsOf(patch), steps, new DerivedPiece(PieceFormat.NEWEST)));
             }
             return encoded;
         }
@@ -338,7 +344,7 @@ class PieceVerifierTest {
         }
 
         Sample with(List<EncodedPatch> patches) {
-            PieceWriter writer = new PieceWriter();
+            PieceWriter writer = new PieceWriter(PieceFormat.NEWEST);
             patches.forEach(writer::add);
             return new Sample(scenario, tile, writer.toBytes());
         }

@@ -33,6 +33,8 @@ public final class LocalPieces {
     /** A longer piece is verified a block at a time, since no budget is charged for it. */
     private static final int MAX_BYTES_VERIFIED_WHOLE = 1 << 20;
 
+    private static final int MAX_HEADER_BYTES_PREFETCHED = 12 << 10;
+
     private final PieceStore store;
     private final PieceHeaderCache headerCache = new PieceHeaderCache();
     private final List<Runnable> lossListeners = new CopyOnWriteArrayList<>();
@@ -92,6 +94,17 @@ public final class LocalPieces {
         return headerCache.open(key, _ -> open(key, opener));
     }
 
+    /** Starts to fetch a piece's header and directory, unless they are cached. It is only advice. */
+    public void prefetchHeader(PieceKey key, int layers) {
+        if (!headerCache.has(key)) {
+            // A small part of one layer's share, since a job may read no more than that layer.
+            store.prefetch(
+                    key,
+                    length -> Math.clamp(
+                            length / Math.max(1, layers) / 16, Piece.HEAD_BYTES, MAX_HEADER_BYTES_PREFETCHED));
+        }
+    }
+
     /** Drops a piece's header from the cache. */
     public void forget(PieceKey key) {
         headerCache.forget(key);
@@ -103,7 +116,9 @@ public final class LocalPieces {
                 key,
                 () -> store.open(key).map(stored -> {
                     Piece.verify(
-                            stored.length() <= MAX_BYTES_VERIFIED_WHOLE ? PieceBytes.of(stored.readAll()) : stored);
+                            stored.length() <= MAX_BYTES_VERIFIED_WHOLE
+                                    ? PieceBytes.of(stored.readAll())
+                                    : stored.prefetch(0, stored.length()));
                     trust(key);
                     return stored.length();
                 }));

@@ -26,13 +26,17 @@ final class PieceHeaderCache {
     Piece open(PieceKey key, Function<PieceKey, Piece> fromDisk) {
         Piece cached = pieces.getIfPresent(key);
         if (cached != null) {
-            return cached.reopen();
+            return cached;
         }
         Piece piece = fromDisk.apply(key);
         if (piece.isWhole()) {
             pieces.put(key, piece);
         }
         return piece;
+    }
+
+    boolean has(PieceKey key) {
+        return pieces.getIfPresent(key) != null;
     }
 
     void forget(PieceKey key) {

@@ -18,6 +18,7 @@ import org.trixel.node.rpc.DuplexStream;
 import org.trixel.node.rpc.Witnesses;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.IngestMemory;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.HaloCost;
 import org.trixel.piece.cut.ScratchSpace;
@@ -146,7 +147,13 @@ final class StreamingIngestService {
     }
 
     private CutterLimits limitsOf(IngestMemoryPlan memoryPlan) {
+        PieceFormat format = PieceFormat.forCatalogFormat(catalog.view().format());
         return new CutterLimits() {
+            @Override
+            public PieceFormat format() {
+                return format;
+            }
+
             @Override
             public long bandBytes() {
                 return memoryPlan.bandBytes();

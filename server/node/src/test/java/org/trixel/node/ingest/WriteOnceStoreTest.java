@@ -26,13 +26,14 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.SamplePiece;
 import org.trixel.piece.PieceWriter;
+import org.trixel.piece.codec.PieceFormat;
 
 class WriteOnceStoreTest {
     private static final BatchId BATCH = new BatchId(new UUID(1, 2), 0);
     private static final PieceKey KEY = new PieceKey(BATCH, Tile.timeless(new Trixel(128)));
     private static final PieceKey NEW_KEY = new PieceKey(BATCH, Tile.timeless(new Trixel(129)));
     private static final byte[] FIRST = SamplePiece.bytes();
-    private static final byte[] OTHER = new PieceWriter().toBytes();
+    private static final byte[] OTHER = new PieceWriter(PieceFormat.NEWEST).toBytes();
 
     private PieceStore disk;
     private LocalPieces pieces;

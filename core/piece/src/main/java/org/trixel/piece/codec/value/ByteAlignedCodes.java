@@ -3,9 +3,11 @@ package org.trixel.piece.codec.value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.trixel.piece.codec.BlockParts;
 import org.trixel.piece.codec.ByteWriter;
 import org.trixel.piece.codec.ChecksummedBlock;
+import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.bitmap.CellMask;
 
 /**
@@ -23,12 +25,19 @@ public final class ByteAlignedCodes {
     private ByteAlignedCodes() {}
 
     /** As {@link FrameEncoder#toBlockParts}, with the codes padded or not, whichever is shorter. */
-    public static BlockParts toBlock(List<byte[]> frames, CellMask cells) {
+    public static BlockParts toBlock(List<byte[]> frames, CellMask cells, PieceFormat format) {
         BlockParts block = FrameEncoder.toBlockParts(frames);
-        if (!ChecksummedBlock.isCompressed(block)) {
+        boolean isCompressed = ChecksummedBlock.isCompressed(block);
+        if (!isCompressed && format == PieceFormat.V3) {
             return block;
         }
         FrameReader stored = new FrameReader(block.join(), frames.size(), cells);
+        Optional<BlockParts> widened = isCompressed ? widenedIfShorter(block, frames, stored) : Optional.empty();
+        return widened.map(other -> other.withBounds(FrameBounds.ofBlock(other.join(), frames.size(), cells)))
+                .orElseGet(() -> block.withBounds(FrameBounds.ofAll(stored, frames.size(), cells)));
+    }
+
+    private static Optional<BlockParts> widenedIfShorter(BlockParts block, List<byte[]> frames, FrameReader stored) {
         int saved = -block.length();
         int others = 0;
         for (int frame = 0; frame < frames.size(); frame++) {
@@ -38,14 +47,14 @@ public final class ByteAlignedCodes {
         }
         // Unless more was saved than bitmaps and headers could give, the codes may well be noise.
         if (saved <= others / 2) {
-            return block;
+            return Optional.empty();
         }
         List<byte[]> widened = new ArrayList<>();
         for (int frame = 0; frame < frames.size(); frame++) {
             widened.add(straddles(stored.at(frame)) ? widen(stored, frames.get(frame)) : frames.get(frame));
         }
         BlockParts other = widened.equals(frames) ? block : FrameEncoder.toBlockParts(widened);
-        return other.length() < WORTHWHILE_SHARE * block.length() ? other : block;
+        return other.length() < WORTHWHILE_SHARE * block.length() ? Optional.of(other) : Optional.empty();
     }
 
     /** Returns a stored frame without any padding of its codes, for a new block that will choose anew. */

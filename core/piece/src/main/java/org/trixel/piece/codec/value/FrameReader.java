@@ -1,6 +1,7 @@
 package org.trixel.piece.codec.value;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,11 @@ public final class FrameReader {
 
     boolean hasPlanes() {
         return bitmaps.planes() != null;
+    }
+
+    /** Of a frame that has planes. */
+    int maxClass() {
+        return requireNonNull(bitmaps.planes()).maxClass();
     }
 
     /** How many of those bytes come before the header of its {@link #codes}. It must not have planes. */

@@ -170,8 +170,10 @@ enum ValueCoding {
     void bound(PackedCodes codes, double[] bounds) {
         long greatest = codes.codeOf(codes.largest());
         if (this == FLOAT64) {
-            bounds[0] = Double.NEGATIVE_INFINITY;
-            bounds[1] = Double.POSITIVE_INFINITY;
+            // The top is rounded up, and may wrap.
+            boolean isFinite = Long.compareUnsigned(codes.largest(), maxCode() - codes.base() >>> codes.shift()) <= 0;
+            bounds[1] = isFinite ? toDouble(greatest) : Double.POSITIVE_INFINITY;
+            bounds[0] = !isFinite || codes.shift() == 0 && !codes.areAllEqual() ? -bounds[1] : toDouble(codes.base());
         } else if (this == FLOAT32) {
             // Codes rise with the magnitude, and their lowest bit is the sign.
             bounds[1] = toFloat(Math.min(greatest, FLOAT_INFINITY | greatest & 1));

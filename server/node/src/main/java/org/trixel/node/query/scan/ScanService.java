@@ -162,6 +162,7 @@ public final class ScanService {
         private final List<Tile> tiles;
         private final boolean isByTrixel;
         private final TileQueue queue;
+        private final TileReadAhead readAhead;
 
         Task(Member caller, ScanRequest request, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out) {
             this.traffic = traffic;
@@ -181,6 +182,7 @@ public final class ScanService {
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
             isByTrixel = ChunkScan.reusesLayouts(plan.job());
             queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
+            readAhead = new TileReadAhead(chunk, item -> new TileInputLoader(plan, tiles.get(item), pieces));
         }
 
         /**
@@ -260,7 +262,7 @@ public final class ScanService {
             private void scanTile(int item) {
                 Tile tile = tiles.get(item);
                 TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
-                loader.attempt(() -> input(tile, loader)).ifPresent(input -> {
+                loader.attempt(() -> fetched(tile, loader)).ifPresent(input -> {
                     covered.add(item);
                     if (isProbe) {
                         send(new Partial(new byte[0], 0));
@@ -272,6 +274,18 @@ public final class ScanService {
                                             () -> YieldPoint.alsoDuring(() -> add(input), preemption::check))))
                             .ifPresentOrElse(partial -> partial.ifPresent(this::send), this::startAfresh);
                 });
+            }
+
+            /** Waits for the disk here, while other scans have the core. */
+            private TileInput fetched(Tile tile, TileInputLoader loader) {
+                TileInput input = input(tile, loader);
+                if (!isProbe) {
+                    if (readAhead.fetch(loader, input, cursor) && !share.isSmall()) {
+                        recentDiskReads.note(tile.trixel());
+                    }
+                    loader.awaitFetched();
+                }
+                return input;
             }
 
             private Optional<Partial> add(TileInput input) {

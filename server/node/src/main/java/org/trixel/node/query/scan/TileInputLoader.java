@@ -2,7 +2,9 @@ package org.trixel.node.query.scan;
 
 import com.google.common.base.Predicates;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,7 +14,12 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.compute.eval.BoundsFilter;
 import org.trixel.compute.plain.JoinMatchers;
+import org.trixel.compute.scan.PatchPruner;
+import org.trixel.compute.task.TileInput;
+import org.trixel.job.Job;
+import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.StampRule;
 import org.trixel.job.join.Join;
@@ -39,6 +46,7 @@ import org.trixel.node.query.plan.JobPlan;
 import org.trixel.piece.Patch;
 import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
+import org.trixel.piece.ReadPlan;
 import org.trixel.piece.cut.HaloSupplements;
 import org.trixel.piece.cut.PieceSplitter;
 
@@ -57,6 +65,9 @@ final class TileInputLoader {
     /** A patch, its entry in the header, and its share of the steps. */
     private static final int BYTES_PER_PATCH = 520;
 
+    /** What a tile may fetch before its scan begins. Dozens of scans may be waiting with that much in the page cache. */
+    private static final long MAX_EARLY_BYTES = 16 << 20;
+
     private final JobPlan plan;
     private final Tile tile;
     /** Timeless tiles are never split, so this one may be far larger. */
@@ -64,6 +75,12 @@ final class TileInputLoader {
 
     private final LocalPieces pieces;
     private final Set<PieceKey> opened = new HashSet<>();
+    private final ReadPlan reads = new ReadPlan(MAX_EARLY_BYTES);
+
+    /** The joins that {@link #within} has loaded, with their datasets. */
+    private final Map<Join, Dataset> joinsLoaded = new LinkedHashMap<>();
+
+    private boolean hasLoadedDriver;
     private final MemoryAccount account = MemoryAccount.current();
 
     private record Wanted(Predicate<IngestUnit> units, Box places, BiPredicate<StoredBatch, Tile> pieces) {}
@@ -87,6 +104,7 @@ final class TileInputLoader {
 
     /** The driver's patches that the tile owns, of those that may have cells of a chunk. */
     List<Patch> driving(Chunk chunk) {
+        hasLoadedDriver = true;
         TimeRange times = chunk.times().intersection(tile.period());
         // A tile that is listed for its first instant alone mostly has no step to give, and then needs no partners.
         Predicate<IngestUnit> units = chunk.grouping()
@@ -108,10 +126,12 @@ final class TileInputLoader {
 
     /** The partners that the tile owns at these times. No other tile gives the same ones. */
     List<Patch> ownedPartners(Join join, TimeRange times) {
-        return owned(
+        List<Patch> patches = owned(
                 join.dataset(),
                 plan.partnerBatches(join, tile, times),
                 new Wanted(served(join, tile, times), Box.WORLD, plan.piecesNeeded(join, times)));
+        reads.fetch(patches, fixedLayers(plan.job().joins().indexOf(join)), patch -> true);
+        return patches;
     }
 
     /**
@@ -120,6 +140,7 @@ final class TileInputLoader {
      * @param dataset the join's, with its halos as they are now, which name the halo supplements that may be stored
      */
     List<Patch> within(Join join, Dataset dataset, TimeRange times, SupplementSource supplements) {
+        joinsLoaded.put(join, dataset);
         Halo reach = plan.reach(join);
         Tile home = homeIn(dataset);
         TimeRange reached = join.eligibility().stamps().timesOf(timesReached(dataset, times, reach));
@@ -226,6 +247,79 @@ final class TileInputLoader {
             }
         }
         return patches;
+    }
+
+    /** Starts to fetch the blocks that a scan of this input will read, as far as headers and indexes tell. */
+    void fetch(Chunk chunk, TileInput input) {
+        Job job = plan.job();
+        BoundsFilter filter = BoundsFilter.ofDriver(job);
+        List<Patch> driving = new PatchPruner(chunk).patchesOf(input);
+        if (!reads.fetch(driving, fixedLayers(Expression.Value.DRIVER), patch -> !filter.rulesOut(patch))) {
+            return;
+        }
+        joinsLoaded.forEach((join, dataset) -> {
+            int number = job.joins().indexOf(join);
+            BoundsFilter partnerFilter = BoundsFilter.ofPartners(job, number);
+            Box places = JoinMatchers.reachAround(chunk.box(), join);
+            // Steps that are joined by their bounds have been chosen already.
+            TimeRange times = join.eligibility() instanceof TimeEligibility.Bounds
+                    ? TimeRange.ALWAYS
+                    : join.eligibility().stamps().timesOf(timesReached(dataset, chunk.times(), plan.reach(join)));
+            reads.fetch(
+                    input.partnersOf(join),
+                    fixedLayers(number),
+                    patch -> patch.extent().overlaps(places)
+                            && patch.times().overlaps(times)
+                            && !partnerFilter.rulesOut(patch));
+        });
+    }
+
+    /** Waits for what {@link #fetch} has started, so that the scan does not do so on a core. */
+    void awaitFetched() {
+        reads.await();
+    }
+
+    /** Of this node's pieces. */
+    long bytesRead() {
+        return reads.bytesRead();
+    }
+
+    /** Starts to fetch the headers of this tile's pieces, of the datasets that another tile's loader has read. */
+    void prefetchHeadersLike(TileInputLoader other, Chunk chunk) {
+        if (other.hasLoadedDriver) {
+            prefetchHeaders(plan.job().driver(), tile, chunk.times().intersection(tile.period()));
+        }
+        other.joinsLoaded.forEach((join, dataset) ->
+                prefetchHeaders(dataset, homeIn(dataset), timesReached(dataset, chunk.times(), plan.reach(join))));
+    }
+
+    /** Likewise, its blocks. It waits for the headers, and asks no other node for anything. */
+    void prefetchBlocksLike(TileInputLoader other, Chunk chunk) {
+        if (other.hasLoadedDriver) {
+            List<Patch> driving = driving(chunk);
+            Map<String, List<Patch>> partners = new HashMap<>();
+            other.joinsLoaded.forEach((join, dataset) -> partners.put(
+                    join.alias(), driving.isEmpty() ? List.of() : within(join, dataset, chunk.times(), _ -> Map.of())));
+            fetch(chunk, new TileInput(tile, driving, partners, Map.of()));
+        }
+    }
+
+    private void prefetchHeaders(Dataset dataset, Tile home, TimeRange times) {
+        for (StoredBatch batch : plan.batches(dataset, times)) {
+            if (batch.has(home)) {
+                pieces.prefetchHeader(
+                        new PieceKey(batch.id(), home), dataset.schema().layerCount());
+            }
+        }
+    }
+
+    /** A layer that each visit chooses is fetched only when it is first read. */
+    private int[] fixedLayers(int join) {
+        return plan.job().formulas().valuesOf(join).stream()
+                .filter(value -> !value.isSelectedPerVisit())
+                .mapToInt(Expression.Value::layer)
+                .sorted()
+                .toArray();
     }
 
     /** What {@link #within} would ask its source for now. It opens no piece. */
@@ -356,6 +450,7 @@ final class TileInputLoader {
 
     private Piece open(PieceKey key, Dataset dataset, Wanted wanted) {
         opened.add(key);
-        return pieces.openCached(key, bytes -> Piece.openWithin(bytes, dataset, wanted.places()));
+        return pieces.openCached(key, bytes -> Piece.openWithin(bytes, dataset, wanted.places()))
+                .readBy(reads);
     }
 }

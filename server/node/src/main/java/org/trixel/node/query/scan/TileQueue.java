@@ -11,6 +11,7 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
@@ -86,6 +87,18 @@ final class TileQueue {
                 }
                 left--;
                 return OptionalInt.of(run.remove());
+            }
+        }
+
+        /** The tiles that it would take next, if no other lane took any. */
+        List<Integer> upcoming(int count) {
+            synchronized (TileQueue.this) {
+                Stream<Queue<Integer>> later = fresh.isEmpty() ? begun.stream() : fresh.values().stream();
+                return Stream.concat(Stream.of(run), later)
+                        .flatMap(Queue::stream)
+                        .distinct()
+                        .limit(count)
+                        .toList();
             }
         }
 

@@ -1,0 +1,117 @@
+package org.trixel.piece.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.tile.Tile;
+import org.trixel.piece.CellHashes;
+import org.trixel.piece.Patch;
+import org.trixel.piece.Piece;
+import org.trixel.piece.PieceBytes;
+import org.trixel.piece.PieceCompactor;
+import org.trixel.piece.codec.BlockBounds;
+import org.trixel.piece.codec.PieceFormat;
+
+/** Both formats hold the same cells, and nothing of format 4 comes out of pieces of format 3. */
+class PieceFormatsTest {
+    @Property(tries = 40, shrinking = ShrinkingMode.OFF)
+    void bothFormatsGiveEachTileTheSameCells(@ForAll long seed) {
+        Scenario scenario = Scenario.random(seed);
+
+        assertThat(digests(scenario.cut(PieceFormat.V3))).isEqualTo(digests(scenario.cut(PieceFormat.V4)));
+    }
+
+    @Property(tries = 40, shrinking = ShrinkingMode.OFF)
+    void aDerivedPieceHasItsSourcesFormat(@ForAll long seed, @ForAll PieceFormat format) {
+        Scenario scenario = Scenario.random(seed);
+        Dataset dataset = scenario.dataset();
+        for (Map.Entry<Tile, byte[]> stored : firstPieces(scenario.cut(format))) {
+            Tile tile = stored.getKey();
+            Tile child = new Tile(new Trixel(4 * tile.trixel().id()), tile.period());
+            Piece source = Piece.open(PieceBytes.of(stored.getValue()));
+            PieceCompactor compactor = new PieceCompactor();
+            compactor.add(PieceBytes.of(stored.getValue()), unit -> unit);
+            List<byte[]> pieces = new ArrayList<>(List.of(
+                    stored.getValue(),
+                    compactor.toBytes(),
+                    HaloSupplements.join(List.of(stored.getValue())),
+                    PieceSplitter.to(child, source, dataset, dataset.halo(), scenario.tiling())));
+            HaloSupplements.extract(source, dataset, child, new Halo(500_000_000, 0), scenario.tiling())
+                    .ifPresent(pieces::add);
+
+            assertThat(pieces.stream()
+                            .map(bytes -> Piece.open(PieceBytes.of(bytes)).format()))
+                    .containsOnly(format);
+        }
+    }
+
+    @Property(tries = 40, shrinking = ShrinkingMode.OFF)
+    void piecesOfBothFormatsAreCompactedTogether(@ForAll long seed, @ForAll boolean isOldFirst) {
+        Scenario scenario = Scenario.random(seed);
+        List<Batch> old = scenario.cut(PieceFormat.V3);
+        for (Map.Entry<Tile, byte[]> stored : firstPieces(scenario.cut(PieceFormat.V4))) {
+            List<byte[]> sources = new ArrayList<>(List.of(stored.getValue()));
+            old.stream()
+                    .filter(batch -> batch.pieces().containsKey(stored.getKey()))
+                    .forEach(batch -> sources.add(batch.pieces().get(stored.getKey())));
+            PieceCompactor compactor = new PieceCompactor();
+            (isOldFirst ? sources.reversed() : sources)
+                    .forEach(piece -> compactor.add(PieceBytes.of(piece), unit -> unit));
+
+            assertThat(digestOf(compactor.toBytes()))
+                    .isEqualTo(sources.stream()
+                            .mapToLong(PieceFormatsTest::digestOf)
+                            .sum());
+        }
+    }
+
+    @Property(tries = 60, shrinking = ShrinkingMode.OFF)
+    void everyValueLiesWithinItsBlocksBounds(@ForAll long seed) {
+        Scenario scenario = Scenario.random(seed);
+        int layers = scenario.dataset().schema().layerCount();
+        for (Map.Entry<Tile, byte[]> stored : firstPieces(scenario.cut())) {
+            for (Patch patch : Piece.open(PieceBytes.of(stored.getValue())).patches(scenario.dataset(), _ -> true)) {
+                for (Cell cell : Cell.of(patch, layers)) {
+                    for (int layer = 0; layer < layers; layer++) {
+                        if (!allows(patch.bounds(layer), cell.values().get(layer))) {
+                            throw new AssertionError(cell + " is outside " + patch.bounds(layer));
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    private static boolean allows(BlockBounds bounds, double value) {
+        return Double.isNaN(value)
+                ? bounds.mayHaveMissing()
+                : (value == 0 && bounds.mayHaveZero()) || (value >= bounds.least() && value <= bounds.greatest());
+    }
+
+    private static List<Map.Entry<Tile, byte[]>> firstPieces(List<Batch> batches) {
+        return batches.stream()
+                .flatMap(batch -> batch.pieces().entrySet().stream())
+                .limit(6)
+                .map(piece -> Map.entry(piece.getKey(), piece.getValue()))
+                .toList();
+    }
+
+    private static Map<Tile, Long> digests(List<Batch> batches) {
+        return batches.stream()
+                .flatMap(batch -> batch.pieces().entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, piece -> digestOf(piece.getValue()), Long::sum));
+    }
+
+    private static long digestOf(byte[] piece) {
+        return CellHashes.digestOf(PieceBytes.of(piece));
+    }
+}

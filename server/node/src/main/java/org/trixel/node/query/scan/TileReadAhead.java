@@ -1,0 +1,73 @@
+package org.trixel.node.query.scan;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import org.trixel.compute.task.TileInput;
+import org.trixel.disk.DiskWaits;
+import org.trixel.job.group.Chunk;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+
+/**
+ * Read-ahead across the tiles of one {@code Scan} request, so that the disk works while the cores do. It is a pipeline
+ * of two stages, since a piece's header says which blocks to ask for: headers far ahead, and blocks less far. It rests
+ * while all that is asked for is in the page cache already. Thread-safe.
+ */
+final class TileReadAhead {
+    private static final int TILES_OF_HEADERS = 24;
+    private static final int TILES_OF_BLOCKS = 8;
+    private static final long BYTES_OF_BLOCKS = 6 << 20;
+
+    private final Chunk chunk;
+    private final IntFunction<TileInputLoader> loaders;
+    private final Set<Integer> withHeaders = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Long> bytesByTile = new ConcurrentHashMap<>();
+
+    /** Whether the last tiles that it fetched ahead had to come from the disk. */
+    private volatile boolean isAheadCold;
+
+    /** @param loaders makes one for a tile, by its index in the request */
+    TileReadAhead(Chunk chunk, IntFunction<TileInputLoader> loaders) {
+        this.chunk = chunk;
+        this.loaders = loaders;
+    }
+
+    /** Starts to fetch a lane's tile, and the next ones if the disk is needed. Returns whether it is. */
+    boolean fetch(TileInputLoader loader, TileInput input, TileQueue.Cursor cursor) {
+        boolean isCold = DiskWaits.happenDuring(() -> loader.fetch(chunk, input)) || isAheadCold;
+        if (isCold) {
+            List<Integer> upcoming = cursor.upcoming(TILES_OF_HEADERS);
+            upcoming.stream().filter(withHeaders::add).forEach(item -> {
+                TileInputLoader next = loaders.apply(item);
+                next.attempt(() -> {
+                    next.prefetchHeadersLike(loader, chunk);
+                    return true;
+                });
+            });
+            long ahead = 0;
+            for (int place = 0;
+                    place < Math.min(TILES_OF_BLOCKS, upcoming.size()) && ahead < BYTES_OF_BLOCKS;
+                    place++) {
+                Long known = bytesByTile.putIfAbsent(upcoming.get(place), 0L);
+                ahead += known == null ? fetchBlocks(upcoming.get(place), loader) : known;
+            }
+        }
+        return isCold;
+    }
+
+    private long fetchBlocks(int item, TileInputLoader like) {
+        MemoryAccount account = MemoryAccount.current();
+        long patchBytes = account.bytesOf(MemoryUse.PATCHES);
+        TileInputLoader loader = loaders.apply(item);
+        isAheadCold = DiskWaits.happenDuring(() -> loader.attempt(() -> {
+            loader.prefetchBlocksLike(like, chunk);
+            return true;
+        }));
+        account.add(MemoryUse.PATCHES, patchBytes - account.bytesOf(MemoryUse.PATCHES));
+        bytesByTile.put(item, loader.bytesRead());
+        return loader.bytesRead();
+    }
+}
