@@ -12,7 +12,9 @@ import org.trixel.model.result.ResultDimension;
  */
 final class HyperslabWriter {
     private static final int VALUES_IN_MEMORY = 1 << 22;
-    private static final int MAX_SLAB = 1 << 19;
+
+    /** A Zarr chunk of 1 MiB. A larger one would span several of a job's chunks, and wait in memory for the last. */
+    private static final int MAX_SLAB = 1 << 17;
 
     private final int[] shape;
     private final int[] slabShape;

@@ -4,11 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.ResultTable;
@@ -29,19 +32,28 @@ final class NetcdfWriter implements TableWriter {
     private static final long MAX_RECORD_BYTES = (1L << 32) - 4;
     private static final int BUFFER_BYTES = 1 << 20;
 
+    /** Left to itself, the system may keep gigabytes unwritten until the sync at the end, and the disk would idle. */
+    private static final long BYTES_BETWEEN_SYNCS = 64 << 20;
+
     private final FileChannel file;
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     /** A file without records is treated as having one, with no coordinate. */
     private final long groupsPerRecord;
 
+    /** Whether the room reads as zeros and takes no space. Between records the library may have left anything. */
+    private final boolean isHole;
+
     private final long recordBytes;
     private final long firstValueAt;
     private long written;
+    private long unsyncedBytes;
+    private CompletableFuture<Void> syncs = CompletableFuture.completedFuture(null);
 
     private NetcdfWriter(Path path, ResultTable table, boolean hasRecords) throws IOException {
         int records = hasRecords ? table.dimensions().getFirst().length() : 1;
         int coordinateBytes =
                 hasRecords ? NetcdfSkeleton.bytesOf(table.dimensions().getFirst()) : 0;
+        this.isHole = !hasRecords;
         this.groupsPerRecord = ResultTable.groupCount(table.dimensions()) / Math.max(1, records);
         this.recordBytes = coordinateBytes
                 + groupsPerRecord * Double.BYTES * table.entries().size();
@@ -78,15 +90,34 @@ final class NetcdfWriter implements TableWriter {
                     groupsPerRecord - inRecord, Math.min(values[0].length - next, BUFFER_BYTES / Double.BYTES));
             long record = firstValueAt + group / groupsPerRecord * recordBytes;
             for (int entry = 0; entry < values.length; entry++) {
-                buffer.clear().limit(count * Double.BYTES).asDoubleBuffer().put(values[entry], next, count);
-                writeBufferAt(record + (entry * groupsPerRecord + inRecord) * Double.BYTES);
+                if (!isHole || !areZeros(values[entry], next, count)) {
+                    buffer.clear().limit(count * Double.BYTES).asDoubleBuffer().put(values[entry], next, count);
+                    writeBufferAt(record + (entry * groupsPerRecord + inRecord) * Double.BYTES);
+                }
             }
             next += count;
         }
     }
 
+    private static boolean areZeros(double[] values, int from, int count) {
+        for (int i = from; i < from + count; i++) {
+            if (Double.doubleToRawLongBits(values[i]) != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     @Override
     public void finish() throws IOException {
+        try {
+            // The system reports a failed write only once, so a later sync would not.
+            syncs.get();
+        } catch (ExecutionException e) {
+            throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
+        } catch (InterruptedException e) {
+            throw TrixelException.interrupted();
+        }
         close();
     }
 
@@ -98,6 +129,19 @@ final class NetcdfWriter implements TableWriter {
     private void writeBufferAt(long position) throws IOException {
         while (buffer.hasRemaining()) {
             file.write(buffer, position + buffer.position());
+        }
+        unsyncedBytes += buffer.limit();
+        if (unsyncedBytes >= BYTES_BETWEEN_SYNCS && syncs.isDone()) {
+            unsyncedBytes = 0;
+            syncs = syncs.thenRunAsync(this::sync, Thread::startVirtualThread);
+        }
+    }
+
+    private void sync() {
+        try {
+            file.force(false);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
         }
     }
 

@@ -7,7 +7,7 @@ import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultDimension;
 
 /**
- * Puts the blocks of a job's result into the row-major order that a {@link TableWriter} needs. Blocks arrive in any
+ * Puts the blocks of a job's result in their places in the output. Blocks arrive in any
  * order, because mergers finish their chunks independently, and may arrive twice after a retry.
  */
 interface ResultAssembly extends Closeable {

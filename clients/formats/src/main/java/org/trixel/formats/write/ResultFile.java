@@ -10,6 +10,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
+import org.trixel.model.result.ResultDimension;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.result.ResultTable;
@@ -22,12 +23,16 @@ import org.trixel.model.result.ResultTable;
  * earlier file at the path stays as it was. Not thread-safe.
  */
 public final class ResultFile implements ResultSink, AutoCloseable {
+    private static final long MAX_EARLY_BYTES = 256 << 20;
+
     private final Path path;
     private final ResultFormat format;
     private final StagingFolder staging;
+    private final long earlyBytes;
     private @Nullable ResultAssembly assembly;
 
-    private ResultFile(Path path, ResultFormat format, StagingFolder staging) {
+    private ResultFile(Path path, ResultFormat format, StagingFolder staging, long earlyBytes) {
+        this.earlyBytes = earlyBytes;
         this.path = path;
         this.format = format;
         this.staging = staging;
@@ -35,8 +40,13 @@ public final class ResultFile implements ResultSink, AutoCloseable {
 
     /** The path's ending chooses the format. A path that cannot be written is refused now, before any work is done. */
     public static ResultFile create(Path path) {
+        return create(path, Math.min(MAX_EARLY_BYTES, Runtime.getRuntime().maxMemory() / 4));
+    }
+
+    /** @param earlyBytes the memory for blocks that cannot be written yet */
+    static ResultFile create(Path path, long earlyBytes) {
         ResultFormat format = ResultFormat.of(path);
-        return new ResultFile(path, format, StagingFolder.beside(path, format));
+        return new ResultFile(path, format, StagingFolder.beside(path, format), earlyBytes);
     }
 
     @Override
@@ -46,12 +56,23 @@ public final class ResultFile implements ResultSink, AutoCloseable {
             // A result by trixel is opened only at its end, which is too late to refuse it.
             ZarrWriter.checkNames(layout);
         }
-        ResultAssembly.Opener opener = dimensions -> format.open(staging.output(), new ResultTable(layout, dimensions));
-        attempt(() -> assembly = layout.axes().stream().anyMatch(ResultAxis.Trixels.class::isInstance)
-                ? new SparseAssembly(layout, staging.scratch(), opener)
-                : format == ResultFormat.NETCDF
-                        ? new InPlaceAssembly(layout, staging.output())
-                        : new DenseAssembly(layout, staging.scratch(), opener));
+        attempt(() -> assembly = assemblyFor(layout));
+    }
+
+    private ResultAssembly assemblyFor(ResultLayout layout) throws IOException {
+        Path output = staging.output();
+        if (layout.axes().stream().anyMatch(ResultAxis.Trixels.class::isInstance)) {
+            return new SparseAssembly(
+                    layout, staging.scratch(), dimensions -> format.open(output, new ResultTable(layout, dimensions)));
+        }
+        ResultTable table = new ResultTable(
+                layout, layout.axes().stream().map(ResultDimension::of).toList());
+        EarlyBlocks early = new EarlyBlocks(staging.scratch(), earlyBytes);
+        return switch (format) {
+            case NETCDF -> new InPlaceAssembly(table, output);
+            case ZARR -> new SlabAssembly(table, early, output);
+            case CSV -> new DenseAssembly(table, early, format.open(output, table));
+        };
     }
 
     @Override

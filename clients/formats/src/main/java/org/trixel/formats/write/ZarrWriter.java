@@ -7,7 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import dev.zarr.zarrjava.ZarrException;
@@ -193,7 +193,8 @@ final class ZarrWriter implements TableWriter {
                         .build());
     }
 
-    private void writeSlab(int[] origin, double[][] values) {
+    /** For any slab, in any order. It does not keep the arrays. */
+    void writeSlab(int[] origin, double[][] values) {
         for (int entry = 0; entry < values.length; entry++) {
             awaitChunks(CHUNKS_AT_ONCE - 1);
             Array array = entries.get(entry);
@@ -213,29 +214,27 @@ final class ZarrWriter implements TableWriter {
         }
     }
 
+    /** The library would copy floats one by one, and encodes integers by a method that our version of cdm lacks. */
     private static void write(Array array, int[] origin, double[] values) {
         int[] shape = array.metadata().chunkShape();
         long[] chunk = IntStream.range(0, shape.length)
                 .mapToLong(d -> origin[d] / shape[d])
                 .toArray();
-        try {
-            if (array.metadata().dataType == DataType.INT64) {
-                writeWholeNumbers(array, chunk, values);
-            } else {
-                array.writeChunk(chunk, ucar.ma2.Array.factory(ucar.ma2.DataType.DOUBLE, shape, values));
-            }
-        } catch (ZarrException | RuntimeException e) {
-            throw new UncheckedIOException(e.getMessage(), new IOException(e));
-        }
-    }
-
-    /** The library encodes integers by a method that our version of cdm lacks. */
-    private static void writeWholeNumbers(Array array, long[] chunk, double[] values) {
         ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        Arrays.stream(values).forEach(value -> bytes.putLong((long) value));
-        array.storeHandle
-                .resolve(array.metadata().chunkKeyEncoding().encodeChunkKey(chunk))
-                .set(ByteBuffer.wrap(Zstd.compress(bytes.array(), ZSTD_LEVEL)));
+        if (array.metadata().dataType == DataType.INT64) {
+            Arrays.stream(values).forEach(value -> bytes.putLong((long) value));
+        } else if (Arrays.stream(values).allMatch(Double::isNaN)) {
+            // A chunk that is absent has the fill value.
+            return;
+        } else {
+            bytes.asDoubleBuffer().put(values);
+        }
+        try (ZstdCompressCtx zstd = new ZstdCompressCtx()) {
+            array.storeHandle
+                    .resolve(array.metadata().chunkKeyEncoding().encodeChunkKey(chunk))
+                    .set(ByteBuffer.wrap(
+                            zstd.setLevel(ZSTD_LEVEL).setChecksum(true).compress(bytes.array())));
+        }
     }
 
     /** Copies each array's metadata into the group's, where xarray looks first. The library cannot do this. */

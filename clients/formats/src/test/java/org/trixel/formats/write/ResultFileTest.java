@@ -77,6 +77,41 @@ class ResultFileTest {
         assertThat(folder.toFile().list()).containsExactly(name);
     }
 
+    @Test
+    void aZarrChunkWaitsForNoOther() throws Exception {
+        int day = 300 * 400;
+        double[][] values = randomValues(3 * day);
+        Path path = folder.resolve("out.zarr");
+        try (ResultFile file = ResultFile.create(path, 2 * day * Double.BYTES + 1000)) {
+            file.begin(new ResultLayout(mapsOf(300, 400), ENTRIES, "", 1));
+            for (int half = 5; half >= 0; half--) {
+                file.accept(block(values, half * day / 2, (half + 1) * day / 2));
+                assertThat(folder.toFile().listFiles()[0].list()).containsExactly("result");
+            }
+            file.finish();
+        }
+        assertThat(Arrays.mismatch(read(path, "mean"), values[0])).isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"out.nc", "out.zarr"})
+    void emptyGroupsThatAreNotWrittenReadAsEmpty(String name) throws Exception {
+        double[][] values = new double[2][3 * 300 * 400];
+        Arrays.fill(values[0], Double.NaN);
+        values[0][200_000] = 0.5;
+        values[1][200_000] = -0.0;
+
+        Path path = write(name, mapsOf(300, 400), List.of(block(values, 0, values[0].length)));
+
+        assertThat(Arrays.mismatch(read(path, "mean"), values[0])).isEqualTo(-1);
+        assertThat(Arrays.mismatch(read(path, "n"), values[1])).isEqualTo(-1);
+    }
+
+    private static List<ResultAxis> mapsOf(int rows, int columns) {
+        return List.of(
+                DAYS, new ResultAxis.Latitude(new double[rows], 1), new ResultAxis.Longitude(new double[columns], 0));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"out.nc", "out.zarr", "out.csv"})
     void aResultMayHaveNoAxes(String name) throws Exception {
@@ -299,7 +334,7 @@ class ResultFileTest {
 
     private Path write(String name, List<ResultAxis> axes, List<ResultBlock> blocks) {
         Path path = folder.resolve(name);
-        try (ResultFile file = ResultFile.create(path)) {
+        try (ResultFile file = ResultFile.create(path, 4 << 20)) {
             file.begin(new ResultLayout(axes, ENTRIES, "from: x # é", 17));
             blocks.forEach(file::accept);
             file.finish();

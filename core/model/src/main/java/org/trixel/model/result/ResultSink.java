@@ -8,7 +8,8 @@ public interface ResultSink {
     /** Called once, first. */
     void begin(ResultLayout layout);
 
-    /** Blocks come in any order. After a failover a group may come again, in another block, with the same values. */
+    /** Blocks come in any order. After a failover a group may come again, in another block, with the same values. The sink
+     * may keep the block, so its arrays must not change afterwards. */
     void accept(ResultBlock block);
 
     /** Called once, last, and only if every group has come. */
