@@ -36,6 +36,8 @@ public final class CpuScheduler implements AutoCloseable {
 
     private static final Comparator<Slice> NEXT = Comparator.comparing(slice -> slice.claim, FairShareQueue.NEXT);
 
+    private static final Comparator<Slice> NEXT_BY_RANK = NEXT.thenComparingLong(slice -> slice.rank);
+
     private final int cores;
     private final LongSupplier nanoClock;
     private final JobShare maintenance = new JobShare("", WorkClass.MAINTENANCE);
@@ -107,8 +109,13 @@ public final class CpuScheduler implements AutoCloseable {
 
     /** Blocks until the work is done. If this thread is interrupted so is the work, whose state is then unusable. */
     public <T> T compute(JobShare share, Callable<T> work) {
+        return compute(share, 0, work);
+    }
+
+    /** Likewise. Of one job's slices, those of the lowest rank get a core first. The usual rank is 0. */
+    public <T> T compute(JobShare share, long rank, Callable<T> work) {
         FutureTask<T> task = new FutureTask<>(work);
-        Slice slice = enqueue(share, task);
+        Slice slice = enqueue(share, rank, task);
         try {
             return InterruptibleWaits.join(task);
         } finally {
@@ -122,11 +129,11 @@ public final class CpuScheduler implements AutoCloseable {
         compute(share, Executors.callable(work));
     }
 
-    private synchronized Slice enqueue(JobShare share, Runnable work) {
+    private synchronized Slice enqueue(JobShare share, long rank, Runnable work) {
         if (threads.isShutdown()) {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "This node is stopping.");
         }
-        Slice slice = new Slice(fairShareQueue.claim(share), work);
+        Slice slice = new Slice(fairShareQueue.claim(share), rank, work);
         waiting.add(slice);
         fillCore();
         return slice;
@@ -148,7 +155,7 @@ public final class CpuScheduler implements AutoCloseable {
         if (running >= cores || waiting.isEmpty() || threads.isShutdown()) {
             return null;
         }
-        Slice next = Collections.min(waiting, NEXT);
+        Slice next = Collections.min(waiting, NEXT_BY_RANK);
         boolean isFresh = !next.hasStarted;
         next.takeCore();
         return isFresh ? next : null;
@@ -174,6 +181,7 @@ public final class CpuScheduler implements AutoCloseable {
     /** Its fields are guarded by the {@link CpuScheduler}, but its own thread may read them while it has a core. */
     private final class Slice {
         final FairShareQueue.Claim claim;
+        final long rank;
         final Runnable work;
         final Semaphore resumed = new Semaphore(0);
         boolean hasStarted;
@@ -181,8 +189,9 @@ public final class CpuScheduler implements AutoCloseable {
         long turnBegan;
         long settledAt;
 
-        Slice(FairShareQueue.Claim claim, Runnable work) {
+        Slice(FairShareQueue.Claim claim, long rank, Runnable work) {
             this.claim = claim;
+            this.rank = rank;
             this.work = work;
         }
 

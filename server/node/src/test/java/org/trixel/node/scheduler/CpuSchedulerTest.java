@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.scheduler.memory.PieceTaskRunner;
@@ -40,6 +41,24 @@ class CpuSchedulerTest {
             work.accept(cpu);
             return slices.get() - before;
         }
+    }
+
+    @Test
+    void aJobsSlicesOfLowerRankGoFirst() {
+        JobShare share = new JobShare("user", LARGE);
+        List<Integer> order = new ArrayList<>();
+        try (CpuScheduler cpu = new CpuScheduler(1);
+                TaskGroup slices = new TaskGroup(Integer.MAX_VALUE)) {
+            cpu.run(share, () -> {
+                Stream.of(3, 0, 4, 2, 1)
+                        .forEach(rank -> slices.start(() -> cpu.compute(share, rank, () -> order.add(rank))));
+                while (cpu.slicesWaiting() < 5) {
+                    InterruptibleWaits.sleep(Duration.ofMillis(1));
+                }
+            });
+            slices.awaitAll();
+        }
+        assertThat(order).containsExactly(0, 1, 2, 3, 4);
     }
 
     @Test

@@ -38,6 +38,10 @@ import org.trixel.protocol.v1.PeersGrpc;
 final class ChunkDispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkDispatcher.class);
     private static final int MAX_CHUNKS_A_SITE = 16;
+
+    /** While one is sent, the other is scanned. With more, all stripes' first blocks would be late. */
+    private static final int CHUNKS_A_SITE_OF_A_STRIPE = 2;
+
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
     /** A merger that fails after so long a silence is likely frozen or cut off, and the rest of its site with it. */
@@ -61,8 +65,9 @@ final class ChunkDispatcher {
     /** That any chunk has taken. Negative until one is done. */
     private final AtomicLong longestNanos = new AtomicLong(-1);
 
-    private Collection<List<Member>> otherSites = List.of();
+    private Collection<String> otherSites = List.of();
     private double remoteShare;
+    private int maxChunksASite = MAX_CHUNKS_A_SITE;
 
     /** @param relayMemory for the blocks of one call to another node, if there is room */
     ChunkDispatcher(
@@ -77,9 +82,15 @@ final class ChunkDispatcher {
     }
 
     /** Lets each of these other sites, if it is idle, compute up to this share of the chunks. */
-    ChunkDispatcher sharedWith(Collection<List<Member>> sites, double share) {
+    ChunkDispatcher sharedWith(Collection<String> sites, double share) {
         otherSites = sites;
         remoteShare = share;
+        return this;
+    }
+
+    /** For one of many calls that work on the job at once. */
+    ChunkDispatcher asStripeIf(boolean isStripe) {
+        maxChunksASite = isStripe ? CHUNKS_A_SITE_OF_A_STRIPE : MAX_CHUNKS_A_SITE;
         return this;
     }
 
@@ -97,24 +108,24 @@ final class ChunkDispatcher {
                 .distinct()
                 .count();
         AtomicBoolean hasFailed = new AtomicBoolean();
-        try (ChunkSlots slots = new ChunkSlots(Math.min(MAX_CHUNKS_A_SITE, ownersUsed + 1));
+        try (ChunkSlots slots = new ChunkSlots(Math.min(maxChunksASite, ownersUsed + 1));
                 TaskGroup tasks = new TaskGroup(MAX_CHUNKS_A_SITE * (otherSites.size() + 2))) {
             invite(slots, chunks);
             chunks.missing().takeWhile(_ -> !hasFailed.get()).forEach(chunk -> {
-                ChunkSlots.Site site = slots.take();
+                ChunkSlots.Slot slot = slots.take();
                 tasks.start(() -> {
                     try {
                         if (!hasFailed.get()) {
                             merge(
                                     template.toBuilder().setChunk(chunk).build(),
-                                    site.mergerOf(chunk),
+                                    slot.merger().get(),
                                     () -> receivers.apply(chunk));
                         }
                     } catch (RuntimeException e) {
                         hasFailed.set(true);
                         throw e;
                     } finally {
-                        slots.free(site);
+                        slots.free(slot);
                     }
                 });
             });
@@ -126,8 +137,7 @@ final class ChunkDispatcher {
         int count = chunks.count() - chunks.doneCount();
         long maxChunks = Math.round(count * Math.min(remoteShare, 1.0 / (otherSites.size() + 1)));
         if (maxChunks > 0 && count > 1) {
-            otherSites.forEach(site -> slots.invite(
-                    network, site, maxChunks, chunks.missing().findFirst().orElseThrow()));
+            otherSites.forEach(site -> slots.invite(network, site, maxChunks));
         }
     }
 

@@ -6,6 +6,8 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -23,52 +25,57 @@ final class ChunkSlots implements AutoCloseable {
     /** The job itself may be one. */
     private static final int MAX_JOBS_WAITING_IF_IDLE = 1;
 
-    /** @param nodes none for this site, whose chunks go to their owners */
-    record Site(List<Member> nodes, AtomicLong chunksLeft) {
-        /** A stripe's chunks are a whole turn of the owners apart, so at a site of like size they share one connection. */
-        Optional<Member> mergerOf(int chunk) {
-            return nodes.isEmpty() ? Optional.empty() : Optional.of(nodes.get(chunk % nodes.size()));
-        }
-    }
+    /**
+     * @param merger at another site. Empty for this one, whose chunks go to their owners
+     * @param chunksLeft of its site's share
+     */
+    record Slot(Supplier<Optional<Member>> merger, AtomicLong chunksLeft) {}
 
-    private final BlockingQueue<Site> free = new LinkedBlockingQueue<>();
+    private final BlockingQueue<Slot> free = new LinkedBlockingQueue<>();
     private final TaskGroup pings = new TaskGroup(1);
     private final int slotsASite;
 
     ChunkSlots(int slotsASite) {
         this.slotsASite = slotsASite;
-        open(new Site(List.of(), new AtomicLong(Long.MAX_VALUE)));
+        free.addAll(Collections.nCopies(slotsASite, new Slot(Optional::empty, new AtomicLong(Long.MAX_VALUE))));
     }
 
     /** Returns at once. */
-    void invite(PeerNetwork network, List<Member> nodes, long maxChunks, int firstChunk) {
-        Site site = new Site(nodes, new AtomicLong(maxChunks));
+    void invite(PeerNetwork network, String site, long maxChunks) {
+        AtomicLong chunksLeft = new AtomicLong(maxChunks);
         var _ = pings.compute(() -> {
-            Pong pong = network.call(
-                    site.mergerOf(firstChunk).orElseThrow(), ClientsGrpc.getPingMethod(), Empty.getDefaultInstance());
-            if (pong.getReady() && !pong.getLacksCatalog() && pong.getLargeJobsWaiting() <= MAX_JOBS_WAITING_IF_IDLE) {
-                open(site);
+            if (mergerOf(0, network.peersAt(site))
+                    .filter(node -> isIdle(network, node))
+                    .isPresent()) {
+                IntStream.range(0, slotsASite)
+                        .forEach(slot -> free.add(new Slot(() -> mergerOf(slot, network.peersAt(site)), chunksLeft)));
             }
             return true;
         });
     }
 
+    /** A slot keeps to one gateway, since a new connection between sites takes as long as a chunk does. */
+    private Optional<Member> mergerOf(int slot, List<Member> gateways) {
+        return gateways.isEmpty() ? Optional.empty() : Optional.of(gateways.get(slot * gateways.size() / slotsASite));
+    }
+
+    private static boolean isIdle(PeerNetwork network, Member node) {
+        Pong pong = network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance());
+        return pong.getReady() && !pong.getLacksCatalog() && pong.getLargeJobsWaiting() <= MAX_JOBS_WAITING_IF_IDLE;
+    }
+
     /** Waits for a site that can take one more chunk. */
-    Site take() {
+    Slot take() {
         while (true) {
-            Site site = InterruptibleWaits.take(free);
-            if (site.chunksLeft().getAndDecrement() > 0) {
-                return site;
+            Slot slot = InterruptibleWaits.take(free);
+            if (slot.chunksLeft().getAndDecrement() > 0) {
+                return slot;
             }
         }
     }
 
-    void free(Site site) {
-        free.add(site);
-    }
-
-    private void open(Site site) {
-        free.addAll(Collections.nCopies(slotsASite, site));
+    void free(Slot slot) {
+        free.add(slot);
     }
 
     @Override

@@ -3,6 +3,7 @@ package org.trixel.node.query.coordinator;
 import com.google.common.math.LongMath;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.trixel.catalog.view.CatalogView;
@@ -103,8 +104,11 @@ record ChunkStreams(
                 .addAllStripes(all.others())
                 .setChunking(Chunking.newBuilder().setCount(plan.chunks().size()))
                 .build()));
-        return stripes.map(all ->
-                        request.toBuilder().setOnly(all.own()).clearIsResumed().build())
+        return stripes.map(all -> request.toBuilder()
+                        .setPart(FetchRequest.Part.STRIPE)
+                        .setOnly(all.own())
+                        .clearIsResumed()
+                        .build())
                 .orElse(request);
     }
 
@@ -128,8 +132,8 @@ record ChunkStreams(
                         placement(plan, request.getIsResumed()),
                         () -> relays.tryHold(new Object(), relayBytes),
                         traffic)
-                .sharedWith(
-                        MergerPlacement.sitesBesides(network.self().site(), catalog.federation()), path.remoteShare())
+                .sharedWith(otherSites(), path.remoteShare())
+                .asStripeIf(request.getPart() == FetchRequest.Part.STRIPE)
                 .mergeAll(chunks, template, chunk -> {
                     Consumer<JobFrame> attempt = delivery.newAttempt(chunk);
                     return request.getAcceptsPacked() ? attempt : frame -> attempt.accept(ResultWire.unpacked(frame));
@@ -144,6 +148,12 @@ record ChunkStreams(
         boolean isRun = !plan.record().getDetached()
                 && (request.hasSubmission() || request.getIsResumed() || request.getPart() == FetchRequest.Part.LAST);
         return isRun ? limits : new JobLimits(limits.resultBytes(), Long.MAX_VALUE);
+    }
+
+    private List<String> otherSites() {
+        return catalog.federation().sites().stream()
+                .filter(site -> !site.equals(network.self().site()))
+                .toList();
     }
 
     private ResultPath pathOf(JobPlan plan) {

@@ -111,7 +111,7 @@ record MergerPlacement(
         return rotated;
     }
 
-    static Collection<List<Member>> sitesBesides(String site, Federation federation) {
+    private static Collection<List<Member>> sitesBesides(String site, Federation federation) {
         return federation.members().stream()
                 .filter(node -> !node.site().equals(site))
                 .collect(Collectors.groupingBy(Member::site, TreeMap::new, Collectors.toList()))

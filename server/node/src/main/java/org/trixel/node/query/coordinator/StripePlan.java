@@ -12,7 +12,8 @@ import org.trixel.protocol.v1.Stripe;
 
 /**
  * Divides a large result among <em>stripes</em>: calls that the client makes to many nodes at once, so that no one node
- * passes on all the blocks. Each chunk goes to the stripe of its owner, as far as there are stripes.
+ * passes on all the blocks. Each chunk goes to the stripe of its owner. If there are more owners than stripes, each stripe
+ * serves a few of them, so that it needs few connections.
  *
  * @param own the chunks that the first call goes on to send
  * @param others for the client to open
@@ -24,10 +25,11 @@ record StripePlan(ChunkSet own, List<Stripe> others) {
     /** Empty if stripes would not help. Blocks from another site must pass through this one, to be counted and paced. */
     static Optional<StripePlan> of(ChunkSelection chunks, List<Member> owners, PeerNetwork network) {
         int count = chunks.count() - chunks.doneCount();
+        int ownersAStripe = Math.ceilDiv(owners.size(), MAX_STRIPES);
         List<Member> nodes = Stream.concat(
                         Stream.of(network.self()), owners.stream().filter(node -> !network.isSuspect(node)))
                 .distinct()
-                .limit(Math.min(MAX_STRIPES, count / MIN_CHUNKS_A_STRIPE))
+                .limit(Math.min(Math.ceilDiv(owners.size(), ownersAStripe), count / MIN_CHUNKS_A_STRIPE))
                 .toList();
         if (nodes.size() < 2
                 || chunks.count() > JobRequests.MAX_LISTED_CHUNKS
@@ -38,12 +40,12 @@ record StripePlan(ChunkSet own, List<Stripe> others) {
                 .map(node -> Stripe.newBuilder().setHost(hostOf(node)).setPort(node.port()))
                 .toList();
         Iterator<Stripe.Builder> inTurn = Iterators.cycle(stripes);
-        chunks.missing().forEach(chunk -> {
-            int stripe = nodes.indexOf(owners.get(chunk % owners.size()));
-            (stripe >= 0 ? stripes.get(stripe) : inTurn.next())
-                    .getChunksBuilder()
-                    .addIndices(chunk);
-        });
+        List<Stripe.Builder> ofOwner = owners.stream()
+                .map(owner -> nodes.contains(owner) ? stripes.get(nodes.indexOf(owner)) : inTurn.next())
+                .toList();
+        chunks.missing()
+                .forEach(chunk ->
+                        ofOwner.get(chunk % owners.size()).getChunksBuilder().addIndices(chunk));
         return Optional.of(new StripePlan(
                 stripes.getFirst().getChunks(),
                 stripes.stream()

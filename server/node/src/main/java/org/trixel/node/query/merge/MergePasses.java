@@ -110,7 +110,7 @@ final class MergePasses {
                     return List.of();
                 });
             }
-            List<Chunk> bands = merge.bands(MIN_BAND_GROUPS);
+            List<Chunk> bands = order.plan().hasFewChunks() ? merge.bands(MIN_BAND_GROUPS) : List.of();
             OpenBands open = new OpenBands(bands, tiles.trixels(), band -> finish(merge.finish(band), blockSender));
             do {
                 new Pass(merge, open, blockSender).run(tiles);

@@ -57,6 +57,8 @@ public final class JobPlan {
     /** For a page of batches that is listed outside a task, where it is seldom a megabyte. Some 130,000 small ones. */
     private static final long MAX_UNBUDGETED_BATCH_BYTES = 64 << 20;
 
+    private static final int FEW_CHUNKS = 8;
+
     private final JobRecord record;
     private final Job job;
     private final Tiling tiling;
@@ -254,6 +256,14 @@ public final class JobPlan {
 
     public List<Chunk> chunks() {
         return job.chunks(tiling);
+    }
+
+    /**
+     * Whether a chunk's first blocks should be sent while it is still being scanned. Among many chunks, others are scanned
+     * meanwhile, and that would only make many small messages.
+     */
+    public boolean hasFewChunks() {
+        return chunks().size() <= FEW_CHUNKS;
     }
 
     public Halo reach(Join join) {

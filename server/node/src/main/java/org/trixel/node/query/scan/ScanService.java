@@ -75,6 +75,7 @@ public final class ScanService {
     private static final Duration PARTIAL_AGE = Duration.ofSeconds(2);
 
     private static final int MIN_EARLY_GROUPS = 512;
+    private static final int MIN_EARLY_GROUPS_OF_MANY_CHUNKS = 16_384;
 
     /** The most tiles that a lane takes ahead, so that their halo supplements share calls. */
     private static final int MAX_TILES_IN_HAND = 64;
@@ -161,6 +162,7 @@ public final class ScanService {
         private final StageLoader.OfScan stages;
         private final List<Tile> tiles;
         private final boolean isByTrixel;
+        private final int minEarlyGroups;
         private final TileQueue queue;
         private final TileReadAhead readAhead;
 
@@ -180,9 +182,18 @@ public final class ScanService {
             stages = stageLoader
             .new OfScan(plan, chunk, share, traffic, isProbe ? Optional.empty() : Optional.of(caller.site()));
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
+            minEarlyGroups = plan.hasFewChunks() ? MIN_EARLY_GROUPS : MIN_EARLY_GROUPS_OF_MANY_CHUNKS;
             isByTrixel = ChunkScan.reusesLayouts(plan.job());
             queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
             readAhead = new TileReadAhead(chunk, item -> new TileInputLoader(plan, tiles.get(item), pieces));
+        }
+
+        /**
+         * Merges go before scans, and early chunks before later ones. Otherwise all the chunks under way would end at once,
+         * and the cores would idle while their blocks are sent.
+         */
+        private long rank() {
+            return 1L + chunk.firstPeriod();
         }
 
         /**
@@ -270,6 +281,7 @@ public final class ScanService {
                     }
                     loader.attempt(() -> cpu.compute(
                                     share,
+                                    rank(),
                                     () -> account.call(
                                             () -> YieldPoint.alsoDuring(() -> add(input), preemption::check))))
                             .ifPresentOrElse(partial -> partial.ifPresent(this::send), this::startAfresh);
@@ -316,7 +328,7 @@ public final class ScanService {
                         || (queue.isEmpty() && unfinished.size() == 1)
                         || (isByTrixel
                                 && mayShareValues
-                                && current.groupCount() >= MIN_EARLY_GROUPS
+                                && current.groupCount() >= minEarlyGroups
                                 && cursor.hasEndedItsRun());
             }
 

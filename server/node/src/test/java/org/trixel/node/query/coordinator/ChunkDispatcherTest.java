@@ -51,7 +51,7 @@ class ChunkDispatcherTest {
                 new MergerPlacement(network.self(), List.of(network.self()), Optional.empty(), Optional::empty);
 
         new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
-                .sharedWith(List.of(List.of(B1), List.of(B2)), 0.5)
+                .sharedWith(List.of("b", "c"), 0.5)
                 .mergeAll(
                         new ChunkSelection(FetchRequest.getDefaultInstance(), 6),
                         MergeRequest.getDefaultInstance(),
