@@ -102,7 +102,7 @@ public final class Node implements AutoCloseable {
                 new CrashGossip(network, () -> catalog.view().federation().members(), guard);
         gossip.route(routes);
         ParentBudget heap = ParentBudget.ofThisHeap(catalog.view()::heapBytes);
-        own(new NodeServices(
+        NodeServices services = own(new NodeServices(
                 network,
                 config.limits(),
                 config.sweepAfter(),
@@ -113,6 +113,7 @@ public final class Node implements AutoCloseable {
                 guard,
                 heap,
                 routes));
+        own(services.startWarmUp());
         gossip.announce(CrashReporter.recorded(dir));
         own(new InitialRetention(catalog, config.initialRetention()));
         own(new GrpcServer(

@@ -49,6 +49,11 @@ public final class NodeServices implements AutoCloseable {
         new AdminServices(network, catalog, cpu, data, maintenance).route(routes);
     }
 
+    /** For a node whose process is its own. */
+    AutoCloseable startWarmUp() {
+        return queries.startWarmUp();
+    }
+
     @Override
     public void close() {
         queries.close();

@@ -1,5 +1,6 @@
 package org.trixel.node.query;
 
+import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
@@ -11,6 +12,8 @@ import org.trixel.node.query.merge.MergerRole;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.query.plan.PlanMemory;
 import org.trixel.node.query.scan.HolderRole;
+import org.trixel.node.query.warm.WarmUp;
+import org.trixel.node.query.warm.WarmUpNotices;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
@@ -27,6 +30,7 @@ public final class QueryServices implements AutoCloseable {
     private final CoordinatorRole coordinator;
     private final MergerRole merger;
     private final HolderRole holder;
+    private final Supplier<WarmUp> warmUp;
 
     public QueryServices(
             PeerNetwork network,
@@ -44,6 +48,16 @@ public final class QueryServices implements AutoCloseable {
         coordinator = new CoordinatorRole(network, catalog, cpu, memory, plans, planMemory, limits);
         merger = new MergerRole(network, catalog, cpu, memory, plans, limits, results);
         holder = new HolderRole(network, catalog, cpu, memory, plans, heap, data, scanLoad, results.stages());
+        warmUp = () -> new WarmUp(
+                cpu,
+                memory.scans(),
+                data.pieces()::bytesStored,
+                holder::isScanning,
+                new WarmUpNotices(network, catalog.view()));
+    }
+
+    public WarmUp startWarmUp() {
+        return warmUp.get();
     }
 
     public void route(RpcRoutes routes, CrashGuard guard) {

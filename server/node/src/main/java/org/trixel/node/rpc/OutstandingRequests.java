@@ -3,23 +3,48 @@ package org.trixel.node.rpc;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hashing;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToIntFunction;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.Stopwatch;
 
 /**
  * Least-outstanding-requests load balancing among a tile's holders. It counts the items that this node has asked of
  * each peer and not yet had answered, and a {@link ScatterGather} sends new items where fewest wait, so a slow node
- * gets less work. For cache affinity, each item slightly favours one of its holders, so that they do not all keep it in
- * memory. Thread-safe.
+ * gets less work. A peer also serves other nodes, so the time that it lately took to begin its answers counts too
+ * ({@code journal/decisions/result-path.md}). For cache affinity, each item slightly favours one of its holders, so that
+ * they do not all keep it in memory. Thread-safe.
  */
 public final class OutstandingRequests {
     /** How many times as many outstanding items as another holder an item's favourite may have, and still be chosen. */
     private static final double FAVOUR = 1.25;
 
+    /** A wait this long counts as one outstanding item. With less, all nodes rush from one twin to the other. */
+    private static final double NANOS_AN_ITEM = 250e6;
+
+    /** A peer that is avoided gives no news, so its wait is forgotten by half in this time. */
+    private static final double HALF_LIFE_NANOS = 4e9;
+
+    private record Wait(double nanos, Stopwatch age) {
+        double remembered() {
+            return nanos * Math.pow(0.5, age.elapsed().toNanos() / HALF_LIFE_NANOS);
+        }
+    }
+
     private final Multiset<Member> outstanding = ConcurrentHashMultiset.create();
+    private final Map<Member, Wait> waits = new ConcurrentHashMap<>();
+    private final Map<Member, IdleTimeout> avoided = new ConcurrentHashMap<>();
+
+    /** For so long from now on, the node is chosen only if all other holders are avoided too. */
+    public void avoid(Member node, Duration time) {
+        avoided.put(node, new IdleTimeout(time));
+    }
 
     /**
      * @param key decides the item's favourite
@@ -31,9 +56,28 @@ public final class OutstandingRequests {
         }
         Member favourite = holders.get(Hashing.consistentHash(key * 0x9E3779B97F4A7C15L, holders.size()));
         return holders.stream()
-                .min(Comparator.<Member>comparingDouble(node -> dealt.applyAsInt(node)
+                .min(Comparator.comparing(this::isAvoided)
+                        .thenComparingDouble(node -> dealt.applyAsInt(node)
+                                + itemsForWait(node)
                                 + outstanding.count(node) * (node.equals(favourite) ? 1 : FAVOUR))
                         .thenComparing(node -> !node.equals(favourite)));
+    }
+
+    private boolean isAvoided(Member node) {
+        IdleTimeout time = avoided.get(node);
+        return time != null && !time.isOver();
+    }
+
+    private double itemsForWait(Member node) {
+        Wait wait = waits.get(node);
+        return wait == null ? 0 : Math.floor(wait.remembered() / NANOS_AN_ITEM);
+    }
+
+    /** Notes the time from a request to its first answer. */
+    void waited(Member node, Duration time) {
+        waits.compute(
+                node,
+                (_, old) -> new Wait((time.toNanos() + (old == null ? 0 : old.remembered())) / 2, new Stopwatch()));
     }
 
     void asked(Member node, int items) {

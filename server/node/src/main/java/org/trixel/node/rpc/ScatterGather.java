@@ -374,6 +374,10 @@ public final class ScatterGather<T> {
             } catch (RuntimeException | Error e) {
                 failure = e;
             }
+            if (offered.isEmpty() && failure != null) {
+                // A straggler that has lost to a hedge would have taken longer still.
+                outstandingRequests.waited(node, whole.elapsed());
+            }
             outstandingRequests.settled(node, items.size() - accepted);
             endings.add(this);
         }
@@ -416,8 +420,12 @@ public final class ScatterGather<T> {
         }
 
         private void accept(List<Integer> indices, Runnable use) {
+            Duration waited = quiet.elapsed();
             quiet.restart();
             synchronized (accepting) {
+                if (offered.isEmpty()) {
+                    outstandingRequests.waited(node, waited);
+                }
                 checkNothingHalfUsed();
                 if (isAbandoned) {
                     throw TrixelException.interrupted();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.node.rpc.FakeNetwork.A1;
 import static org.trixel.node.rpc.FakeNetwork.A2;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,35 @@ class OutstandingRequestsTest {
         outstandingRequests.asked(A1, 1000);
         outstandingRequests.asked(A2, 950);
         assertThat(deal(0, 100).subList(33, 100)).isEqualTo(deal(33, 100)).contains(A1, A2);
+    }
+
+    @Test
+    void aTwinThatOthersKeepBusyIsSparedAFewItemsButNotAWholeLargeRequest() {
+        outstandingRequests.waited(A1, Duration.ofSeconds(2));
+
+        assertThat(deal(0, 3)).containsOnly(A2);
+        assertThat(Collections.frequency(deal(0, 100), A1)).isBetween(47, 49);
+    }
+
+    @Test
+    void aTwinThatWarmsUpGetsOnlyWhatNoOtherCanTake() {
+        outstandingRequests.asked(A2, 1000);
+        outstandingRequests.avoid(A1, Duration.ofMinutes(1));
+
+        assertThat(deal(0, 100)).containsOnly(A2);
+        assertThat(outstandingRequests.choose(0, List.of(A1), _ -> 0)).contains(A1);
+
+        outstandingRequests.avoid(A1, Duration.ZERO);
+        assertThat(deal(0, 100)).containsOnly(A1);
+    }
+
+    @Test
+    void shortWaitsMoveNoItemFromItsFavourite() {
+        List<Member> before = deal(0, 100);
+
+        outstandingRequests.waited(A1, Duration.ofMillis(200));
+
+        assertThat(deal(0, 100)).isEqualTo(before);
     }
 
     @Test

@@ -12,6 +12,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.JobMemory;
+import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /** Builds the node's role as a merger, which computes chunks of results, and registers its RPC. */
@@ -33,6 +34,10 @@ public final class MergerRole {
     }
 
     public void route(RpcRoutes routes, CrashGuard guard) {
+        routes.stream(PeersGrpc.getAvoidCallerMethod(), PEER, forPeers((holder, request, replies) -> {
+            merges.avoid(holder, Duration.ofMillis(request.getMillis()));
+            replies.accept(Empty.getDefaultInstance());
+        }));
         routes.stream(
                 PeersGrpc.getMergeMethod(),
                 PEER,

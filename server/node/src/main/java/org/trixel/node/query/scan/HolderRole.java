@@ -3,8 +3,11 @@ package org.trixel.node.query.scan;
 import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.compute.stage.OwnedCells;
+import org.trixel.model.federation.Member;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.maintenance.split.ScanLoadTracker;
@@ -16,13 +19,16 @@ import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.JobMemory;
 import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.ScanRequest;
 
 /** Builds the node's role as a holder, which scans its tiles for jobs, and registers its RPCs. */
 public final class HolderRole {
     private final ScanService scans;
     private final StagePages stagePages;
     private final TrixelSummaryService summaries;
+    private final AtomicInteger scansUnderWay = new AtomicInteger();
 
     public HolderRole(
             PeerNetwork network,
@@ -50,11 +56,24 @@ public final class HolderRole {
                 new ScanListMemory(heap));
     }
 
+    public boolean isScanning() {
+        return scansUnderWay.get() > 0;
+    }
+
+    private void scan(Member caller, ScanRequest request, Consumer<JobFrame> replies) {
+        scansUnderWay.incrementAndGet();
+        try {
+            scans.scan(caller, request, replies);
+        } finally {
+            scansUnderWay.decrementAndGet();
+        }
+    }
+
     public void route(RpcRoutes routes, CrashGuard guard) {
         routes.stream(
                 PeersGrpc.getScanMethod(),
                 PEER,
-                guard.guard(request -> request.getJob().getId(), forPeers(scans::scan)));
+                guard.guard(request -> request.getJob().getId(), forPeers(this::scan)));
         routes.stream(
                 PeersGrpc.getSummariseMethod(),
                 PEER,

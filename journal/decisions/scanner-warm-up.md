@@ -1,0 +1,1 @@
+# Warming the scanners
