@@ -141,6 +141,9 @@ final class CoverageWarnings implements Consumer<ResultFrame> {
         if (catalog.datasetById(dataset.id()).isEmpty()) {
             return "'%s' is not a stored dataset.".formatted(dataset.name());
         }
+        if (!catalog.dataset(dataset.name()).map(Dataset::id).equals(Optional.of(dataset.id()))) {
+            return "Dataset '%s' has been dropped since.".formatted(dataset.name());
+        }
         CatalogView.Summary summary = catalog.summary(dataset.name());
         if (summary.cells() == 0) {
             return "Dataset '%s' is empty.".formatted(dataset.name());
