@@ -54,3 +54,12 @@ def test_only_a_region_without_a_centre_is_named(mirror, tmp_path, driver, match
     job = {"from": driver, "where": "lat < -80", "group": {"regions": str(path)}}
     (warning,) = warnings(mirror, **job, **({"join": {"own": match | {"dataset": driver}}} if match else {}))
     assert "No cell's centre lies in 1 of 2 regions: 'valley'." in warning
+
+
+def test_a_job_with_a_warning_can_be_fetched_after_its_dataset_was_dropped(mirror, tmp_path):
+    cluster = mirror.cluster
+    mirror.load("brief", write_grid(tmp_path / "brief.nc", [45, 46], [7, 8], [0], {"v": np.ones((1, 2, 2))}))
+    job = cluster.json("submit", mirror.write(JOB | {"from": "brief", "region": {"north": 0}}))["job"]
+    cluster.call("dataset", "drop", "brief", yes=True).succeeded()
+    (warning,) = cluster.json("result", job, "-o", tmp_path / "out.nc")["warnings"]
+    assert "scanned no cell" in warning and "'brief' has been dropped" in warning

@@ -94,14 +94,20 @@ def test_the_result_is_whole_though_a_node_freezes_midway(mirror, victim, tmp_pa
     check(json.loads(stdout), output)
 
 
-def test_a_long_job_uses_idle_sites_but_does_not_need_them(mirror):
+@pytest.mark.parametrize("is_submitted", [False, True], ids=["run", "submitted"])
+def test_a_long_job_uses_idle_sites_but_does_not_need_them(mirror, is_submitted, tmp_path):
     cluster, visits = mirror.cluster, 140
     job = JOB | {"for_each": {"k": f"1..{visits}"}, "group": {"degrees": 1, "time": "day"}}
     expected = VALUES.reshape(DAYS, 180, 2, 360, 2).max(axis=(2, 4))
 
     def run():
-        report = mirror.run(job, node=cluster.names()[0])
-        most, cells = read(report["output"], "most", "cells")
+        node, output = cluster.names()[0], tmp_path / "out.nc"
+        if is_submitted:
+            submitted = cluster.json("submit", mirror.write(job), node=node)["job"]
+            report = cluster.json("result", submitted, "-o", output, node=node)
+        else:
+            report = cluster.json("run", mirror.write(job), "-o", output, node=node)
+        most, cells = read(output, "most", "cells")
         np.testing.assert_array_equal(most, expected)
         assert (cells == 4 * visits).all()
         return report["bytes"]["cross_site"]

@@ -67,6 +67,7 @@ final class ChunkDispatcher {
 
     private Collection<String> otherSites = List.of();
     private double remoteShare;
+    private boolean areKept;
     private int maxChunksASite = MAX_CHUNKS_A_SITE;
 
     /** @param relayMemory for the blocks of one call to another node, if there is room */
@@ -81,9 +82,14 @@ final class ChunkDispatcher {
         this.traffic = traffic;
     }
 
-    /** Lets each of these other sites, if it is idle, compute up to this share of the chunks. */
-    ChunkDispatcher sharedWith(Collection<String> sites, double share) {
+    /**
+     * Lets each of these other sites, if it is idle, compute up to this share of the chunks.
+     *
+     * @param areKept whether owners keep their chunks, and so must be the ones to ask those sites
+     */
+    ChunkDispatcher sharedWith(Collection<String> sites, double share, boolean areKept) {
         otherSites = sites;
+        this.areKept = areKept;
         remoteShare = share;
         return this;
     }
@@ -143,16 +149,20 @@ final class ChunkDispatcher {
 
     private void merge(MergeRequest request, Optional<Member> remote, Supplier<Consumer<JobFrame>> receivers) {
         BlockingQueue<Optional<RuntimeException>> endings = new LinkedBlockingQueue<>();
+        MergeRequest first = remote.filter(_ -> areKept)
+                .map(node -> request.toBuilder().setComputeAtSite(node.site()).build())
+                .orElse(request);
         Stopwatch taken = new Stopwatch();
         stragglerDetector.started();
         try (TaskGroup tasks = new TaskGroup(2)) {
-            tasks.start(() -> endings.add(
-                    failureOf(() -> askInTurn(placement.forChunk(request.getChunk(), remote), request, receivers))));
-            boolean isHedged = placement.owners().size() == 1 && remote.isEmpty();
+            tasks.start(() -> endings.add(failureOf(() -> askInTurn(
+                    placement.forChunk(request.getChunk(), remote.filter(_ -> !areKept)), first, receivers))));
+            boolean isHedged = placement.owners().size() == 1 && (remote.isEmpty() || areKept);
             Optional<RuntimeException> failure;
             while ((failure = InterruptibleWaits.poll(endings, CHECK_INTERVAL)) == null) {
                 if (!isHedged
-                        && (stragglerDetector.isLate(taken.elapsed()) || (remote.isPresent() && isRemoteLate(taken)))) {
+                        && (stragglerDetector.isLate(taken.elapsed())
+                                || (remote.isPresent() && !areKept && isRemoteLate(taken)))) {
                     isHedged = true;
                     tasks.start(() -> endings.add(failureOf(
                             () -> askInTurn(placement.forLateChunk(request.getChunk()), request, receivers))));

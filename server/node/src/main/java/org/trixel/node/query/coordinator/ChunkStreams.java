@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.rpc.JobTrafficCounter;
@@ -49,9 +50,9 @@ record ChunkStreams(
                 .setKeepOnly(true)
                 .setPack(pathOf(plan).packs())
                 .build();
-        ChunkDispatcher dispatcher = new ChunkDispatcher(
-                network,
-                placement(plan, /* isResumed= */ false),
+        ChunkDispatcher dispatcher = dispatcherOf(
+                plan,
+                /* isResumed= */ false,
                 () -> Optional.of(() -> {}),
                 new JobTrafficCounter(network, plan.record().getId()));
         ChunkSelection all = new ChunkSelection(
@@ -127,12 +128,7 @@ record ChunkStreams(
                 .setPack(path.packs() && (request.getAcceptsPacked() || path.remoteShare() > 0))
                 .build();
         long relayBytes = Math.min(plan.estimate().resultBytes(), MAX_RELAY_BYTES);
-        new ChunkDispatcher(
-                        network,
-                        placement(plan, request.getIsResumed()),
-                        () -> relays.tryHold(new Object(), relayBytes),
-                        traffic)
-                .sharedWith(otherSites(), path.remoteShare())
+        dispatcherOf(plan, request.getIsResumed(), () -> relays.tryHold(new Object(), relayBytes), traffic)
                 .asStripeIf(request.getPart() == FetchRequest.Part.STRIPE)
                 .mergeAll(chunks, template, chunk -> {
                     Consumer<JobFrame> attempt = delivery.newAttempt(chunk);
@@ -150,10 +146,20 @@ record ChunkStreams(
         return isRun ? limits : new JobLimits(limits.resultBytes(), Long.MAX_VALUE);
     }
 
-    private List<String> otherSites() {
-        return catalog.federation().sites().stream()
-                .filter(site -> !site.equals(network.self().site()))
+    private ChunkDispatcher dispatcherOf(
+            JobPlan plan,
+            boolean isResumed,
+            Supplier<Optional<MemoryPool.Hold>> relayMemory,
+            JobTrafficCounter traffic) {
+        MergerPlacement placement = placement(plan, isResumed);
+        // Chunks that are kept at another site would cross twice.
+        List<String> otherSites = catalog.federation().sites().stream()
+                .filter(site -> !site.equals(network.self().site())
+                        && network.isAtThisSite(placement.owners().getFirst()))
                 .toList();
+        return new ChunkDispatcher(network, placement, relayMemory, traffic)
+                .sharedWith(
+                        otherSites, pathOf(plan).remoteShare(), plan.record().getDetached());
     }
 
     private ResultPath pathOf(JobPlan plan) {

@@ -31,9 +31,8 @@ public record ResultPath(boolean packs, boolean hasStripes, double remoteShare) 
     static ResultPath of(JobPlan plan, int siteCores, JobLimits limits) {
         CostEstimate estimate = plan.estimate();
         ResultPath gains = gainsFor(estimate, siteCores);
-        // A submitted job's chunks are cached at its home site, and each site would compute a job's stages again.
-        boolean mayShare = !plan.record().getDetached()
-                && plan.inputs().isEmpty()
+        // Each site would compute a job's stages again.
+        boolean mayShare = plan.inputs().isEmpty()
                 && (double) estimate.resultBytes() + estimate.haloBytes() <= limits.crossSiteBytes() / 2.0;
         // Only one node that sees all of a result by trixel can hold it to the limit on its size.
         boolean isDense = !plan.job().grouping().isSparse();

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -50,13 +51,17 @@ final class AheadChunks {
         this.maxStandstill = maxStandstill;
     }
 
-    /** Waits for the chunk, starting the work unless it is kept or under way. In that case it runs {@code onStart}. */
-    Ahead computeOnce(MergeOrder order, Runnable onStart) {
+    /**
+     * Waits for the chunk, starting the work unless it is kept or under way. In that case it runs {@code onStart}.
+     *
+     * @param otherSite to try first for that work, or empty
+     */
+    Ahead computeOnce(MergeOrder order, String otherSite, Runnable onStart) {
         AtomicReference<MergeOutcome.@Nullable LacksTiles> lack = new AtomicReference<>();
         Optional<ChunkResultCache.Chunk> kept =
                 results.computeOnce(order.plan().id(), order.plan().snapshot(), order.index(), file -> {
                     onStart.run();
-                    compute(order.withoutWaiting(), file).ifPresent(tiles -> {
+                    compute(order.withoutWaiting(), otherSite, file).ifPresent(tiles -> {
                         lack.set(tiles);
                         throw tiles.cause().errorAfter(Duration.ZERO);
                     });
@@ -69,18 +74,20 @@ final class AheadChunks {
         return Optional.ofNullable(underWay.get(ChunkOfJob.of(order)));
     }
 
-    private Optional<MergeOutcome.LacksTiles> compute(MergeOrder order, Consumer<JobFrame> file) {
+    private Optional<MergeOutcome.LacksTiles> compute(MergeOrder order, String otherSite, Consumer<JobFrame> file) {
         JobTrafficCounter traffic =
                 new JobTrafficCounter(node.network(), order.plan().record().getId());
         IdleTimeout standstill = new IdleTimeout(maxStandstill);
-        ChunkTask task = new ChunkTask(
-                node,
-                order,
-                traffic,
-                traffic.replyingTo(node.network().self(), file.andThen(_ -> standstill.progressed())));
+        Consumer<JobFrame.Builder> out =
+                traffic.replyingTo(node.network().self(), file.andThen(_ -> standstill.progressed()));
+        ChunkTask task = new ChunkTask(node, order, traffic, out);
+        Supplier<Optional<MergeOutcome.LacksTiles>> anywhere =
+                () -> new RemoteChunk(node.network(), order, traffic).comesFrom(otherSite, out)
+                        ? Optional.empty()
+                        : task.run();
         underWay.put(ChunkOfJob.of(order), task.progress());
         try (var _ = plans.hold(order.plan());
-                var work = new WatchedWork<>(task::run)) {
+                var work = new WatchedWork<>(anywhere)) {
             do {
                 node.catalog().checkNotCancelled(order.plan().id());
                 var ending = work.await(Comparators.min(standstill.left(), CANCELLATION_CHECK));

@@ -69,12 +69,12 @@ public final class MergeService {
             try (var _ = plans.hold(order.plan())) {
                 if (request.getKeepOnly()) {
                     aheadChunks
-                            .computeOnce(order, () -> {})
+                            .computeOnce(order, request.getComputeAtSite(), () -> {})
                             .kept()
                             .ifPresent(_ -> out.accept(JobFrame.newBuilder()
                                     .setDone(ChunkDone.newBuilder().setChunk(order.index()))));
                 } else {
-                    send(order, traffic, out, signs).ifPresent(lack -> {
+                    send(order, request, traffic, out, signs).ifPresent(lack -> {
                         throw lack.cause().errorAfter(order.timeout());
                     });
                 }
@@ -83,7 +83,11 @@ public final class MergeService {
     }
 
     private Optional<MergeOutcome.LacksTiles> send(
-            MergeOrder order, JobTrafficCounter traffic, Consumer<JobFrame.Builder> out, ProgressSigns signs) {
+            MergeOrder order,
+            MergeRequest request,
+            JobTrafficCounter traffic,
+            Consumer<JobFrame.Builder> out,
+            ProgressSigns signs) {
         if (order.plan().stage().isPresent()) {
             return stageChunks.keep(order, frames -> new ChunkTask(node, order, traffic, frames), signs, out);
         }
@@ -91,11 +95,11 @@ public final class MergeService {
         Supplier<MergeProgress> progress = () -> aheadChunks.progressOf(order).orElse(task.progress());
         signs.follow(() -> progress.get().steps());
         signs.explainStallsBy(() -> progress.get().obstacle());
-        if (!order.plan().record().getDetached()) {
+        if (!order.plan().record().getDetached() || request.getSkipCache()) {
             return task.run();
         }
         // If it is computed now, it may have been before, and its counts lost with it.
-        AheadChunks.Ahead ahead = aheadChunks.computeOnce(order, traffic::noteGap);
+        AheadChunks.Ahead ahead = aheadChunks.computeOnce(order, request.getComputeAtSite(), traffic::noteGap);
         if (ahead.kept().filter(chunk -> replay(chunk, order, traffic, out)).isPresent()) {
             return Optional.empty();
         }

@@ -51,7 +51,7 @@ class ChunkDispatcherTest {
                 new MergerPlacement(network.self(), List.of(network.self()), Optional.empty(), Optional::empty);
 
         new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
-                .sharedWith(List.of("b", "c"), 0.5)
+                .sharedWith(List.of("b", "c"), 0.5, /* areKept= */ false)
                 .mergeAll(
                         new ChunkSelection(FetchRequest.getDefaultInstance(), 6),
                         MergeRequest.getDefaultInstance(),
