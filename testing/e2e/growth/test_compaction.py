@@ -107,6 +107,23 @@ def test_every_version_reads_the_same_from_fewer_batches(feed):
     assert mirror.check(TRACK)["bytes"]["within_site"]["halo"] == 0
 
 
+def test_small_ingests_are_compacted_even_if_they_span_many_buckets(feed):
+    mirror, cluster = feed.mirror, feed.mirror.cluster
+    feed.create(halo_time="0s")
+    for hour in (3, 4, 5):
+        feed.rain(hour, hour + 40 * 24)
+        feed.rain(*range(hour + 10 * 24, 16 * 24, 24))
+    feed.rain(*range(16 * 24 + 3, 22 * 24, 24))
+    version = cluster.status()["version"]
+
+    cluster.json("compaction", on=True, quiet="0s")
+    # Two distant days, and a week in three ingests. The week after it shares no bucket with another.
+    eventually(lambda: batches_saved(cluster) == 2 + 2 + 2, "the batches that share their buckets are one")
+    for snapshot in (version - 2, version):
+        mirror.check(RAIN | {"time": ["2016-01-01", "2016-02-15"]}, snapshot=snapshot)
+    assert batches_saved(cluster) == 6
+
+
 def test_jobs_and_replacements_go_on_while_batches_are_compacted_and_nodes_die(feed):
     mirror, cluster = feed.mirror, feed.mirror.cluster
     feed.create(halo_km=500, halo_time="2h")

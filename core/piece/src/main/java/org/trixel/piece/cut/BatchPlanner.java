@@ -1,5 +1,7 @@
 package org.trixel.piece.cut;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.time.TimeRange;
@@ -24,6 +28,12 @@ import org.trixel.model.time.TimeRange;
 final class BatchPlanner {
     /** More than the header of one piece can name. */
     private static final int MAX_UNITS_OF_A_PIECE = 1 << 14;
+
+    /**
+     * Cells at a few distant times make a batch each, which is later compacted with the others of its bucket. More gaps,
+     * and long steps, are the dataset's own rhythm.
+     */
+    private static final int MAX_GAPS = 15;
 
     /** A scan of some hours then reads one stretch of the piece, and a scan without halos reads none of them. */
     private static final Comparator<StagedPatches> ORDER_IN_A_PIECE = Comparator.comparing(
@@ -55,7 +65,17 @@ final class BatchPlanner {
                     .forEach(bucket -> byPeriod.computeIfAbsent(bucket, _ -> new ArrayList<>())
                             .add(band));
         }
-        byPeriod.forEach((period, itsBands) -> add(period, patchesOf(period, itsBands)));
+        Set<TimeRange> afterGaps = byPeriod.keySet().stream()
+                .skip(1)
+                .filter(period -> requireNonNull(byPeriod.lowerKey(period)).end() < period.start())
+                .collect(Collectors.toSet());
+        boolean endsAtGaps = afterGaps.size() <= MAX_GAPS && !byPeriod.containsKey(TimeRange.ALWAYS);
+        byPeriod.forEach((period, itsBands) -> {
+            if (endsAtGaps && afterGaps.contains(period)) {
+                flush(() -> {});
+            }
+            add(period, patchesOf(period, itsBands));
+        });
         if (periods.isEmpty()) {
             release.run();
         } else {

@@ -59,6 +59,16 @@ class PieceCutterTest {
     }
 
     @Test
+    void aFewDistantStepsMakeABatchEachAndManyMakeOne() {
+        for (int steps : new int[] {3, 20}) {
+            List<CellSource> files = IntStream.range(0, steps)
+                    .mapToObj(file -> noise(SMALL, 960 * file, 1))
+                    .toList();
+            assertThat(cut(Halo.DEFAULT, TILING, BUDGET, files)).hasSize(steps == 3 ? 3 : 1);
+        }
+    }
+
+    @Test
     void aStepLargerThanTheBudgetIsCutInBands() {
         List<Batch> batches = cut(Halo.NONE, TILING, 1 << 20, List.of(noise(schema(globe(900, 1800), 1), 0, 1)));
         // A band is sized for float32, and these are float64.

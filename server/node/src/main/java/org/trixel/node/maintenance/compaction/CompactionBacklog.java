@@ -18,7 +18,6 @@ import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
-import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.CompactionSettings;
@@ -41,8 +40,15 @@ final class CompactionBacklog {
     /** A dataset's newest bucket is likely to get more, so it waits this many times as long. */
     private static final int NEWEST_BUCKET_QUIET_FACTOR = 12;
 
-    /** Batches that may be compacted together. One that straddles two buckets goes with the first. */
-    record Group(DatasetId dataset, TimeRange bucket, Halo halo) {}
+    /** The spans of a group of long batches differ by this much at most. */
+    private static final int SPAN_FACTOR = 4;
+
+    /**
+     * Batches that may be compacted together. One that straddles two buckets goes with the first.
+     *
+     * @param period in which they start: a bucket, unless they are long
+     */
+    record Group(DatasetId dataset, TimeRange period, Halo halo, boolean areLong) {}
 
     /** A group's small batches. They are partial if the group may have more than could be loaded at once. */
     record Candidates(List<StoredBatch> batches, boolean isPartial) {}
@@ -71,8 +77,7 @@ final class CompactionBacklog {
         forgetDropped();
         List<Due> due = new ArrayList<>();
         groups.forEach((group, arrivals) -> {
-            boolean isNewest = requireNonNull(newestBuckets.get(group.dataset()))
-                    == group.bucket().start();
+            boolean isNewest = group.period().contains(requireNonNull(newestBuckets.get(group.dataset())));
             long quietMillis = settings.getQuietMillis() * (isNewest ? NEWEST_BUCKET_QUIET_FACTOR : 1);
             boolean isQuiet = arrivals.sinceLast.elapsed().toMillis() >= quietMillis;
             if (isQuiet || arrivals.count >= settings.getMany()) {
@@ -87,7 +92,7 @@ final class CompactionBacklog {
         List<StoredBatch> batches = new ArrayList<>();
         AtomicLong heapBytes = new AtomicLong();
         if (catalog.datasets().stream().anyMatch(dataset -> dataset.id().equals(group.dataset()))) {
-            catalog.visitBatches(group.dataset(), group.bucket(), batch -> {
+            catalog.visitBatches(group.dataset(), group.period(), batch -> {
                 if (SizeTieredPolicy.Size.of(batch).isSmall()
                         && groupOf(group.dataset(), batch).equals(Optional.of(group))) {
                     batches.add(batch);
@@ -125,7 +130,7 @@ final class CompactionBacklog {
     private void note(CatalogView.Ingest ingest) {
         for (StoredBatch batch : ingest.batches()) {
             groupOf(ingest.dataset(), batch).ifPresent(group -> {
-                newestBuckets.merge(group.dataset(), group.bucket().start(), Math::max);
+                newestBuckets.merge(group.dataset(), firstBucketOf(batch).start(), Math::max);
                 if (SizeTieredPolicy.Size.of(batch).isSmall()) {
                     Arrivals arrivals = groups.computeIfAbsent(group, _ -> new Arrivals());
                     arrivals.sinceLast.restart();
@@ -137,17 +142,32 @@ final class CompactionBacklog {
     }
 
     /**
-     * A batch that reaches beyond the next bucket has no group: compacted with others, it would make every search of
-     * the times in between find their cells too.
+     * A batch that reaches beyond the next bucket goes with those of a like span that start near it. Compacted with
+     * shorter ones, it would make every search of the times in between find their cells too.
      */
     private Optional<Group> groupOf(DatasetId dataset, StoredBatch batch) {
-        Tiling tiling = catalog.tileMap().tiling();
-        // By its cells, since a step's bounds may begin in the bucket before.
-        TimeRange bucket = batch.ownedTimes().isEmpty()
-                ? tiling.bucketOf(batch.times().start())
+        TimeRange bucket = firstBucketOf(batch);
+        if (bucket.equals(TimeRange.ALWAYS)) {
+            return Optional.empty();
+        }
+        if (bucket.widenedBy(bucket.length()).contains(batch.times())) {
+            return Optional.of(new Group(dataset, bucket, batch.halo(), false));
+        }
+        long width = SPAN_FACTOR * bucket.length();
+        while (width < batch.times().length()) {
+            width *= SPAN_FACTOR;
+        }
+        long start = Math.floorDiv(batch.times().start(), width) * width;
+        return Optional.of(new Group(dataset, new TimeRange(start, start + width), batch.halo(), true));
+    }
+
+    /** By its cells, since a step's bounds may begin in the bucket before. */
+    private TimeRange firstBucketOf(StoredBatch batch) {
+        if (batch.times().equals(TimeRange.ALWAYS)) {
+            return TimeRange.ALWAYS;
+        }
+        return batch.ownedTimes().isEmpty()
+                ? catalog.tileMap().tiling().bucketOf(batch.times().start())
                 : batch.ownedTimes().getFirst().period();
-        boolean isShort = !bucket.equals(TimeRange.ALWAYS)
-                && bucket.widenedBy(tiling.bucketMillis()).contains(batch.times());
-        return isShort ? Optional.of(new Group(dataset, bucket, batch.halo())) : Optional.empty();
     }
 }

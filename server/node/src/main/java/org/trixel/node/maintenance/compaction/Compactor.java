@@ -75,8 +75,14 @@ public final class Compactor implements AutoCloseable {
             CompactionBacklog.Candidates candidates = backlog.candidatesOf(due.group());
             Halo ingestHalo = ingestHaloOf(due.group().dataset());
             long maxBytes = SizeTieredPolicy.maxCompactedBytes(due.group().halo(), ingestHalo);
-            List<List<StoredBatch>> compactions = SizeTieredPolicy.compactions(
-                    candidates.batches(), SizeTieredPolicy.Size::of, maxBytes, due.isQuiet());
+            List<List<StoredBatch>> clusters = due.group().areLong()
+                    ? OverlapPolicy.clusters(candidates.batches(), OverlapPolicy.Extent::of)
+                    : List.of(candidates.batches());
+            List<List<StoredBatch>> compactions = clusters.stream()
+                    .flatMap(batches ->
+                            SizeTieredPolicy.compactions(batches, SizeTieredPolicy.Size::of, maxBytes, due.isQuiet())
+                                    .stream())
+                    .toList();
             if (!compactions.stream().allMatch(batches -> attempt(batches, Optional.of(ingestHalo)))) {
                 backlog.postpone(due);
                 return;
