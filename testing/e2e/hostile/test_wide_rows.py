@@ -1,4 +1,4 @@
-"""A default node takes a grid whose rows, once encoded with their levels and halo, are larger than a batch."""
+"""A default node takes a grid whose rows, with their levels and halo, are larger than its memory for them."""
 
 import numpy as np
 import pytest
@@ -44,12 +44,13 @@ def test_the_rows_at_a_pole_are_in_the_halos_of_all_its_tiles(mirror, tmp_path, 
     check_neighbours(mirror, geometry, 400, 30)
 
 
-def test_a_row_is_measured_by_the_type_that_it_has(mirror, tmp_path, assert_healthy):
+def test_a_row_may_be_larger_than_the_memory_for_a_band(mirror, tmp_path, assert_healthy):
     """As many levels as ERA5 has in 11 variables on model levels: 8.7 MB in float32, and over 16 MiB in float64."""
     grid = np.array([10, 10.25]), QUARTER_DEGREES, 11 * 137
     mirror.load("deep", write_levels(tmp_path / "single.nc", *grid))
     check_neighbours(mirror, "deep", 1500, 0)
 
     double = write_levels(tmp_path / "double.nc", *grid, np.float64)
-    assert "larger heap" in mirror.cluster.call("ingest", "deep", double).failed()
+    mirror.load("deeper", double)
+    check_neighbours(mirror, "deeper", 1500, 0)
     assert_healthy()

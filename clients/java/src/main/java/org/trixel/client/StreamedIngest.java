@@ -37,6 +37,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     private final Namesakes namesakes;
     private final ProgressDeadline deadline;
     private boolean hasSentCells;
+    private IngestReply.Accepted accepted = IngestReply.Accepted.getDefaultInstance();
 
     /** The last attempt that was told to commit. */
     private IngestReply.Staged staged = IngestReply.Staged.getDefaultInstance();
@@ -119,6 +120,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
                 call.send(IngestRequest.newBuilder().setStart(start).build());
                 IngestReply reply = call.receive();
                 if (reply.hasAccepted()) {
+                    accepted = reply.getAccepted();
                     sendFiles.accept(call);
                     reply = commit(call);
                 }
@@ -141,8 +143,8 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     }
 
     private void send(DuplexCall<IngestRequest, IngestReply> call, CellSource source, int file) {
-        SlabEncoder writer =
-                new SlabEncoder(new ProgressReportingSource(source, part -> reached((file + part) / files.size())));
+        SlabEncoder writer = new SlabEncoder(
+                new ProgressReportingSource(source, part -> reached((file + part) / files.size())), accepted);
         call.send(IngestRequest.newBuilder().setSource(writer.header()).build());
         writer.forEachSlab(
                 slab -> call.send(IngestRequest.newBuilder().setSlab(slab).build()));

@@ -73,11 +73,11 @@ public final class GridShape implements PatchShape {
         return cells.count() == Patch.MAX_CELLS;
     }
 
-    /** Writes each cell's row-major index in an array of the given width, whose row 0 is the grid's {@code topRow}. */
-    public void indexes(int topRow, int width, int[] indexes) {
+    /** Writes each cell's row-major index in an array of the given width, which starts at some row and column of the grid. */
+    public void indexes(int topRow, int leftColumn, int width, int[] indexes) {
         int cell = 0;
         for (int row = 0; row < GridPatch.ROWS; row++) {
-            int start = (firstRow + row - topRow) * width + firstColumn;
+            int start = (firstRow + row - topRow) * width + firstColumn - leftColumn;
             for (long bits = rowMasks[row]; bits != 0; bits &= bits - 1) {
                 indexes[cell++] = start + Long.numberOfTrailingZeros(bits);
             }
@@ -85,10 +85,10 @@ public final class GridShape implements PatchShape {
     }
 
     /** Copies the values that lie at the {@link #indexes}, a run of cells at a time. */
-    public void gather(float[] values, int topRow, int width, float[] cells) {
+    public void gather(float[] values, int topRow, int leftColumn, int width, float[] cells) {
         int cell = 0;
         for (int row = 0; row < GridPatch.ROWS; row++) {
-            int start = (firstRow + row - topRow) * width + firstColumn;
+            int start = (firstRow + row - topRow) * width + firstColumn - leftColumn;
             for (long bits = rowMasks[row]; bits != 0; ) {
                 // The carry clears the lowest run, and sets the bit after it.
                 long carried = bits + (bits & -bits);

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
@@ -18,7 +19,8 @@ import org.trixel.protocol.v1.Slab;
  * from front to back. Anything wrong with the slab is reported as an {@link IllegalArgumentException}. Not thread-safe.
  */
 final class DecodedSlab {
-    private record Layer(ByteBuffer numbers, boolean isFloat64, Packing packing) {}
+    /** It has either numbers or a compact form. */
+    private record Layer(ByteBuffer numbers, @Nullable CompactLayer compact, boolean isFloat64, Packing packing) {}
 
     /** The message is not kept: its compressed arrays may be padded to any length. */
     private final int cells;
@@ -58,19 +60,13 @@ final class DecodedSlab {
         return cells - next;
     }
 
-    /** What the values of one cell take. */
-    long valueBytes() {
+    /** No cells of each layer, with the type and packing that the layer has in this slab. */
+    List<LayerValues> types() {
         return layers.stream()
-                .mapToLong(layer -> layer.isFloat64() ? Double.BYTES : Float.BYTES)
-                .sum();
-    }
-
-    /** Allocates an array for some cells of a layer, with the type and packing that the layer has in this slab. */
-    LayerValues allocate(int layer, int cells) {
-        Layer of = layers.get(layer);
-        return of.isFloat64()
-                ? new LayerValues.Doubles(new double[cells], of.packing())
-                : new LayerValues.Floats(new float[cells], of.packing());
+                .<LayerValues>map(layer -> layer.isFloat64()
+                        ? new LayerValues.Doubles(new double[0], layer.packing())
+                        : new LayerValues.Floats(new float[0], layer.packing()))
+                .toList();
     }
 
     /** Moves the next cells into a band, from its cell {@code at} on. */
@@ -84,6 +80,8 @@ final class DecodedSlab {
                     "the type or packing of layer %s changes within a unit",
                     index);
             switch (band) {
+                case LayerValues.Floats floats
+                when layer.compact() != null -> layer.compact().moveTo(floats.stored(), at, cells);
                 case LayerValues.Floats floats ->
                     layer.numbers().asFloatBuffer().get(next, floats.stored(), at, cells);
                 case LayerValues.Doubles doubles ->
@@ -107,7 +105,15 @@ final class DecodedSlab {
         checkArgument(
                 Double.isFinite(packing.scale()) && Double.isFinite(packing.offset()),
                 "a layer's scale or offset is not finite");
-        return new Layer(decode(layer.getValues(), width(layer)), layer.getIsFloat64(), packing);
+        if (!layer.hasCompact()) {
+            return new Layer(decode(layer.getValues(), width(layer)), null, layer.getIsFloat64(), packing);
+        }
+        checkArgument(!layer.getIsFloat64(), "a compact layer is said to be float64");
+        return new Layer(
+                decode(layer.getValues(), 0),
+                new CompactLayer(layer.getCompact(), cells, isCompressed),
+                false,
+                packing);
     }
 
     private ByteBuffer decode(ByteString array, int cellBytes) {

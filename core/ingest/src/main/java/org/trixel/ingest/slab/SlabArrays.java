@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 
@@ -14,7 +15,7 @@ final class SlabArrays {
     /** The limit on all of a slab's arrays together, before compression. */
     static final int MAX_SLAB_BYTES = 4 << 20;
 
-    /** A fast level: it only has to squeeze out the zeros of sparse fields, faster than a network carries them. */
+    /** A fast level: it only has to squeeze out plain repetition, faster than a network carries them. */
     private static final int ZSTD_LEVEL = -1;
 
     private SlabArrays() {}
@@ -30,6 +31,40 @@ final class SlabArrays {
 
     static ByteBuffer allocate(int bytes) {
         return ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    static int bytesOfOne(LayerValues values) {
+        return values instanceof LayerValues.Doubles ? Double.BYTES : Float.BYTES;
+    }
+
+    static ByteBuffer of(float[] values, int first, int count) {
+        ByteBuffer numbers = allocate(count * Float.BYTES);
+        numbers.asFloatBuffer().put(values, first, count);
+        return numbers;
+    }
+
+    static ByteBuffer of(double[] values, int first, int count) {
+        ByteBuffer numbers = allocate(count * Double.BYTES);
+        numbers.asDoubleBuffer().put(values, first, count);
+        return numbers;
+    }
+
+    static ByteBuffer of(long[] values, int first, int count) {
+        ByteBuffer numbers = allocate(count * Long.BYTES);
+        numbers.asLongBuffer().put(values, first, count);
+        return numbers;
+    }
+
+    static ByteBuffer of(int[] values, int first, int count) {
+        ByteBuffer numbers = allocate(count * Integer.BYTES);
+        numbers.asIntBuffer().put(values, first, count);
+        return numbers;
+    }
+
+    static ByteBuffer of(short[] values, int count) {
+        ByteBuffer numbers = allocate(count * Short.BYTES);
+        numbers.asShortBuffer().put(values, 0, count);
+        return numbers;
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // Every buffer comes from allocate(), so it is the whole of its array.

@@ -1,8 +1,10 @@
 package org.trixel.ingest.slab;
 
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +17,13 @@ import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.Slab;
 import org.trixel.protocol.v1.SlabSourceProto;
 
 /**
  * The client's side of a streamed ingest's data: encodes a {@link CellSource} as a header followed by <em>slabs</em>,
- * messages of about a megabyte that hold the next cells as plain arrays. It reads the source a band of rows at a time,
+ * messages of about a megabyte that hold the next cells as plain or compact arrays. It reads the source a band of rows at a time,
  * and compresses slabs for as long as that pays. {@link SlabSource} decodes them on the node. Not thread-safe.
  */
 public final class SlabEncoder {
@@ -30,16 +33,21 @@ public final class SlabEncoder {
     /** Files are often compressed a step at a time, and a step that is read in parts may be decoded for each. */
     private static final long MAX_BAND_BYTES = 128 << 20;
 
-    /** After a slab that compression did not shrink by a third, this many are sent as they are. */
+    /** After a slab that compression did not halve, this many are sent as they are. */
     private static final int SLABS_BETWEEN_TRIES = 32;
 
     private final CellSource source;
     private final int layers;
     private final int cellBytes;
     private final List<Integer> unitsInOrder;
+    private final Optional<CompactLayerEncoder> compactLayers;
     private int slabsUntilTry;
+    private long plainBytes;
+    private long sentBytes;
 
-    public SlabEncoder(CellSource source) {
+    /** @param node what the node said as it accepted the ingest */
+    public SlabEncoder(CellSource source, IngestReply.Accepted node) {
+        this.compactLayers = node.getTakesCompactLayers() ? Optional.of(new CompactLayerEncoder()) : Optional.empty();
         this.source = source;
         this.layers = source.schema().layerCount();
         this.cellBytes = Math.max(
@@ -108,53 +116,46 @@ public final class SlabEncoder {
     }
 
     private Slab slab(@Nullable CellPositions positions, List<LayerValues> values, int first, int cells) {
-        boolean isCompressed = slabsUntilTry == 0;
-        Slab.Builder slab = Slab.newBuilder().setCells(cells).setIsCompressed(isCompressed);
-        long plainBytes = 0;
-        for (LayerValues layer : values) {
-            ByteBuffer numbers = numbers(layer, first, cells);
-            plainBytes += numbers.capacity();
-            Slab.Layer.Builder encoded = slab.addLayersBuilder()
-                    .setValues(SlabArrays.encode(numbers, isCompressed))
-                    .setIsFloat64(layer instanceof LayerValues.Doubles);
-            if (!layer.packing().equals(Packing.NONE)) {
-                encoded.setScale(layer.packing().scale())
-                        .setOffset(layer.packing().offset());
-            }
-        }
+        Slab.Builder slab = Slab.newBuilder().setCells(cells).setIsCompressed(slabsUntilTry == 0);
+        plainBytes = 0;
+        sentBytes = 0;
+        values.forEach(layer -> slab.addLayers(layer(layer, first, cells)));
         if (positions != null) {
-            plainBytes +=
-                    (long) cells * SlabArrays.positionBytes(source.schema().geometry());
-            slab.setLatitudes(SlabArrays.encode(numbers(positions.latitudes(), first, cells), isCompressed));
-            slab.setLongitudes(SlabArrays.encode(numbers(positions.longitudes(), first, cells), isCompressed));
+            slab.setLatitudes(finish(SlabArrays.of(positions.latitudes(), first, cells)));
+            slab.setLongitudes(finish(SlabArrays.of(positions.longitudes(), first, cells)));
             if (positions.times().length > 0) {
-                ByteBuffer times = SlabArrays.allocate(cells * Long.BYTES);
-                times.asLongBuffer().put(positions.times(), first, cells);
-                slab.setTimes(SlabArrays.encode(times, isCompressed));
+                slab.setTimes(finish(SlabArrays.of(positions.times(), first, cells)));
             }
         }
-        Slab built = slab.build();
-        if (!isCompressed) {
+        if (slabsUntilTry > 0) {
             slabsUntilTry--;
-        } else if (built.getSerializedSize() > plainBytes * 2 / 3) {
+        } else if (2 * sentBytes > plainBytes) {
             slabsUntilTry = SLABS_BETWEEN_TRIES;
         }
-        return built;
+        return slab.build();
     }
 
-    private static ByteBuffer numbers(LayerValues values, int first, int cells) {
-        ByteBuffer numbers =
-                SlabArrays.allocate(cells * (values instanceof LayerValues.Doubles ? Double.BYTES : Float.BYTES));
-        switch (values) {
-            case LayerValues.Floats floats -> numbers.asFloatBuffer().put(floats.stored(), first, cells);
-            case LayerValues.Doubles doubles -> numbers.asDoubleBuffer().put(doubles.stored(), first, cells);
+    private Slab.Layer.Builder layer(LayerValues values, int first, int cells) {
+        Slab.Layer.Builder layer = Slab.Layer.newBuilder();
+        if (!values.packing().equals(Packing.NONE)) {
+            layer.setScale(values.packing().scale()).setOffset(values.packing().offset());
         }
-        return numbers;
+        return switch (values) {
+            case LayerValues.Doubles doubles ->
+                layer.setIsFloat64(true).setValues(finish(SlabArrays.of(doubles.stored(), first, cells)));
+            case LayerValues.Floats floats ->
+                compactLayers
+                        .flatMap(encoder -> encoder.encode(floats.stored(), first, cells, this::finish))
+                        .map(layer::setCompact)
+                        .orElseGet(() -> layer.setValues(finish(SlabArrays.of(floats.stored(), first, cells))));
+        };
     }
 
-    private static ByteBuffer numbers(int[] coordinates, int first, int cells) {
-        ByteBuffer numbers = SlabArrays.allocate(cells * Integer.BYTES);
-        numbers.asIntBuffer().put(coordinates, first, cells);
-        return numbers;
+    /** Compresses an array if this slab's are, and counts its bytes. */
+    private ByteString finish(ByteBuffer numbers) {
+        ByteString array = SlabArrays.encode(numbers, slabsUntilTry == 0);
+        plainBytes += numbers.capacity();
+        sentBytes += array.size();
+        return array;
     }
 }

@@ -1,17 +1,19 @@
 package org.trixel.ingest.slab;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
+import org.trixel.model.cells.Packing;
 import org.trixel.model.cells.PositionDigest;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Geometry;
@@ -20,17 +22,18 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.piece.cut.CutterLimits;
+import org.trixel.piece.cut.StreamedSource;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.Slab;
 import org.trixel.protocol.v1.SlabSourceProto;
 
 /**
  * The node's side of a streamed ingest's data: presents the slabs that a client's {@link SlabEncoder} sends as a
- * {@link CellSource} for the piece cutter, and trusts nothing in them. It holds one band of rows at a time.
+ * {@link CellSource} for the piece cutter, and trusts nothing in them. It holds one band of rows, or one window of a band, at a time.
  * {@link #fetch} takes the band's cells from the slabs and checks them, so bands must be fetched in the order in which
  * their cells arrive.
  */
-public final class SlabSource implements CellSource {
+public final class SlabSource implements StreamedSource {
     private static final int MAX_NAME_LENGTH = 200;
 
     private final String name;
@@ -43,10 +46,12 @@ public final class SlabSource implements CellSource {
     private final Supplier<Slab> slabs;
 
     private @Nullable DecodedSlab slab;
-    private long cellsFetched;
+    private long cellsTaken;
+    private @Nullable SpooledBand spooled;
     private int bandFirstRow;
     private int bandRows;
-    private List<LayerValues> bandValues = List.of();
+    private int bandColumns;
+    private final List<LayerValues> bandValues = new ArrayList<>();
     private CellPositions bandPositions = noPositions();
     private PositionDigest digest = new PositionDigest();
 
@@ -72,47 +77,98 @@ public final class SlabSource implements CellSource {
     }
 
     @Override
-    public void fetch(int unit, int firstRow, int rowCount) {
-        checkState(((long) unit * rows + firstRow) * columns == cellsFetched, "Bands must be fetched in order");
-        int cells = Math.multiplyExact(rowCount, columns);
+    public void fetch(int unit, int firstRow, int rowCount, int firstColumn, int columnCount) {
         bandFirstRow = firstRow;
         bandRows = rowCount;
-        // Lets go of the last band before the next is allocated.
-        bandValues = List.of();
-        bandPositions = noPositions();
+        bandColumns = columnCount;
         try {
-            fill(cells);
-            cellsFetched += cells;
+            if (rowCount == 1 || columnCount == columns) {
+                checkIsNext(unit, firstRow, firstColumn);
+                allocate(nextSlab().types(), Math.multiplyExact(rowCount, columnCount));
+                fill(rowCount * columnCount);
+            } else {
+                if (firstColumn == 0) {
+                    checkIsNext(unit, firstRow, 0);
+                    spoolBand();
+                }
+                allocate(bandValues, rowCount * columnCount);
+                requireNonNull(spooled).read(rowCount, firstColumn, columnCount, bandValues);
+            }
             SourceCheck.checkPositions(bandPositions);
             if (schema.geometry() instanceof Geometry.CurvilinearGrid grid) {
-                checkGrid(grid, /* isLastOfUnit= */ firstRow + rowCount == rows);
+                checkGrid(
+                        grid, /* isLastOfUnit= */ firstRow + rowCount == rows && firstColumn + columnCount == columns);
             }
         } catch (IllegalArgumentException e) {
             throw malformed(e);
         }
     }
 
+    private void checkIsNext(int unit, int row, int column) {
+        checkState(((long) unit * rows + row) * columns + column == cellsTaken, "Bands must be fetched in order");
+    }
+
+    private void spoolBand() {
+        close();
+        allocate(nextSlab().types(), bandColumns);
+        spooled = new SpooledBand(limits.scratch(), columns, bandColumns, bytesOfACell(bandValues));
+        for (int row = 0; row < bandRows; row++) {
+            for (int column = 0; column < columns; column += bandColumns) {
+                int cells = Math.min(bandColumns, columns - column);
+                fill(cells);
+                spooled.append(bandValues, cells);
+            }
+        }
+    }
+
+    /** Keeps those arrays of the last band that fit, which are likely still in the processor's cache. */
+    private void allocate(List<LayerValues> types, int cells) {
+        boolean hasPositions = !(schema.geometry() instanceof RectilinearGrid);
+        limits.checkFits(cells, bytesOfACell(types), hasPositions);
+        if (bandValues.isEmpty()) {
+            bandValues.addAll(types);
+        }
+        for (int layer = 0; layer < types.size(); layer++) {
+            LayerValues last = bandValues.get(layer);
+            Packing packing = types.get(layer).packing();
+            bandValues.set(
+                    layer,
+                    switch (types.get(layer)) {
+                        case LayerValues.Floats _ ->
+                            new LayerValues.Floats(
+                                    last instanceof LayerValues.Floats spare && spare.length() == cells
+                                            ? spare.stored()
+                                            : new float[cells],
+                                    packing);
+                        case LayerValues.Doubles _ -> new LayerValues.Doubles(new double[cells], packing);
+                    });
+        }
+        int placed = hasPositions ? cells : 0;
+        int timed = schema.geometry() instanceof Geometry.Swath ? cells : 0;
+        bandPositions = new CellPositions(new int[placed], new int[placed], new long[timed]);
+    }
+
+    private static int bytesOfACell(List<LayerValues> layers) {
+        return layers.stream().mapToInt(SlabArrays::bytesOfOne).sum();
+    }
+
     private void fill(int cells) {
-        int layers = schema.layerCount();
         for (int filled = 0; filled < cells; ) {
-            if (slab == null || slab.remaining() == 0) {
-                double cellsLeft = (double) rows * columns * units.size() - cellsFetched - filled;
-                slab = new DecodedSlab(slabs.get(), schema, layers, cellsLeft);
-            }
-            DecodedSlab from = slab;
-            if (filled == 0) {
-                limits.checkFits(cells, from.valueBytes(), !(schema.geometry() instanceof RectilinearGrid));
-                bandValues = IntStream.range(0, layers)
-                        .mapToObj(layer -> from.allocate(layer, cells))
-                        .toList();
-                int placed = schema.geometry() instanceof RectilinearGrid ? 0 : cells;
-                int timed = schema.geometry() instanceof Geometry.Swath ? cells : 0;
-                bandPositions = new CellPositions(new int[placed], new int[placed], new long[timed]);
-            }
+            DecodedSlab from = nextSlab();
             int taken = Math.min(from.remaining(), cells - filled);
             from.moveTo(bandValues, bandPositions, filled, taken);
             filled += taken;
+            cellsTaken += taken;
         }
+    }
+
+    /** The one that has the next cell. */
+    private DecodedSlab nextSlab() {
+        if (slab == null || slab.remaining() == 0) {
+            double cellsLeft = (double) rows * columns * units.size() - cellsTaken;
+            slab = new DecodedSlab(slabs.get(), schema, schema.layerCount(), cellsLeft);
+        }
+        return slab;
     }
 
     /** The header only claims that the positions are the dataset's. */
@@ -135,8 +191,8 @@ public final class SlabSource implements CellSource {
         if (rowCount == bandRows) {
             return band;
         }
-        int from = (firstRow - bandFirstRow) * columns;
-        int to = from + rowCount * columns;
+        int from = (firstRow - bandFirstRow) * bandColumns;
+        int to = from + rowCount * bandColumns;
         return switch (band) {
             case LayerValues.Floats floats ->
                 new LayerValues.Floats(Arrays.copyOfRange(floats.stored(), from, to), band.packing());
@@ -150,8 +206,8 @@ public final class SlabSource implements CellSource {
         if (rowCount == bandRows) {
             return bandPositions;
         }
-        int from = (firstRow - bandFirstRow) * columns;
-        int to = from + rowCount * columns;
+        int from = (firstRow - bandFirstRow) * bandColumns;
+        int to = from + rowCount * bandColumns;
         long[] times = bandPositions.times();
         return new CellPositions(
                 Arrays.copyOfRange(bandPositions.latitudes(), from, to),
@@ -199,5 +255,9 @@ public final class SlabSource implements CellSource {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        if (spooled != null) {
+            spooled.close();
+        }
+    }
 }

@@ -16,6 +16,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 import org.trixel.piece.cut.CutterLimits;
+import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.Slab;
 import org.trixel.protocol.v1.SlabSourceProto;
 import org.trixel.testing.fixtures.ArraySource;
@@ -30,18 +31,18 @@ class SlabMemoryTest {
             messages.add(new WeakReference<>(slab));
             return slab;
         });
-        source.fetch(0, 0, 1);
+        source.fetch(0, 0, 1, 0, 2);
 
         System.gc();
 
         assertThat(messages.getFirst().get()).isNull();
-        source.fetch(0, 1, 1);
+        source.fetch(0, 1, 1, 0, 2);
     }
 
     @Test
     void aSlabWithMoreCellsThanItsSourceIsRefusedAtOnce() {
         SlabSource source = new SlabSource(headerOfFourCells(), CutterLimits.NONE, () -> zeros(1_000_000));
-        assertThatThrownBy(() -> source.fetch(0, 0, 1)).hasMessageContaining("past the source's last cell");
+        assertThatThrownBy(() -> source.fetch(0, 0, 1, 0, 2)).hasMessageContaining("past the source's last cell");
     }
 
     private static Slab zeros(int cells) {
@@ -59,7 +60,9 @@ class SlabMemoryTest {
                 Calendar.STANDARD,
                 List.of(new Variable("v", "", List.of())));
         LayerValues values = new LayerValues.Floats(new float[4], Packing.NONE);
-        return new SlabEncoder(ArraySource.ofGrid(schema, List.of(IngestUnit.Step.at(0)), List.of(List.of(values))))
+        return new SlabEncoder(
+                        ArraySource.ofGrid(schema, List.of(IngestUnit.Step.at(0)), List.of(List.of(values))),
+                        IngestReply.Accepted.getDefaultInstance())
                 .header();
     }
 }

@@ -7,7 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
@@ -18,6 +19,7 @@ import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.time.Calendar;
 import org.trixel.piece.cut.CutterLimits;
+import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.Slab;
 import org.trixel.testing.fixtures.ArraySource;
 
@@ -26,8 +28,9 @@ class SlabRoundTripTest {
     private static final int BAND = 99_991;
 
     /** The first half compresses and the second does not, and neither the bands nor their parts end where slabs do. */
-    @Test
-    void aNodeReadsTheBitsThatTheClientRead() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeReadsTheBitsThatTheClientRead(boolean isCompact) {
         Random random = new Random(1);
         CellPositions positions = new CellPositions(new int[CELLS], new int[CELLS], new long[CELLS]);
         float[] floats = new float[CELLS];
@@ -49,17 +52,23 @@ class SlabRoundTripTest {
                         new LayerValues.Floats(floats, new Packing(0.01, 0)),
                         new LayerValues.Doubles(doubles, Packing.NONE))));
 
-        SlabEncoder writer = new SlabEncoder(sent);
+        SlabEncoder writer = new SlabEncoder(
+                sent,
+                IngestReply.Accepted.newBuilder()
+                        .setTakesCompactLayers(isCompact)
+                        .build());
         Queue<Slab> slabs = new ArrayDeque<>();
         writer.forEachSlab(slabs::add);
         assertThat(slabs).extracting(Slab::getIsCompressed).contains(true, false);
+        assertThat(slabs.stream().anyMatch(slab -> slab.getLayers(0).hasCompact()))
+                .isEqualTo(isCompact);
         SlabSource received = new SlabSource(writer.header(), CutterLimits.NONE, slabs::remove);
 
         assertThat(received.schema()).isEqualTo(sent.schema());
         assertThat(received.units()).isEqualTo(sent.units());
         for (int row = 0; row < CELLS; row += BAND) {
             int rows = Math.min(BAND, CELLS - row);
-            received.fetch(0, row, rows);
+            received.fetch(0, row, rows, 0, 1);
             assertSameRows(received, sent, row, rows);
             assertSameRows(received, sent, row + 3, rows / 2);
         }

@@ -34,12 +34,6 @@ public interface CellSource extends AutoCloseable {
 
     int columns();
 
-    /**
-     * Says that the next reads lie within this band. The cutter takes steps in order of time and bands from the top, so
-     * a source whose cells come as a stream need hold only one band.
-     */
-    default void fetch(int unit, int firstRow, int rowCount) {}
-
     /** Row by row. {@code unit} is an index into {@link #units}. */
     LayerValues read(int unit, int layer, int firstRow, int rowCount);
 

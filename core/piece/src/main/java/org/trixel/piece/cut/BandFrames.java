@@ -31,11 +31,11 @@ final class BandFrames {
     private final int layers;
 
     /** Reads one layer at a time. */
-    BandFrames(CellSource source, int unit, SourceBand band, List<? extends PatchSelection> selections) {
+    BandFrames(CellSource source, int unit, BandPart part, List<? extends PatchSelection> selections) {
         this.layers = source.schema().layerCount();
         this.frames = new byte[Math.multiplyExact(selections.size(), layers)][];
         for (int layer = 0; layer < layers && !selections.isEmpty(); layer++) {
-            encodeLayer(source, unit, layer, band, selections);
+            encodeLayer(source, unit, layer, part, selections);
         }
     }
 
@@ -62,12 +62,12 @@ final class BandFrames {
 
     /** Each thread encodes the strip that it has read, while that is still in its own cache. */
     private void encodeLayer(
-            CellSource source, int unit, int layer, SourceBand band, List<? extends PatchSelection> selections) {
-        List<RowStrip> strips = RowStrip.covering(band, selections, source.columns(), source.chunkRows(layer));
-        StripReader reader = new StripReader(source, unit, layer, strips);
+            CellSource source, int unit, int layer, BandPart part, List<? extends PatchSelection> selections) {
+        List<RowStrip> strips = RowStrip.covering(part.band(), selections, part.width(), source.chunkRows(layer));
+        StripReader reader = new StripReader(source, unit, layer, part.width(), strips);
         ParallelLoop.alongside(
                 Math.min(strips.size(), MAX_STRIPS_AT_ONCE),
-                (long) band.rowCount() * source.columns(),
+                (long) part.band().rowCount() * part.width(),
                 () -> reader.forEach((strip, values) -> encodeStrip(strip, values, layer, selections)));
     }
 
@@ -84,10 +84,9 @@ final class BandFrames {
     private void encode(
             LayerValues values, int topRow, int layer, List<? extends PatchSelection> selections, int from, int to) {
         Scratch scratch = Objects.requireNonNullElseGet(SCRATCH.poll(), Scratch::new);
-        boolean arePlainFloats = FrameEncoder.arePlainFloats(values);
         for (int index = from; index < to; index++) {
-            frames[index * layers + layer] = arePlainFloats
-                    ? scratch.encode(((LayerValues.Floats) values).stored(), topRow, selections.get(index))
+            frames[index * layers + layer] = values instanceof LayerValues.Floats floats
+                    ? scratch.encode(floats, topRow, selections.get(index))
                     : scratch.encode(values, topRow, selections.get(index));
         }
         SCRATCH.add(scratch);
@@ -98,9 +97,9 @@ final class BandFrames {
             this(new FrameEncoder(Patch.MAX_CELLS), new float[Patch.MAX_CELLS], new int[Patch.MAX_CELLS]);
         }
 
-        byte[] encode(float[] floats, int topRow, PatchSelection selection) {
-            selection.gather(floats, topRow, cells);
-            return encoder.encode(cells, selection.shape().cells());
+        byte[] encode(LayerValues.Floats floats, int topRow, PatchSelection selection) {
+            selection.gather(floats.stored(), topRow, cells);
+            return encoder.encode(cells, floats.packing(), selection.shape().cells());
         }
 
         byte[] encode(LayerValues any, int topRow, PatchSelection selection) {

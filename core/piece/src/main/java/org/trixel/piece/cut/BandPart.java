@@ -4,39 +4,59 @@ import java.util.Arrays;
 import java.util.List;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.piece.GridPatch;
 
 /**
- * The cells of a {@link SourceBand} that are encoded together. That is all of them, unless they would take too much
- * memory. Then the part is halved: first by rows, and then by columns. So only a band of one row ever lacks columns.
+ * The cells of a {@link SourceBand} that are encoded together. That is all that have been read, unless they would take
+ * too much memory. Then the part is halved. Points are halved first by rows, so only one row of them ever lacks columns.
+ *
+ * @param leftColumn the first of the columns that a read gives
+ * @param width how many those are
  */
-record BandPart(SourceBand band, int firstColumn, int endColumn) {
-    static BandPart whole(SourceBand band, int columns) {
-        return new BandPart(band, 0, columns);
+record BandPart(SourceBand band, int firstColumn, int endColumn, int leftColumn, int width) {
+    List<BandPart> halvesOfPoints() {
+        return band.rowCount() > 1 ? halvesByRows() : halvesByColumns(1);
     }
 
-    /** A row is cut only at multiples of {@code minColumns}. */
-    List<BandPart> halves(int minColumns) {
-        if (band.rowCount() > 1) {
-            return band.halves().stream()
-                    .map(half -> new BandPart(half, firstColumn, endColumn))
-                    .toList();
-        }
+    /** Patches stay whole for as long as they can. */
+    List<BandPart> halvesOfGrid() {
+        boolean isOnePatchWide = endColumn - firstColumn <= GridPatch.COLUMNS;
+        return band.rowCount() > GridPatch.ROWS || (isOnePatchWide && band.rowCount() > 1)
+                ? halvesByRows()
+                : halvesByColumns(GridPatch.COLUMNS);
+    }
+
+    private List<BandPart> halvesByRows() {
+        return band.halves().stream()
+                .map(half -> new BandPart(half, firstColumn, endColumn, leftColumn, width))
+                .toList();
+    }
+
+    private List<BandPart> halvesByColumns(int minColumns) {
         if (endColumn - firstColumn <= minColumns) {
-            throw CutBudget.rowTooLarge();
+            throw CutBudget.cellsTooLarge();
         }
         int middle = firstColumn + Math.ceilDiv((endColumn - firstColumn) / 2, minColumns) * minColumns;
-        return List.of(new BandPart(band, firstColumn, middle), new BandPart(band, middle, endColumn));
+        return List.of(
+                new BandPart(band, firstColumn, middle, leftColumn, width),
+                new BandPart(band, middle, endColumn, leftColumn, width));
     }
 
-    /** The band's other cells count as dropped, so that all keep their indexes. */
+    /** The index in the file of the first cell that a read gives. Of points, the others follow it without a gap. */
+    long firstIndexIn(CellSource source) {
+        return (long) band.firstRow() * source.columns() + leftColumn;
+    }
+
+    /** The other cells that were read count as dropped, so that all keep their indexes. */
     CellPositions positionsIn(CellSource source) {
         CellPositions all = source.positions(band.firstRow(), band.rowCount());
-        if (endColumn - firstColumn == source.columns()) {
+        if (endColumn - firstColumn == width) {
             return all;
         }
         int[] latitudes = new int[all.latitudes().length];
         Arrays.fill(latitudes, CellPositions.DROPPED);
-        System.arraycopy(all.latitudes(), firstColumn, latitudes, firstColumn, endColumn - firstColumn);
+        int first = firstColumn - leftColumn;
+        System.arraycopy(all.latitudes(), first, latitudes, first, endColumn - firstColumn);
         return new CellPositions(latitudes, all.longitudes(), all.times());
     }
 }

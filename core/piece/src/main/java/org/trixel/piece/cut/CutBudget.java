@@ -2,6 +2,8 @@ package org.trixel.piece.cut;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.piece.GridPatch;
@@ -61,38 +63,52 @@ record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLim
         return Math.min(Batch.MAX_PIECE_BYTES, batchBytes);
     }
 
-    /** A multiple of a patch's rows, or else a power of two, so that no band splits a patch needlessly. */
-    int gridBandRows(int columns) {
-        int rows = rowsWithin(MAX_GRID_BAND_CELLS, 0, columns);
-        if (patchCells() < Patch.MAX_CELLS) {
-            rows = Math.min(rows, patchCells() / GridPatch.COLUMNS);
+    /** Only a {@link StreamedSource} is read in windows narrower than its rows. */
+    BandSize bandSizeOf(CellSource source) {
+        boolean isRectilinear = source.schema().geometry() instanceof RectilinearGrid;
+        int columns = Math.max(1, source.columns());
+        int cells = isRectilinear
+                ? cellsWithin(MAX_GRID_BAND_CELLS, 0)
+                : cellsWithin(MAX_POINT_BAND_CELLS, BYTES_PER_POINT);
+        int rows = isRectilinear ? alignedRows(cells / columns) : Math.max(1, cells / columns);
+        if (!(source instanceof StreamedSource)) {
+            cutterLimits.checkFits(columns, (long) Float.BYTES * layers, !isRectilinear);
+            return new BandSize(rows, columns);
         }
-        return rows < GridPatch.ROWS ? Integer.highestOneBit(rows) : rows - rows % GridPatch.ROWS;
+        if (!isRectilinear) {
+            return new BandSize(rows, Math.min(columns, cells));
+        }
+        int patchRows = Math.min(source.rows(), alignedRows(Math.min(GridPatch.ROWS, cells / GridPatch.COLUMNS)));
+        if (rows < patchRows
+                && cutterLimits.scratch().maxFileBytes() >= (double) patchRows * columns * layers * Double.BYTES) {
+            rows = patchRows;
+        }
+        int width = cells / rows;
+        return new BandSize(
+                rows, width >= columns ? columns : Math.max(1, width / GridPatch.COLUMNS) * GridPatch.COLUMNS);
     }
 
-    int pointBandRows(int columns) {
-        return rowsWithin(MAX_POINT_BAND_CELLS, BYTES_PER_POINT, columns);
-    }
-
-    static TrixelException rowTooLarge() {
+    static TrixelException cellsTooLarge() {
         return new TrixelException(
                 ErrorCode.LIMIT_EXCEEDED,
-                "One row of cells, with its levels and halo, takes more memory than a node gives an ingest. Nothing was"
+                "A few cells, with their levels and halo, take more memory than a node gives an ingest. Nothing was"
                         + " ingested. Use a dataset with fewer --variables or a narrower halo, or ask the operator to"
                         + " give the nodes a larger heap.");
     }
 
-    /**
-     * The batch's budget goes by float32, which is usual. The {@link CutterLimits} must hold for float64 too, but
-     * only its source knows whether a single row of those comes.
-     */
-    private int rowsWithin(int maxCells, int positionBytes, int columns) {
+    /** A multiple of a patch's rows, or else a power of two, so that no band splits a patch needlessly. */
+    private int alignedRows(int maxRows) {
+        int rows = Math.max(
+                1, patchCells() < Patch.MAX_CELLS ? Math.min(maxRows, patchCells() / GridPatch.COLUMNS) : maxRows);
+        return rows < GridPatch.ROWS ? Integer.highestOneBit(rows) : rows - rows % GridPatch.ROWS;
+    }
+
+    /** The batch's budget goes by float32, which is usual. The {@link CutterLimits} must hold for float64 too. */
+    private int cellsWithin(int maxCells, int positionBytes) {
         long usualCells = batchBytes / Math.max(1, (long) Float.BYTES * layers + positionBytes) / copies;
         long limitedCells = cutterLimits.bandBytes() / Math.max(1, (long) Double.BYTES * layers + positionBytes);
-        cutterLimits.checkFits(columns, (long) Float.BYTES * layers, positionBytes > 0);
         // Half leaves room for ordinary halos, so that few bands need to be cut twice.
-        long cells = Math.min(maxCells, Math.min(usualCells, limitedCells / 2));
-        return (int) Math.max(1, cells / Math.max(1, columns));
+        return Math.clamp(Math.min(usualCells, limitedCells / 2), 1, maxCells);
     }
 
     private static int patchCells(int layers) {

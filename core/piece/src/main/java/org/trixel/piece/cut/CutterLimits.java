@@ -41,7 +41,7 @@ public interface CutterLimits {
     /** Refuses a band that would take too much as it is read. A cell's values take {@code valueBytes} together. */
     default void checkFits(int cells, long valueBytes, boolean hasPositions) {
         if (cells * (valueBytes + (hasPositions ? CutBudget.BYTES_PER_POINT : 0)) > bandBytes()) {
-            throw CutBudget.rowTooLarge();
+            throw CutBudget.cellsTooLarge();
         }
     }
 

@@ -12,8 +12,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.time.TimeRange;
-import org.trixel.piece.GridPatch;
 import org.trixel.piece.PatchSteps;
 
 /**
@@ -27,7 +27,6 @@ final class GridCutter implements UnitCutter {
     }
 
     private final Selector selector;
-    private final int bandRows;
     private final Function<IngestUnit.Step, Set<TimeRange>> bucketsOf;
     private final CutBudget budget;
     private final StagingArea staging;
@@ -41,12 +40,10 @@ final class GridCutter implements UnitCutter {
 
     GridCutter(
             Selector selector,
-            int bandRows,
             Function<IngestUnit.Step, Set<TimeRange>> bucketsOf,
             CutBudget budget,
             StagingArea staging) {
         this.selector = selector;
-        this.bandRows = bandRows;
         this.bucketsOf = bucketsOf;
         this.budget = budget;
         this.staging = staging;
@@ -59,15 +56,13 @@ final class GridCutter implements UnitCutter {
                 .boxed()
                 .sorted(Comparator.comparingLong(unit -> ((IngestUnit.Step) units.get(unit)).time()))
                 .toList();
+        BandSize size = budget.bandSizeOf(source);
         long cells = 0;
         for (int unit : inOrderOfTime) {
             PatchSteps.Entry entry = new PatchSteps.Entry(firstUnit + unit, units.get(unit));
             Set<TimeRange> buckets = bucketsOf.apply((IngestUnit.Step) entry.unit());
             staging.advanceTo(buckets);
-            for (SourceBand band : SourceBand.covering(source.rows(), bandRows)) {
-                source.fetch(unit, band.firstRow(), band.rowCount());
-                cells += stage(source, unit, entry, buckets, BandPart.whole(band, source.columns()));
-            }
+            cells += size.sumOverWindows(source, unit, part -> stage(source, unit, entry, buckets, part));
         }
         return cells;
     }
@@ -76,13 +71,15 @@ final class GridCutter implements UnitCutter {
         Optional<Layout> found = halved.contains(part) ? Optional.empty() : layoutOf(source, part);
         if (found.isEmpty()) {
             halved.add(part);
-            return part.halves(GridPatch.COLUMNS).stream()
+            List<BandPart> halves =
+                    source.schema().geometry() instanceof RectilinearGrid ? part.halvesOfGrid() : part.halvesOfPoints();
+            return halves.stream()
                     .mapToLong(half -> stage(source, unit, entry, buckets, half))
                     .sum();
         }
         Layout layout = found.get();
         BandFrames frames =
-                budget.cutterLimits().compute(() -> new BandFrames(source, unit, part.band(), layout.selections()));
+                budget.cutterLimits().compute(() -> new BandFrames(source, unit, part, layout.selections()));
         // A streamed step may have other positions than its grid, which shows only at the step's end.
         Object band = List.of(part, layout.selections().size());
         staging.add(band, layout.selections(), layout.groups(), entry, frames, buckets);

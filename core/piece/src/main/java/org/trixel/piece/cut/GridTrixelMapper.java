@@ -52,7 +52,7 @@ final class GridTrixelMapper {
                                 (firstStrip + index / perStrip) * GridPatch.ROWS,
                                 part.firstColumn() + index % perStrip * GridPatch.COLUMNS,
                                 /* hasHalos= */ true)
-                        .select(band).stream().map(charge).toList());
+                        .select(part).stream().map(charge).toList());
     }
 
     /** For each trixel that holds cells of one rectangle, a mask of them for each row. */
@@ -87,18 +87,18 @@ final class GridTrixelMapper {
             assign(top, bottom, firstColumn, right, near);
         }
 
-        List<PatchSelection> select(SourceBand band) {
-            assign(band);
+        List<PatchSelection> select(BandPart part) {
+            assign(part.band());
 
             List<PatchSelection> selections = new ArrayList<>();
-            inside.forEach((trixel, masks) -> selections.add(selection(trixel, true, masks)));
-            halo.forEach((trixel, masks) -> selections.add(selection(trixel, false, masks)));
+            inside.forEach((trixel, masks) -> selections.add(selection(trixel, true, masks, part)));
+            halo.forEach((trixel, masks) -> selections.add(selection(trixel, false, masks, part)));
             return selections;
         }
 
-        private PatchSelection selection(Trixel trixel, boolean isInside, long[] masks) {
+        private PatchSelection selection(Trixel trixel, boolean isInside, long[] masks, BandPart part) {
             GridShape shape = new GridShape(firstRow, firstColumn, masks);
-            return new PatchSelection.OfGrid(trixel, isInside, shape, grid.columns());
+            return new PatchSelection.OfGrid(trixel, isInside, shape, part.leftColumn(), part.width());
         }
 
         private void assign(int top, int bottom, int left, int right, List<Trixel> near) {

@@ -27,17 +27,18 @@ sealed interface PatchSelection {
     /** Roughly the memory that it takes. */
     int heapBytes();
 
-    /** Cells of a rectilinear grid that has so many columns. */
-    record OfGrid(Trixel trixel, boolean isInside, GridShape shape, int columns) implements PatchSelection {
+    /** Cells of a rectilinear grid, of which so many columns are read, from {@code leftColumn} on. */
+    record OfGrid(Trixel trixel, boolean isInside, GridShape shape, int leftColumn, int columns)
+            implements PatchSelection {
         @Override
         public int[] indexes(int topRow, int[] scratch) {
-            shape.indexes(topRow, columns, scratch);
+            shape.indexes(topRow, leftColumn, columns, scratch);
             return scratch;
         }
 
         @Override
         public void gather(float[] values, int topRow, float[] cells) {
-            shape.gather(values, topRow, columns, cells);
+            shape.gather(values, topRow, leftColumn, columns, cells);
         }
 
         @Override

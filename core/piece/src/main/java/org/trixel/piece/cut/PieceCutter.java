@@ -96,12 +96,9 @@ public final class PieceCutter implements AutoCloseable {
         return switch (dataset.schema().geometry()) {
             case RectilinearGrid grid -> {
                 GridTrixelMapper map = new GridTrixelMapper(grid, rule, tiling.level());
-                int bandRows = budget.gridBandRows(grid.columns());
-                yield new GridCutter(
-                        (_, part, charge) -> map.select(part, charge), bandRows, bucketsOf, budget, staging);
+                yield new GridCutter((_, part, charge) -> map.select(part, charge), bucketsOf, budget, staging);
             }
-            case Geometry.CurvilinearGrid grid ->
-                new GridCutter(points::select, budget.pointBandRows(grid.columns()), bucketsOf, budget, staging);
+            case Geometry.CurvilinearGrid _ -> new GridCutter(points::select, bucketsOf, budget, staging);
             case Geometry.Swath _ -> new SwathCutter(points, tiling, budget, staging);
         };
     }

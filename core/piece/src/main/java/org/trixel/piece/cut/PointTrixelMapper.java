@@ -34,7 +34,7 @@ record PointTrixelMapper(HaloRule rule, int level, int patchCells) {
     /** For a band of a curvilinear grid. */
     List<PatchSelection> select(CellSource source, BandPart part, UnaryOperator<PatchSelection> charge) {
         CellPositions positions = part.positionsIn(source);
-        long firstIndex = (long) part.band().firstRow() * source.columns();
+        long firstIndex = part.firstIndexIn(source);
         return map(positions, share -> List.of(charge.apply(share.select(share.cells(), positions, firstIndex))));
     }
 

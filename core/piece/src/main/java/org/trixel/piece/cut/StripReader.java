@@ -20,10 +20,12 @@ final class StripReader {
     private final CellSource source;
     private final int unit;
     private final int layer;
+    private final int columns;
     private final Iterator<RowStrip> strips;
     private volatile boolean hasEnded;
 
-    StripReader(CellSource source, int unit, int layer, List<RowStrip> strips) {
+    StripReader(CellSource source, int unit, int layer, int columns, List<RowStrip> strips) {
+        this.columns = columns;
         this.source = source;
         this.unit = unit;
         this.layer = layer;
@@ -64,7 +66,7 @@ final class StripReader {
         }
         LayerValues values = source.read(unit, layer, rows.firstRow(), rows.rowCount());
         checkState(
-                values.length() == (long) rows.rowCount() * source.columns(),
+                values.length() == (long) rows.rowCount() * columns,
                 "%s gave the wrong number of values",
                 source.name());
         return values;

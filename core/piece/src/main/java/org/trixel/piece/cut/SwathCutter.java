@@ -31,32 +31,27 @@ record SwathCutter(PointTrixelMapper map, Tiling tiling, CutBudget budget, Stagi
         checkArgument(source.units().size() == 1, "%s must be one granule", source.name());
         PatchSteps.Entry granule =
                 new PatchSteps.Entry(firstUnit, source.units().getFirst());
-        long cells = 0;
-        for (SourceBand band : SourceBand.covering(source.rows(), budget.pointBandRows(source.columns()))) {
-            source.fetch(0, band.firstRow(), band.rowCount());
-            cells += add(source, BandPart.whole(band, source.columns()), granule);
-        }
-        return cells;
+        return budget.bandSizeOf(source).sumOverWindows(source, 0, part -> add(source, part, granule));
     }
 
     private long add(CellSource source, BandPart part, PatchSteps.Entry granule) {
         Optional<List<Placement>> placements = place(source, part);
         if (placements.isPresent()) {
-            return add(source, part.band(), granule, placements.get());
+            return add(source, part, granule, placements.get());
         }
-        return part.halves(/* minColumns= */ 1).stream()
+        return part.halvesOfPoints().stream()
                 .mapToLong(half -> add(source, half, granule))
                 .sum();
     }
 
     private Optional<List<Placement>> place(CellSource source, BandPart part) {
         CellPositions positions = part.positionsIn(source);
-        long firstIndex = (long) part.band().firstRow() * source.columns();
+        long firstIndex = part.firstIndexIn(source);
         return BandAllowance.within(
                 budget, charge -> map.map(positions, share -> place(share, positions, firstIndex, charge)));
     }
 
-    private long add(CellSource source, SourceBand band, PatchSteps.Entry granule, List<Placement> placements) {
+    private long add(CellSource source, BandPart part, PatchSteps.Entry granule, List<Placement> placements) {
         if (placements.isEmpty()) {
             return 0;
         }
@@ -70,7 +65,7 @@ record SwathCutter(PointTrixelMapper map, Tiling tiling, CutBudget budget, Stagi
             cells += placement.isOwned() ? placement.selection().shape().cellCount() : 0;
         }
         staging.advanceTo(byBucket.keySet());
-        BandFrames frames = budget.cutterLimits().compute(() -> new BandFrames(source, 0, band, selections));
+        BandFrames frames = budget.cutterLimits().compute(() -> new BandFrames(source, 0, part, selections));
         byBucket.forEach((bucket, indexes) -> {
             List<PatchGroup> groups = PatchGroup.covering(
                     selections,

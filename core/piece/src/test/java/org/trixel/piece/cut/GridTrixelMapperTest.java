@@ -41,7 +41,9 @@ class GridTrixelMapperTest {
     private static Set<Share> mapped(RectilinearGrid grid, HaloRule rule, int level) {
         Set<Share> shares = new HashSet<>();
         for (PatchSelection selection : new GridTrixelMapper(grid, rule, level)
-                .select(BandPart.whole(new SourceBand(0, grid.rows()), grid.columns()), made -> made)) {
+                .select(
+                        new BandPart(new SourceBand(0, grid.rows()), 0, grid.columns(), 0, grid.columns()),
+                        made -> made)) {
             for (int cell : selection.indexes(0, new int[selection.shape().cellCount()])) {
                 shares.add(new Share(selection.trixel().id(), selection.isInside(), cell));
             }

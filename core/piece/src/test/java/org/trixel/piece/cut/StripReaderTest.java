@@ -45,7 +45,7 @@ class StripReaderTest {
         List<RowStrip> strips = IntStream.range(0, ROWS)
                 .mapToObj(row -> new RowStrip(new SourceBand(row, 1), 0, 0))
                 .toList();
-        StripReader reader = new StripReader(source(), 0, 0, strips);
+        StripReader reader = new StripReader(source(), 0, 0, COLUMNS, strips);
         ParallelLoop.alongside(
                 3,
                 ROWS * COLUMNS,
@@ -68,7 +68,6 @@ class StripReaderTest {
                         spares.recycle((LayerValues) arguments[0]);
                         yield null;
                     }
-                    case "columns" -> COLUMNS;
                     default -> "source";
                 });
     }

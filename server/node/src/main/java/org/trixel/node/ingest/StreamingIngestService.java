@@ -132,7 +132,7 @@ final class StreamingIngestService {
                         memory.reserve(start.getUser(), memoryPlan.bytes(), calls.maxWait());
                 IngestPipeline pipeline = newPipeline(dataset, memoryPlan, calls)) {
             call.reply(IngestReply.newBuilder()
-                    .setAccepted(IngestReply.Accepted.getDefaultInstance())
+                    .setAccepted(IngestReply.Accepted.newBuilder().setTakesCompactLayers(true))
                     .build());
             SlowClientGuard requests = new SlowClientGuard(call, reservation::isContended);
             receiveCells(requests, pipeline, limitsOf(memoryPlan), start.getMaxCells());
@@ -201,7 +201,9 @@ final class StreamingIngestService {
                 throw new TrixelException(
                         ErrorCode.BAD_ARGUMENT, "The ingest has more than the %d cells that it declared.", maxCells);
             }
-            pipeline.add(source);
+            try (source) {
+                pipeline.add(source);
+            }
         }
         pipeline.finish();
     }

@@ -44,9 +44,12 @@ public final class FrameEncoder {
     /** Blocks are put together in these, which stay in the processor's cache. There is one for each busy thread. */
     private static final Queue<ByteWriter> CONTENTS = new ConcurrentLinkedQueue<>();
 
+    private static final int[] IN_ORDER = IntStream.range(0, CellMask.MAX_CELLS).toArray();
+
     private double[] numbers = new double[0];
     private long[] codes = new long[0];
     private final FloatEncoder floatEncoder;
+    private final IntegerEncoder integerEncoder;
     private final long[] missing;
     private final long[] nonZero;
     private final FrameWriter writer = new FrameWriter();
@@ -55,26 +58,27 @@ public final class FrameEncoder {
         missing = new long[BitmapCodec.words(maxCells)];
         nonZero = new long[BitmapCodec.words(maxCells)];
         floatEncoder = new FloatEncoder(maxCells, missing, nonZero);
-    }
-
-    /** Whether they are float32 without a scale or an offset, which {@link #encode(float[], CellMask)} takes. */
-    public static boolean arePlainFloats(LayerValues values) {
-        return values instanceof LayerValues.Floats && values.packing().equals(Packing.NONE);
+        integerEncoder = new IntegerEncoder(maxCells, missing, nonZero);
     }
 
     /** Encodes a value for each cell. */
     public byte[] encode(float[] values, CellMask cells) {
-        int count = cells.count();
-        if (!floatEncoder.classify(values, count)) {
-            return encode(
-                    new LayerValues.Floats(values, Packing.NONE),
-                    IntStream.range(0, count).toArray(),
-                    cells);
-        }
-        return writer.end(floatEncoder.writeNonZeros(writer.begin(missing, nonZero, cells)));
+        return encode(values, Packing.NONE, cells);
     }
 
-    /** Encodes any values, at an index for each cell. Plain floats get the same bytes either way. */
+    /** Encodes a stored number for each cell. */
+    public byte[] encode(float[] stored, Packing packing, CellMask cells) {
+        int count = cells.count();
+        if (packing.equals(Packing.NONE) && floatEncoder.classify(stored, count)) {
+            return writer.end(floatEncoder.writeNonZeros(writer.begin(missing, nonZero, cells)));
+        }
+        if (integerEncoder.classify(stored, count, packing)) {
+            return writer.end(integerEncoder.writeNonZeros(writer.begin(missing, nonZero, cells)));
+        }
+        return encode(new LayerValues.Floats(stored, packing), IN_ORDER, cells);
+    }
+
+    /** Encodes any values, at an index for each cell. Floats get the same bytes either way. */
     public byte[] encode(LayerValues values, int[] indexes, CellMask cells) {
         int count = cells.count();
         if (numbers.length < count) {

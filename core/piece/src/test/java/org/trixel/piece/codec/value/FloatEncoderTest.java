@@ -16,6 +16,9 @@ class FloatEncoderTest {
     private static final double[] ODD = {
         -0.0, Double.NaN, Double.NEGATIVE_INFINITY, Float.MIN_VALUE, Float.MAX_VALUE, 0x1p30, -0x1p31, 0x1p30 - 64, 0.5
     };
+    private static final double[] SCALES = {
+        1, -1, 0.01, -0.25, 0.0019073777370870527, 0, 1e-300, Double.MIN_VALUE, 1e301
+    };
     private static final List<ToDoubleFunction<Random>> FIELDS = List.of(
             _ -> 7,
             random -> random.nextInt(4),
@@ -43,6 +46,32 @@ class FloatEncoderTest {
                     .as("round %d", round)
                     .isEqualTo(new FrameEncoder(count)
                             .encode(new LayerValues.Doubles(doubles, Packing.NONE), indexes, CellMask.first(count)));
+        }
+    }
+
+    @Test
+    void soDoPackedNumbers() {
+        Random random = new Random(2);
+        FrameEncoder reused = new FrameEncoder(MAX_CELLS);
+        for (int round = 0; round < 20_000; round++) {
+            int count = random.nextBoolean() ? MAX_CELLS : 1 + random.nextInt(1 << random.nextInt(12));
+            float[] floats = field(random, count);
+            if (random.nextInt(8) > 0) {
+                int range = 1 << random.nextInt(25);
+                for (int i = 0; i < count; i++) {
+                    floats[i] = Float.isNaN(floats[i]) ? floats[i] : (float) ((int) floats[i] % range);
+                }
+            }
+            double scale = SCALES[random.nextInt(SCALES.length)];
+            double[] offsets = {0, -0.0, 268.4137, -scale * random.nextInt(-3, 8), 1e20, -scale * 0x1p23, scale / 2};
+            Packing packing = new Packing(scale, offsets[random.nextInt(offsets.length)]);
+            double[] doubles =
+                    IntStream.range(0, count).mapToDouble(i -> floats[i]).toArray();
+            int[] indexes = IntStream.range(0, count).toArray();
+            assertThat(reused.encode(floats, packing, CellMask.first(count)))
+                    .as("round %d", round)
+                    .isEqualTo(new FrameEncoder(count)
+                            .encode(new LayerValues.Doubles(doubles, packing), indexes, CellMask.first(count)));
         }
     }
 
