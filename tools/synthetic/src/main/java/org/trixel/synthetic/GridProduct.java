@@ -1,5 +1,6 @@
 package org.trixel.synthetic;
 
+import static com.google.common.base.Preconditions.checkState;
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.List;
@@ -68,7 +69,7 @@ public final class GridProduct implements SyntheticProduct {
         return steps(hours.intersection(times)).length * grid.cellsIn(region);
     }
 
-    /** One whole step, by row and column. */
+    /** One whole step, by row and column, as it is before any scale and offset. */
     public float[] valuesAt(long time) {
         return fill(new float[grid.rows() * grid.columns()], field.get(), time, 0, new RowRange(0, grid.columns()));
     }
@@ -80,6 +81,7 @@ public final class GridProduct implements SyntheticProduct {
 
     @Override
     public Cutout cutout(TimeRange hours, Box region) {
+        checkState(field.get().packing().equals(Packing.NONE), "A cutout has no scale or offset");
         long[] steps = steps(hours.intersection(times));
         int firstRow = Math.max(0, grid.rowNear(region.south()) - MARGIN_CELLS);
         int rows = Math.min(grid.rows(), grid.rowNear(region.north()) + MARGIN_CELLS + 1) - firstRow;
@@ -158,7 +160,7 @@ public final class GridProduct implements SyntheticProduct {
         public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
             float[] block = spares.obtain(rowCount * grid.columns());
             fill(block, made, steps[unit], firstRow, new RowRange(0, grid.columns()));
-            return new LayerValues.Floats(block, Packing.NONE);
+            return new LayerValues.Floats(block, made.packing());
         }
 
         @Override

@@ -28,6 +28,7 @@ public final class SyntheticArchive {
     private final GridProduct cloud;
     private final GridProduct temperature;
     private final GridProduct dense;
+    private final List<GridProduct> grids;
     private final SwathProduct imager;
     private final SwathProduct sounder;
 
@@ -43,6 +44,17 @@ public final class SyntheticArchive {
         temperature = grid(
                 "temperature", "air", "K", coarse, lastDays(spec.temperatureDays()), SyntheticField.Temperature::new);
         dense = grid("dense", "air", "K", fine, times, SyntheticField.Temperature::new);
+        Function<SyntheticField.Weather, SyntheticField> sky = _ -> new SyntheticField.Sky(
+                new SyntheticField.Showers(new SyntheticField.Weather(fine, seedOf("showers"))), coarse);
+        grids = List.of(
+                rain,
+                cloud,
+                temperature,
+                dense,
+                grid("showers", "rate", "mm/h", fine, times, SyntheticField.Showers::new),
+                grid("sky", "mask", "", coarse, times, sky),
+                grid("packed", "air", "K", fine, times, made -> new SyntheticField.Packed(new SyntheticField.Temperature(made))),
+                grid("surface", "air", "K", fine, times, SyntheticField.Temperature::new));
         imager = swath("imager", spec.swathKilometres(), Duration.ZERO, 0);
         sounder = swath("sounder", sounderKilometres(), SOUNDER_LAG, sounderKilometres());
     }
@@ -70,6 +82,14 @@ public final class SyntheticArchive {
     /** Temperature on the rain's grid, to compare a dense scan with a sparse one. The mix does not load it. */
     public GridProduct dense() {
         return dense;
+    }
+
+    /**
+     * Every grid, with those that only the scan's benchmarks load: {@code showers} in steps of 0.01 mm/h, a {@code sky}
+     * that follows them, a {@code packed} temperature, and a second dense one, {@code surface}.
+     */
+    public List<GridProduct> grids() {
+        return grids;
     }
 
     public SwathProduct imager() {

@@ -1,5 +1,6 @@
 package org.trixel.synthetic;
 
+import org.trixel.model.cells.Packing;
 import java.util.Arrays;
 import org.trixel.mesh.Microdegrees;
 
@@ -10,6 +11,11 @@ import org.trixel.mesh.Microdegrees;
 sealed interface SyntheticField {
     /** Sets the values of the range. */
     void fill(RowRange rowRange, int hour, int row);
+
+    /** What turns the numbers that {@link #fill} gives into values. */
+    default Packing packing() {
+        return Packing.NONE;
+    }
 
     /** Weather systems that last for days, and the cells within them that last for hours. */
     record Weather(GlobalGrid grid, int seed, MovingTexture systems, MovingTexture cells) {
@@ -84,6 +90,69 @@ sealed interface SyntheticField {
             for (int i = 0; i < out.length; i++) {
                 out[i] = (out[i] > -0.43f ? 1 : 0) + (out[i] > -0.15f ? 1 : 0) + (out[i] > 0.15f ? 1 : 0);
             }
+        }
+    }
+
+    /** In mm/h, as rain products are published: in steps of 0.01, with a tenth of the cells wet. */
+    record Showers(Weather weather) implements SyntheticField {
+        private static final float DRYNESS = 1.4f;
+
+        @Override
+        public void fill(RowRange rowRange, int hour, int row) {
+            float[] out = moisture(rowRange, hour, row);
+            int grain = weather.grain(hour, row);
+            for (int i = 0; i < out.length; i++) {
+                float excess = Math.max(0, out[i] - DRYNESS);
+                float jitter = 1 + 0.3f * weather.speckle(grain, rowRange.firstColumn() + i);
+                out[i] = (float) (Math.rint(100 * jitter * excess * (0.8f + excess * (1.5f + excess * excess))) * 0.01);
+            }
+        }
+
+        private float[] moisture(RowRange rowRange, int hour, int row) {
+            float[] out = rowRange.values();
+            Arrays.fill(out, Rain.climate(weather.latitude(row)));
+            weather.systems().addTo(out, 0.85f, hour, row, rowRange);
+            weather.cells().addTo(out, 0.52f, hour, row, rowRange);
+            return out;
+        }
+    }
+
+    /** The classes of {@link Cloud} on a grid of their own, but they follow some showers: a clear sky is mostly dry. */
+    record Sky(Showers showers, GlobalGrid grid) implements SyntheticField {
+        private static final int OWN_CELLS_AHEAD_HOURS = 501;
+
+        @Override
+        public void fill(RowRange rowRange, int hour, int row) {
+            GlobalGrid fine = showers.weather().grid();
+            int fineRow = fine.rowNear(grid.latitude(row));
+            RowRange whole = new RowRange(0, fine.columns());
+            float[] moisture = showers.moisture(whole, hour, fineRow);
+            showers.weather().cells().addTo(moisture, 0.8f, hour + OWN_CELLS_AHEAD_HOURS, fineRow, whole);
+            float[] out = rowRange.values();
+            for (int i = 0; i < out.length; i++) {
+                float near = moisture[fine.columnNear(grid.longitude((rowRange.firstColumn() + i) % grid.columns()))];
+                out[i] = (near > -0.55f ? 1 : 0) + (near > -0.2f ? 1 : 0) + (near > 0.2f ? 1 : 0);
+            }
+        }
+    }
+
+    /** Temperature as 16-bit integers with a scale and an offset, as in ERA5's files. */
+    record Packed(Temperature temperature) implements SyntheticField {
+        private static final Packing PACKING = new Packing(0.0019073777370870527, 268.4137268066406);
+
+        @Override
+        public void fill(RowRange rowRange, int hour, int row) {
+            temperature.fill(rowRange, hour, row);
+            float[] out = rowRange.values();
+            for (int i = 0; i < out.length; i++) {
+                long number = Math.round((out[i] - PACKING.offset()) / PACKING.scale());
+                out[i] = Math.clamp(number, -Short.MAX_VALUE + 1, Short.MAX_VALUE);
+            }
+        }
+
+        @Override
+        public Packing packing() {
+            return PACKING;
         }
     }
 

@@ -38,12 +38,9 @@ public final class GridExport {
     }
 
     private static GridProduct named(String name, SyntheticArchive archive) {
-        return switch (name) {
-            case "rain" -> archive.rain();
-            case "cloud" -> archive.cloud();
-            case "temperature" -> archive.temperature();
-            case "dense" -> archive.dense();
-            default -> throw new IllegalArgumentException("There is no synthetic grid called " + name);
-        };
+        return archive.grids().stream()
+                .filter(grid -> grid.name().equals(name))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("There is no synthetic grid called " + name));
     }
 }

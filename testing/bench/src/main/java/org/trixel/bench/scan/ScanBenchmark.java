@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.trixel.compute.ChunkMerge;
 import org.trixel.compute.ChunkScan;
 import org.trixel.compute.task.Partial;
@@ -61,6 +60,9 @@ public final class ScanBenchmark {
 
     private static final Map<String, Task> TASKS = ImmutableMap.<String, Task>builder()
             .put("main", new Task("rain", CLEAR, DAILY, MEAN, "count(rain.rate)"))
+            .put("real", new Task("showers", "sky.mask == 0", DAILY, "mean(showers.rate)"))
+            .put("real cloudy", new Task("showers", "sky.mask >= 2 and showers.rate > 0.5", DAILY, "mean(showers.rate)"))
+            .put("packed", new Task("packed", CLEAR, DAILY, "mean(packed.air)"))
             .put("partner threshold", new Task("rain", "cloud.mask < 1.5", DAILY, MEAN))
             .put("float partner threshold", new Task("rain", "temperature.air < 275", DAILY, MEAN))
             .put("driver threshold", new Task("rain", CLEAR + " and rain.rate > 0.5", DAILY, MEAN))
@@ -84,6 +86,8 @@ public final class ScanBenchmark {
             .put("dense weighted", new Task("dense", CLEAR, DAILY, "mean(dense.air, cos(radians(lat)))"))
             .put("dense formula", new Task("dense", CLEAR, DAILY, "mean(%s)".formatted(FORMULA)))
             .put("dense hourly", new Task("dense", CLEAR, "degrees: 1, time: hour", WARMTH))
+            .put("dense difference", new Task("dense", "1", DAILY, "mean(dense.air - surface.air)"))
+            .put("each cell", new Task("rain", CLEAR, "degrees: 0.1, time: month", MEAN))
             .put("coarse dense masked", new Task("temperature", CLEAR, DAILY, "mean(temperature.air)"))
             .put("finer partner", new Task("temperature", "rain.rate > 0", DAILY, "mean(rain.rate)"))
             .put("quantile", new Task("rain", CLEAR, DAILY, "quantile(rain.rate, 0.95)"))
@@ -129,7 +133,7 @@ public final class ScanBenchmark {
         ScanBenchmark benchmark = new ScanBenchmark();
         String pattern = arguments.length > 0 ? arguments[0] : ".*";
         Map<String, Task> tasks = Maps.filterKeys(TASKS, name -> name.matches(pattern));
-        Stream.of(archive.rain(), archive.cloud(), archive.temperature(), archive.dense())
+        archive.grids().stream()
                 .filter(product -> tasks.values().stream().anyMatch(task -> task.uses(product.name())))
                 .parallel()
                 .forEach(product -> {
