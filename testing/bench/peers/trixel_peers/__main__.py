@@ -14,7 +14,7 @@ from pathlib import Path
 
 from . import check, exact, others, report
 from .data import Data, say
-from .jobs import HEADLINES, JOBS
+from .jobs import JOBS
 from .system import bulk, latency, scans
 from .system.federation import federation
 from .timing import Method, idlest_cpus
@@ -27,7 +27,7 @@ def parse():
     parser = argparse.ArgumentParser("./trixel bench peers", description=__doc__)
     add = parser.add_argument
     add("--only", type=_some_of(PARTS), default=PARTS, metavar="PARTS", help=f"any of {', '.join(PARTS)}")
-    add("--jobs", type=_some_of(JOBS), default=list(JOBS), help=f"any of {', '.join(JOBS)}; peers run the first two")
+    add("--jobs", type=_some_of(JOBS), default=list(JOBS), help=f"any of {', '.join(JOBS)}; all peers run the first two")
     add("--seed", type=int, default=1, help="of the data (default: 1)")
     add("--days", type=_positive, default=4, help="of data (default: 4)")
     add("--cores", type=_positive, default=8, help="for everything that is timed; the idlest are taken (default: 8)")
@@ -60,7 +60,7 @@ def _positive(text):
 def measure(options):
     data, jobs = Data(options.seed, options.days), [JOBS[name] for name in options.jobs]
     if "trixel" not in options.only:
-        jobs = [job for job in jobs if job in HEADLINES and set(options.only) & set(others.PARTS)]
+        jobs = [job for job in jobs if any(others.modules(part, job) for part in options.only)]
     fields = list(dict.fromkeys(field for job in jobs for field in (job.driver, *job.partners)))
     _prepare(data, jobs, fields)
     method = Method(idlest_cpus(options.cores), options.repeats, options.warm_up)
@@ -70,12 +70,11 @@ def measure(options):
     if "trixel" in options.only:
         with federation(method, options.output, shape, options.keep) as started:
             figures |= scans.measure(started, data, jobs, fields)
-    figures["peers"] = {
-        title: {job.name: _time_peer(module, title, job, data, method) for job in jobs if job in HEADLINES}
-        for part, peers in others.PARTS.items()
-        if part in options.only
-        for module, title in peers.items()
-    }
+    figures["peers"] = {}
+    for job in jobs:
+        peers = {module: title for part in options.only for module, title in others.modules(part, job).items()}
+        for module, title in peers.items():
+            figures["peers"].setdefault(title, {})[job.name] = _time_peer(module, title, job, data, method)
     if "ack" in options.only:
         with federation(method, options.output, latency.FAR_SITES) as started:
             figures["acknowledgements"] = latency.acknowledgements(started, options.seed)

@@ -36,6 +36,12 @@ class Grid:
     def shape(self):
         return len(self.latitudes), len(self.longitudes)
 
+    def holders(self, other: "Grid") -> tuple[np.ndarray, np.ndarray]:
+        """The row and the column whose extent holds each of another grid's centres. Each owns its south or west edge."""
+        margin = self.step // 2 - self.inset
+        rows = np.minimum((other.latitudes + 90_000_000 + margin) // self.step, self.shape[0] - 1)
+        return rows, (other.longitudes + 180_000_000 + margin) // self.step % self.shape[1]
+
 
 @dataclass(frozen=True)
 class Field:
@@ -43,6 +49,8 @@ class Field:
     variable: str
     dtype: str
     grid: Grid
+    packing: tuple[float, float] | None = None
+    """The scale and the offset."""
 
 
 FINE = Grid(100_000, 50_000)
@@ -51,10 +59,13 @@ RAIN = Field("rain", "rate", "f4", FINE)
 DENSE = Field("dense", "air", "f4", FINE)
 CLOUD = Field("cloud", "mask", "i1", COARSE)
 TEMPERATURE = Field("temperature", "air", "f4", COARSE)
+SHOWERS = Field("showers", "rate", "f4", FINE)
+SKY = Field("sky", "mask", "i1", COARSE)
+PACKED = Field("packed", "air", "i2", FINE, (0.0019073777370870527, 268.4137268066406))
+SURFACE = Field("surface", "air", "f4", FINE)
+PACKED_FILL = -32767
 
-# The coarse row and column whose extent holds each fine one's centre. No centre is on an edge.
-COARSE_ROW = (FINE.latitudes + 90_000_000 + COARSE.step // 2) // COARSE.step
-COARSE_COLUMN = (FINE.longitudes + 180_000_000 + COARSE.step // 2) // COARSE.step % COARSE.shape[1]
+COARSE_ROW, COARSE_COLUMN = COARSE.holders(FINE)
 
 
 def say(text):
@@ -77,7 +88,7 @@ def in_parallel(function, items):
         return list(pool.map(function, items))
 
 
-def write_netcdf(path, variable, values, first_hour, latitudes, longitudes):
+def write_netcdf(path, variable, values, first_hour, latitudes, longitudes, packing=None):
     with netCDF4.Dataset(path, "w") as file:
         axes = {
             "time": (first_hour + np.arange(len(values)), f"hours since {START}"),
@@ -89,7 +100,11 @@ def write_netcdf(path, variable, values, first_hour, latitudes, longitudes):
             axis = file.createVariable(name, "f8", name)
             axis.units = units
             axis[:] = points
-        file.createVariable(variable, values.dtype, tuple(axes), contiguous=True, fill_value=False)[:] = values
+        fill = PACKED_FILL if packing else False
+        stored = file.createVariable(variable, values.dtype, tuple(axes), contiguous=True, fill_value=fill)
+        stored[:] = values
+        if packing:
+            stored.scale_factor, stored.add_offset = packing
 
 
 @dataclass(frozen=True)
@@ -97,9 +112,8 @@ class Data:
     seed: int
     days: int
 
-    @property
-    def cells(self):
-        return self.days * HOURS * FINE.shape[0] * FINE.shape[1]
+    def cells(self, field):
+        return self.days * HOURS * field.grid.shape[0] * field.grid.shape[1]
 
     def prepared(self, name, make):
         """The path of a file or folder that `make(path)` writes once, however many runs ask for it at a time."""
@@ -120,7 +134,8 @@ class Data:
             command = java("GridExport", self.seed, FINE.step / 1e6, field.name, day)
             made = subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
             values = np.frombuffer(made, "<f4").reshape(HOURS, *field.grid.shape).astype(field.dtype, copy=False)
-            write_netcdf(path, field.variable, values, day * HOURS, field.grid.latitudes, field.grid.longitudes)
+            axes = field.grid.latitudes, field.grid.longitudes
+            write_netcdf(path, field.variable, values, day * HOURS, *axes, field.packing)
 
         return self.prepared(f"{field.name}-{day:04}.nc", make)
 

@@ -2,14 +2,14 @@
 
 import math
 from fractions import Fraction
-from functools import cached_property
 
 import numba
 import numpy as np
 
 from trixel_reference.numerics.trigonometry import cos
 
-from .data import CLOUD, COARSE_COLUMN, COARSE_ROW, FINE, HOURS, TEMPERATURE, in_parallel
+from . import regions
+from .data import FINE, HOURS, in_parallel
 
 COSINES = np.array([[cos(latitude / 1e6 * (math.pi / 180))] for latitude in FINE.latitudes.tolist()])
 
@@ -21,19 +21,21 @@ class Hour:
 
     def __init__(self, job, days, hour):
         self._steps = {field: values[hour // HOURS][hour % HOURS] for field, values in days.items()}
-        self.driver = self._steps[job.driver].astype("f8")
+        self._grid = job.driver.grid
+        self.driver = self[job.driver]
 
-    @cached_property
-    def cloud(self):
-        return self._steps[CLOUD][:, COARSE_COLUMN][COARSE_ROW]
-
-    @cached_property
-    def temperature(self):
-        return self._steps[TEMPERATURE].astype("f8")[:, COARSE_COLUMN][COARSE_ROW]
+    def __getitem__(self, field):
+        values = self._steps[field].astype("f8")
+        if field.packing:
+            values = values * field.packing[0] + field.packing[1]
+        if field.grid == self._grid:
+            return values
+        rows, columns = field.grid.holders(self._grid)
+        return values[:, columns][rows]
 
 
 def answer(data, job):
-    """The job's `value` and `samples`, stacked, each by period, row and column."""
+    """The job's `value` and `samples`, stacked, each by period and by group in space."""
     name = f"exact-{job.name}-{data.days}d.npy"
     return np.load(data.prepared(name, lambda path: np.save(path, _compute(data, job))))
 
@@ -42,23 +44,33 @@ def _compute(data, job):
     days = {field: data.mapped(field) for field in (job.driver, *job.partners)}
     length = job.hours_in_period(data.days)
     periods = [range(first, first + length) for first in range(0, data.days * HOURS, length)]
-    return np.stack(in_parallel(lambda hours: _period(job, days, hours), periods), axis=1)
+    groups = _groups(job)
+    return np.stack(in_parallel(lambda hours: _period(job, days, hours, *groups), periods), axis=1)
 
 
-def _period(job, days, hours):
-    side = round(job.degrees * 1e6 / FINE.step)
+def _groups(job):
+    """Each cell's group, or -1, and the shape of the groups."""
+    if job.polygons:
+        return regions.labels(job.polygons), (job.polygons,)
+    size, grid = round(job.degrees * 1e6), job.driver.grid
+    shape = 180_000_000 // size, 360_000_000 // size
+    rows = np.minimum((grid.latitudes + 90_000_000) // size, shape[0] - 1)
+    return rows[:, None] * shape[1] + (grid.longitudes + 180_000_000) // size, shape
+
+
+def _period(job, days, hours, groups, shape):
     is_spread = job.aggregate.startswith("std")
-    first, second, counts = np.zeros((3, FINE.shape[0] // side, FINE.shape[1] // side, 2))
+    first, second, counts = np.zeros((3, *shape, 2))
     for hour in (Hour(job, days, number) for number in hours):
         keep = job.keep(hour) & ~np.isnan(hour.driver)
         terms, weights = job.term(hour), np.broadcast_to(job.weight(hour), keep.shape)
-        _add(first, terms * weights, keep, side)
+        _add(first, terms * weights, keep, groups)
         # The square of a float32 is exact in a float64.
-        _add(second, terms * terms if is_spread else weights, keep, side)
-        _add(counts, np.broadcast_to(1.0, keep.shape), keep, side)
-    counts = counts.sum(axis=2)
+        _add(second, terms * terms if is_spread else weights, keep, groups)
+        _add(counts, np.broadcast_to(1.0, keep.shape), keep, groups)
+    counts = counts.sum(axis=-1)
     with np.errstate(invalid="ignore"):
-        values = _spreads(first, second, counts) if is_spread else first.sum(axis=2) / second.sum(axis=2)
+        values = _spreads(first, second, counts) if is_spread else first.sum(axis=-1) / second.sum(axis=-1)
     return np.stack([values, counts])
 
 
@@ -71,14 +83,15 @@ def _spreads(sums, squares, counts):
 
 
 @numba.njit(nogil=True)
-def _add(sums, terms, keep, side):
+def _add(sums, terms, keep, groups):
     """Each sum is a pair of doubles whose true sum is exact. Data that a pair cannot hold is refused."""
+    sums = sums.reshape(-1, 2)
     for row in range(keep.shape[0]):
         for column in range(keep.shape[1]):
-            if keep[row, column]:
-                y, x = row // side, column // side
-                sums[y, x, 0], error = _two_sum(sums[y, x, 0], terms[row, column])
-                sums[y, x, 1], lost = _two_sum(sums[y, x, 1], error)
+            group = groups[row, column]
+            if keep[row, column] and group >= 0:
+                sums[group, 0], error = _two_sum(sums[group, 0], terms[row, column])
+                sums[group, 1], lost = _two_sum(sums[group, 1], error)
                 if lost != 0:
                     raise ArithmeticError("A sum does not fit in two doubles")
 

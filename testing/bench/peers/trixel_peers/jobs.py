@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from .data import CLOUD, DENSE, HOURS, RAIN, START, TEMPERATURE, Field
+from .data import CLOUD, DENSE, HOURS, PACKED, RAIN, SHOWERS, SKY, START, SURFACE, TEMPERATURE, Field
 
 
 @dataclass(frozen=True)
@@ -16,37 +16,79 @@ class Job:
     driver: Field = RAIN
     partners: tuple[Field, ...] = (CLOUD,)
     where: str = "cloud.mask == 0"
-    keep: Callable = lambda hour: hour.cloud == 0
+    keep: Callable = lambda hour: hour[CLOUD] == 0
     aggregate: str = "mean(rain.rate)"
     term: Callable = lambda hour: hour.driver
     weight: Callable = lambda hour: 1.0
     degrees: float = 1
     period: str | None = "day"
+    polygons: int = 0
+    """If there are any, they are the groups in space."""
+    peer: str | None = None
+    """The module in `others` with which the peer to beat runs it, if that does."""
 
     def hours_in_period(self, days):
         return {"hour": 1, "day": HOURS, None: HOURS * days}[self.period]
 
     def text(self, days):
         joins = ", ".join(f"{partner.name}: {{match: cell, within: 30m}}" for partner in self.partners)
+        space = "regions: regions.geojson" if self.polygons else f"degrees: {self.degrees}"
         return (
             f"from: {self.driver.name}\n"
             f"join: {{{joins}}}\n"
             f"time: [{START}, {np.datetime64(START) + days}]\n"
             f"where: {self.where}\n"
-            f"group: {{degrees: {self.degrees}{f', time: {self.period}' if self.period else ''}}}\n"
+            f"group: {{{space}{f', time: {self.period}' if self.period else ''}}}\n"
             "compute:\n"
             f"  value: {self.aggregate}\n"
             f"  samples: count({self.driver.name}.{self.driver.variable})\n"
         )
 
 
-MAIN = Job("main")
-HEADLINES = (MAIN, Job("dense", driver=DENSE, aggregate="mean(dense.air)"))
+MAIN = Job("main", peer="dask_direct")
+HEADLINES = (MAIN, Job("dense", driver=DENSE, aggregate="mean(dense.air)", peer="dask_direct"))
+# Of the peers, only the one to beat runs these.
+CONTESTS = (
+    Job(
+        "real",
+        driver=SHOWERS,
+        partners=(SKY,),
+        where="sky.mask == 0",
+        keep=lambda hour: hour[SKY] == 0,
+        aggregate="mean(showers.rate)",
+        peer="dask_direct",
+    ),
+    Job("packed", driver=PACKED, aggregate="mean(packed.air)", peer="direct_packed"),
+    Job(
+        "difference",
+        driver=DENSE,
+        partners=(SURFACE,),
+        where="1",
+        keep=lambda hour: True,
+        aggregate="mean(dense.air - surface.air)",
+        term=lambda hour: hour.driver - hour[SURFACE],
+        peer="direct_difference",
+    ),
+    Job(
+        "finer",
+        driver=TEMPERATURE,
+        partners=(RAIN,),
+        where="rain.rate > 0",
+        keep=lambda hour: hour[RAIN] > 0,
+        aggregate="mean(rain.rate)",
+        term=lambda hour: hour[RAIN],
+        peer="direct_finer",
+    ),
+    Job("hourly", period="hour", peer="dask_direct"),
+    Job("each-cell", degrees=0.1, period=None, peer="direct_cells"),
+    Job("196-polygons", polygons=196, peer="direct_cells"),
+    Job("10000-polygons", polygons=10_000, peer="direct_cells"),
+)
 VARIANTS = (
     Job(
         "threshold",
         where="cloud.mask <= 1 and rain.rate > 0.5",
-        keep=lambda hour: (hour.cloud <= 1) & (hour.driver > 0.5),
+        keep=lambda hour: (hour[CLOUD] <= 1) & (hour.driver > 0.5),
     ),
     Job(
         "expression",
@@ -58,17 +100,17 @@ VARIANTS = (
         "second-join",
         partners=(CLOUD, TEMPERATURE),
         where="cloud.mask == 0 and temperature.air > 273.15",
-        keep=lambda hour: (hour.cloud == 0) & (hour.temperature > 273.15),
+        keep=lambda hour: (hour[CLOUD] == 0) & (hour[TEMPERATURE] > 273.15),
     ),
     Job(
         "mixed",
         partners=(CLOUD, TEMPERATURE),
         aggregate="mean(rain.rate * temperature.air)",
-        term=lambda hour: hour.driver * hour.temperature,
+        term=lambda hour: hour.driver * hour[TEMPERATURE],
     ),
     Job("half-degree", degrees=0.5),
     Job("5-degree-hourly", degrees=5, period="hour"),
     Job("2.5-degree-total", degrees=2.5, period=None),
     Job("dense-std", driver=DENSE, aggregate="std(dense.air)"),
 )
-JOBS = {job.name: job for job in HEADLINES + VARIANTS}
+JOBS = {job.name: job for job in HEADLINES + CONTESTS + VARIANTS}

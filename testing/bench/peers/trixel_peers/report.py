@@ -1,6 +1,6 @@
 """The figures as compact tables."""
 
-from .jobs import HEADLINES, MAIN
+from .jobs import JOBS, MAIN
 
 
 def describe(figures):
@@ -15,7 +15,7 @@ def _setting(figures):
 def _headlines(figures):
     ours = figures.get("jobs", {})
     tables = []
-    for job in (job.name for job in HEADLINES):
+    for job in (job.name for job in JOBS.values() if job.peer):
         rows = [
             [name, *_timing(jobs[job]), _ratio(ours[job], jobs[job]) if job in ours else "", _check(jobs[job])]
             for name, jobs in ({"Trixel": ours} | figures["peers"]).items()
@@ -30,7 +30,7 @@ def _generality(figures):
     rows = [
         [name, *_timing(timed), _ratio(jobs[MAIN.name], timed) if MAIN.name in jobs else "", _check(timed)]
         for name, timed in jobs.items()
-        if name not in [job.name for job in HEADLINES]
+        if not JOBS[name].peer
     ]
     return _table(["Trixel", "s (range)", "M/s/core", "CPU s", "over main", "error"], rows)
 

@@ -8,23 +8,23 @@ import time
 import psutil
 
 from .. import exact
-from ..data import Data
+from ..data import HOURS, Data
 from ..jobs import JOBS
 
 
 def measure(module_name, job_name, data, method):
     module, job = importlib.import_module(f"{__package__}.{module_name}"), JOBS[job_name]
     used = Data(data.seed, min(data.days, getattr(module, "MAX_DAYS", data.days)))
-    compute = module.start(used, job.driver, len(method.cpus))
+    compute = module.start(used, job if module_name == job.peer else job.driver, len(method.cpus))
 
     def run():
         start = time.perf_counter()
         answer = compute()
         return time.perf_counter() - start, lambda: answer
 
-    expected = exact.answer(data, job)[:, : used.days] if getattr(module, "HAS_ANSWER", True) else None
+    expected = exact.answer(data, job)[:, : used.days * HOURS // job.hours_in_period(data.days)] if getattr(module, "HAS_ANSWER", True) else None
     this = psutil.Process()
-    return method.measure(run, [this, *this.children(recursive=True)], used.cells, expected)
+    return method.measure(run, [this, *this.children(recursive=True)], used.cells(job.driver), expected)
 
 
 if __name__ == "__main__":

@@ -18,16 +18,18 @@ def on_dask(cores):
     return run_all
 
 
-def in_bands(days, reduce_band, run_all):
-    """`reduce_band(day, first_row, totals)` adds a band to its part of the result."""
+def in_bands(days, reduce_band, run_all, periods_a_day=1):
+    """`reduce_band(day, first_row, totals)` adds a band to its part of the result: by period, if a day has several."""
 
     def compute():
-        totals = np.zeros((2, days, GROUP_ROWS, GROUP_COLUMNS))
+        totals = np.zeros((2, days, periods_a_day, GROUP_ROWS, GROUP_COLUMNS))
 
         def task(day, row):
-            reduce_band(day, row, totals[:, day, row // SIDE : (row + BAND_ROWS) // SIDE])
+            part = totals[:, day, :, row // SIDE : (row + BAND_ROWS) // SIDE]
+            reduce_band(day, row, part if periods_a_day > 1 else part[:, 0])
+            finish(part)
 
         run_all(task, [(day, row) for day in range(days) for row in range(0, ROWS, BAND_ROWS)])
-        return finish(totals)
+        return totals
 
     return compute

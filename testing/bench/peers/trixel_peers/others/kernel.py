@@ -19,9 +19,10 @@ def coarse_rows(first, count):
 
 
 def finish(totals):
-    """From sums and counts, stacked, to means and counts."""
+    """From sums and counts, stacked, to means and counts, in place."""
     with np.errstate(invalid="ignore"):
-        return totals[0] / totals[1], totals[1]
+        totals[0] /= totals[1]
+    return totals
 
 
 @numba.njit(nogil=True, fastmath=ANY_ORDER)
@@ -50,28 +51,32 @@ def add_rows(values, mask, mask_rows, sums, counts, clear):
     for row in range(len(mask_rows)):
         if mask_rows[row] != expanded:
             expanded = mask_rows[row]
-            _expand(mask[expanded], clear)
-        _add_row(values[row], clear, sums, counts)
+            expand(mask[expanded], clear)
+        add_row(values[row], clear, sums, counts)
 
 
 @numba.njit(nogil=True, fastmath=ANY_ORDER)
 def fold(sums, counts, totals):
     """Moves the columns' sums and counts into their groups'."""
     for group in range(GROUP_COLUMNS):
-        totals[0, group] += sums[group * SIDE : (group + 1) * SIDE].sum()
-        totals[1, group] += counts[group * SIDE : (group + 1) * SIDE].sum()
+        total, count = 0.0, 0
+        for column in range(SIDE):
+            total += sums[np.uint32(group * SIDE + column)]
+            count += counts[np.uint32(group * SIDE + column)]
+        totals[0, group] += total
+        totals[1, group] += count
     sums[:] = 0
     counts[:] = 0
 
 
 @numba.njit(nogil=True)
-def _expand(mask, clear):
+def expand(mask, clear):
     for column in range(COLUMNS):
         clear[column] = mask[MASK_COLUMN[column]]
 
 
 @numba.njit(nogil=True)
-def _add_row(values, clear, sums, counts):
+def add_row(values, clear, sums, counts):
     for column in range(COLUMNS):
         value = values[column]
         keep = (clear[column] == 0) & (value == value)

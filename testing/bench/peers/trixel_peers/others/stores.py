@@ -5,13 +5,13 @@ import numpy as np
 import xarray as xr
 import zarr
 
-from ..data import CLOUD, DENSE, HOURS, RAIN, in_parallel
+from ..data import CLOUD, DENSE, HOURS, PACKED, RAIN, SHOWERS, SKY, SURFACE, TEMPERATURE, in_parallel
 
 # What lz4hc writes is faster to read than what lz4 does.
 LZ4 = numcodecs.Blosc("lz4hc", 9, numcodecs.Blosc.NOSHUFFLE)
 # Without a shuffle, lz4 cannot shrink a dense field at all.
 SHUFFLED_LZ4 = numcodecs.Blosc("lz4hc", 5, numcodecs.Blosc.SHUFFLE)
-CODECS = {RAIN: LZ4, DENSE: SHUFFLED_LZ4, CLOUD: LZ4}
+CODECS = dict.fromkeys((RAIN, CLOUD, SHOWERS, SKY), LZ4) | dict.fromkeys((DENSE, PACKED, SURFACE, TEMPERATURE), SHUFFLED_LZ4)
 ZSTD_ROWS = 180
 SHARD_ROWS = 360
 

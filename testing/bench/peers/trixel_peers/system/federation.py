@@ -89,8 +89,8 @@ class Client:
         print(json.dumps(request, default=str), file=self._process.stdin, flush=True)
         return json.loads(self._process.stdout.readline() or _ended())
 
-    def run(self, text):
-        return self.ask(job=text)["seconds"], self._last_answer
+    def run(self, text, regions=""):
+        return self.ask(job=text, regions=regions)["seconds"], self._last_answer
 
     def _last_answer(self):
         self.ask(save=self._answer_file)

@@ -3,8 +3,8 @@
 import os
 from functools import partial
 
-from .. import exact
-from ..data import HOURS, say
+from .. import exact, regions
+from ..data import say
 from ..others.stores import zstd_bytes
 from ..timing import processor_time
 
@@ -26,7 +26,7 @@ def _ingest(federation, data, field):
     federation.command("dataset", "create", field.name, "--like", files[0])
     nodes_before = processor_time(federation.processes())
     seconds, cpu_seconds = federation.command("ingest", field.name, *files)
-    cells = data.days * HOURS * field.grid.shape[0] * field.grid.shape[1]
+    cells = data.cells(field)
     return {
         "cells": cells,
         "seconds": seconds,
@@ -41,4 +41,5 @@ def _time(federation, client, data, job):
     text = job.text(data.days)
     (federation.folder / f"{job.name}.yaml").write_text(text)
     processes = [client.process, *federation.processes()]
-    return federation.method.measure(partial(client.run, text), processes, data.cells, exact.answer(data, job))
+    run = partial(client.run, text, regions.geojson(job.polygons) if job.polygons else "")
+    return federation.method.measure(run, processes, data.cells(job.driver), exact.answer(data, job))

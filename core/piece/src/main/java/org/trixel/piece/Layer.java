@@ -1,5 +1,7 @@
 package org.trixel.piece;
 
+import org.jspecify.annotations.Nullable;
+import org.trixel.piece.codec.value.FrameReader;
 import org.trixel.model.cells.Packing;
 
 /**
@@ -57,11 +59,9 @@ public interface Layer {
      */
     void pick(int step, long[] chosen, int[] places, double[] values, int at);
 
-    /**
-     * Adds the value at bit {@code b} of word {@code w} of a bitmap, unless it is missing, to {@code sums[starts[w] +
-     * b]}. The step must have a {@link #floatQuantum}.
-     */
-    void addFloats(int step, long[] cells, int[] starts, double[] sums);
+    /** The step as it is encoded, valid until another step is asked for; or null if it is not encoded. */
+    @Nullable
+    FrameReader frame(int step);
 
     /**
      * Clears the non-zero cells of a bitmap that are not below a limit; or, unless {@code keepsBelow}, those that are.
@@ -90,6 +90,12 @@ public interface Layer {
      * classes.
      */
     boolean retainClasses(int step, int classes, long whenMissing, long[] cells);
+
+    /**
+     * As {@link #retainClasses} of all cells, but it sets those that pass, in the bitmap that starts at {@code passing[at]}.
+     * It declines all but the thin patches of halos, for which that is quicker.
+     */
+    boolean addClasses(int step, int classes, long whenMissing, long[] passing, int at);
 
     /** False only if no cell in a step's non-zero bitmap compares equal to zero, as minus zero does. */
     boolean mayHideZeros(int step);

@@ -80,8 +80,8 @@ final class StoredLayer implements Layer {
     }
 
     @Override
-    public void addFloats(int step, long[] cells, int[] starts, double[] sums) {
-        at(step).addFloats(cells, starts, sums);
+    public FrameReader frame(int step) {
+        return at(step);
     }
 
     @Override
@@ -110,6 +110,11 @@ final class StoredLayer implements Layer {
     }
 
     @Override
+    public boolean addClasses(int step, int classes, long whenMissing, long[] passing, int at) {
+        return frames.addClasses(frameOfStep[step], classes, whenMissing, passing, at);
+    }
+
+    @Override
     public boolean mayHideZeros(int step) {
         return at(step).mayHideZeros();
     }
@@ -126,7 +131,7 @@ final class StoredLayer implements Layer {
 
     @Override
     public Packing packing(int step) {
-        return Objects.requireNonNullElse(at(step).packing(), Packing.NONE);
+        return at(step).packingOrNone();
     }
 
     @Override

@@ -20,25 +20,40 @@ class LinkLoops {
         return Holder.KERNELS.best();
     }
 
+    /** Where a partner's step, or {@link PartnerGrid#NO_STEP}, starts among a block's row bitmaps. */
+    static int startOf(int step) {
+        return (step + 1) * GridPatch.ROWS;
+    }
+
     /**
-     * Gives each of a link's cells its partner's bit, at each step from one on.
+     * Sets each of a link's cells that is asked about, if its partner's bit is set, at each of a range of steps.
      *
-     * @param partners for each step, a row bitmap of the link's block
+     * @param partners row bitmaps of the link's block
+     * @param steps the partner's, for each driving step
      * @param bitmaps a row bitmap of the driver for each step, one after the other
      */
-    void carry(CellLink link, long[][] partners, int from, long[] bitmaps) {
+    void carry(CellLink link, long[] partners, int[] steps, int from, int to, long[] asked, long[] bitmaps) {
         ColumnSegment segment = link.segment();
-        for (int row = link.firstRow(); row < link.endRow(); row++) {
+        for (int row = link.firstRow(); row < link.endRow(); ) {
             int source = link.rows().inBlock(row);
-            for (int step = from; step < partners.length; step++) {
-                int at = step * GridPatch.ROWS + row;
-                bitmaps[at] = bitmaps[at] & ~segment.columns() | segment.expand(partners[step][source]);
+            // Up to three rows that share a partner's row are set together. Repeating one does no harm.
+            int second = row + 1 < link.endRow() && link.rows().inBlock(row + 1) == source ? row + 1 : row;
+            int third = second + 1 < link.endRow() && link.rows().inBlock(second + 1) == source ? second + 1 : second;
+            long inFirst = asked[row];
+            long inSecond = asked[second];
+            long inThird = asked[third];
+            for (int step = from; step < to; step++) {
+                long bits = segment.expand(partners[startOf(steps[step]) + source]);
+                bitmaps[step * GridPatch.ROWS + row] |= bits & inFirst;
+                bitmaps[step * GridPatch.ROWS + second] |= bits & inSecond;
+                bitmaps[step * GridPatch.ROWS + third] |= bits & inThird;
             }
+            row = third + 1;
         }
     }
 
     private static Runnable warmUp(LinkLoops loops) {
-        long[][] partners = new long[GridPatch.MAX_STEPS][GridPatch.ROWS];
+        int[] steps = new int[GridPatch.MAX_STEPS];
         long[] bitmaps = new long[GridPatch.MAX_STEPS * GridPatch.ROWS];
         CellLink[] links = IntStream.of(1, 4, 5, 20)
                 .mapToObj(fifths -> {
@@ -59,7 +74,7 @@ class LinkLoops {
                 .toArray(CellLink[]::new);
         return () -> {
             for (CellLink link : links) {
-                loops.carry(link, partners, link.firstRow(), bitmaps);
+                loops.carry(link, bitmaps, steps, link.firstRow(), steps.length, bitmaps, bitmaps);
             }
         };
     }

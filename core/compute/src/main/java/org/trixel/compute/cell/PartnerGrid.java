@@ -39,7 +39,6 @@ public final class PartnerGrid {
     /** For each kind of work that is kept, shared among the joins. */
     private static final long CACHE_BYTES = 16 << 20;
 
-    private static final long TESTED_BYTES = 320;
     private static final int NEARBY = 64;
     private static final int NEARBY_LAYERS = 16;
 
@@ -82,35 +81,58 @@ public final class PartnerGrid {
         private final int block;
         private final LayerCondition test;
         private final @Nullable Part[] parts;
-        private final long[] @Nullable [] passed = new long[steps.count()][];
+        private final boolean[] isTested = new boolean[steps.count()];
+        /** As {@link LinkLoops#carry} takes them. */
+        private final long[] passed = new long[(steps.count() + 1) * GridPatch.ROWS];
 
         private TestedBlock(TestKey key) {
             block = key.block;
             test = key.test;
             parts = partsOf(block);
+            Arrays.fill(passed, 0, GridPatch.ROWS, test.holdsForMissing() ? -1 : 0);
         }
 
-        /** The row bitmap of the cells that the tile has. */
-        long[] present(int step) {
-            return cellsOf(parts[step]);
-        }
-
-        /** The row bitmap of the cells that pass. The tile must have cells of the block at this step. */
-        long[] passed(int step) {
-            return passed[step] == null ? runTest(step) : passed[step];
-        }
-
-        private long[] runTest(int step) {
-            Part part = parts[step];
-            long[] all = part.source.rows.clone();
-            test.narrow(layerOf(part, test.layer()), step - part.firstStep, all);
-            for (part = part.next; part != null; part = part.next) {
-                System.arraycopy(part.source.rows, 0, some, 0, some.length);
-                test.narrow(layerOf(part, test.layer()), step - part.firstStep, some);
-                RowBitmaps.addAll(some, all);
+        /**
+         * Tests some steps, and returns the row bitmaps of the cells that pass: first for {@link #NO_STEP}, and then for
+         * each step.
+         *
+         * @param needed a row bitmap of cells that the tile must have
+         */
+        @SuppressWarnings("ReferenceEquality") // Steps share the very same part where they can.
+        long[] passed(int[] asked, int from, int to, long[] needed) {
+            for (int end; from < to; from = end) {
+                end = from + 1;
+                if (asked[from] != NO_STEP) {
+                    Part part = parts[asked[from]];
+                    boolean areTested = isTested[asked[from]];
+                    for (; end < to && asked[end] != NO_STEP && parts[asked[end]] == part; end++) {
+                        areTested &= isTested[asked[end]];
+                    }
+                    RowBitmaps.subtract(needed, cellsOf(part), NO_CELLS, some, 0);
+                    if (part == null || !RowBitmaps.isEmpty(some)) {
+                        throw haloIsIncomplete();
+                    }
+                    if (!areTested) {
+                        runTest(part, asked, from, end);
+                    }
+                }
             }
-            passed[step] = all;
-            return all;
+            return passed;
+        }
+
+        private void runTest(Part first, int[] asked, int from, int to) {
+            for (Part part = first; part != null; part = part.next) {
+                Layer layer = layerOf(part, test.layer());
+                for (int i = from; i < to; i++) {
+                    int step = asked[i];
+                    if (!isTested[step] && (i == from || step != asked[i - 1])) {
+                        test.addPassing(layer, step - part.firstStep, part.source.rows, passed, LinkLoops.startOf(step));
+                    }
+                }
+            }
+            for (int i = from; i < to; i++) {
+                isTested[asked[i]] = true;
+            }
         }
     }
 
@@ -138,7 +160,7 @@ public final class PartnerGrid {
         long share = CACHE_BYTES / Math.max(2, job.joins().size());
         layers = new RecentValues<>(share, (key, _) -> key.bytes, Layer::bytesHeld);
         values = RecentValues.ofBytes(share, block -> (long) Double.BYTES * block.length);
-        tests = RecentValues.ofBytes(share / 2, block -> TESTED_BYTES * block.passed.length);
+        tests = RecentValues.ofBytes(share / 2, block -> (long) Long.BYTES * block.passed.length);
         // These outlive the caches' entries, so they shrink with the caches' share.
         int sharers = Integer.highestOneBit(Math.max(1, job.joins().size() / 2));
         nearbyKeys = new BlockKey[NEARBY / sharers];

@@ -1,5 +1,7 @@
 package org.trixel.compute.cell;
 
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +19,8 @@ public final class RowMap {
     static final int OUTSIDE = -1;
 
     private static final long[] ALL_CELLS = CellMask.first(CellMask.MAX_CELLS).words();
-    private static final long[] NO_CELLS = new long[GridPatch.ROWS];
+    private static final int[] NO_STEPS =
+            IntStream.generate(() -> PartnerGrid.NO_STEP).limit(GridPatch.MAX_STEPS).toArray();
     private static final double[] UNMATCHED =
             DoubleStream.generate(() -> Double.NaN).limit(GridPatch.MAX_CELLS).toArray();
 
@@ -25,6 +28,8 @@ public final class RowMap {
     private final PartnerColumns columns;
     private final long[] driving;
     private final CellLink[] links;
+    /** By link, the row bitmap of the partners of all its cells. */
+    private final long[] @Nullable [] partners;
 
     /** @param driving the row bitmap of all the cells that it will be asked about */
     public RowMap(PartnerRows rows, PartnerColumns columns, long[] driving) {
@@ -36,6 +41,7 @@ public final class RowMap {
             link(segment, found);
         }
         links = found.toArray(new CellLink[0]);
+        partners = new long[links.length][];
     }
 
     private void link(ColumnSegment segment, List<CellLink> found) {
@@ -73,47 +79,32 @@ public final class RowMap {
     }
 
     /**
-     * Writes a row bitmap for each driving step from one on: the cells whose partners pass a test. Only the bits of the
-     * cells that are asked about mean anything.
+     * Writes a row bitmap for each of a range of driving steps: those of the cells asked about whose partners pass a test.
      *
      * @param steps the partner's, for each driving step
      */
     public void findPassing(
-            PartnerGrid partner, int[] steps, int from, LayerCondition test, long[] asked, long[] bitmaps) {
-        long[][] passed = new long[steps.length][];
-        long[] unmatched = test.holdsForMissing() ? ALL_CELLS : NO_CELLS;
-        for (CellLink link : links) {
-            if (link.hasAny(asked)) {
-                Arrays.fill(passed, unmatched);
-                if (!link.isOutside()) {
-                    test(link, partner, partner.tested(link.block(), test), steps, from, passed);
-                }
-                LinkLoops.best().carry(link, passed, from, bitmaps);
+            PartnerGrid partner, int[] steps, int from, int to, LayerCondition test, long[] asked, long[] bitmaps) {
+        Arrays.fill(bitmaps, from * GridPatch.ROWS, to * GridPatch.ROWS, 0);
+        for (int i = 0; i < links.length; i++) {
+            CellLink link = links[i];
+            if (!link.hasAny(asked)) {
+                continue;
+            }
+            if (!link.isOutside()) {
+                long[] passed = partner.tested(link.block(), test).passed(steps, from, to, partnersOf(i));
+                LinkLoops.best().carry(link, passed, steps, from, to, asked, bitmaps);
+            } else if (test.holdsForMissing()) {
+                LinkLoops.best().carry(link, ALL_CELLS, NO_STEPS, from, to, asked, bitmaps);
             }
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // The very same bitmap need not be checked again.
-    private void test(
-            CellLink link, PartnerGrid partner, PartnerGrid.TestedBlock block, int[] steps, int from, long[][] passed) {
-        long[] enough = null;
-        for (int i = from; i < steps.length; i++) {
-            if (steps[i] != PartnerGrid.NO_STEP) {
-                if (block.present(steps[i]) != enough) {
-                    enough = checkCovered(link, block.present(steps[i]), partner);
-                }
-                passed[i] = block.passed(steps[i]);
-            }
+    private long[] partnersOf(int link) {
+        if (partners[link] == null) {
+            partners[link] = links[link].partnersOf(driving);
         }
-    }
-
-    private long[] checkCovered(CellLink link, long[] present, PartnerGrid partner) {
-        for (int row = link.firstRow(); row < link.endRow(); row++) {
-            if ((link.segment().expand(~present[rows.inBlock(row)]) & driving[row]) != 0) {
-                throw partner.haloIsIncomplete();
-            }
-        }
-        return present;
+        return partners[link];
     }
 
     /** Writes the partners' values for the cells of a row bitmap, in order and from index {@code at} on. */

@@ -30,6 +30,7 @@ public final class LayerCondition {
     /** Whether the condition asks only if the value is zero or missing, so that no value need be decoded. */
     private final boolean ignoresSize;
 
+    private final long[] tested = new long[Layer.WORDS];
     private final long[] asked = new long[Layer.WORDS];
     private final long[] passed = new long[Layer.WORDS];
     private final long[] stream = new long[Layer.WORDS];
@@ -115,6 +116,15 @@ public final class LayerCondition {
             stored.retainFloats(step, threshold.limit(), threshold.holdsBelow(), cells);
         } else {
             narrowByValue(stored, step, nonZero, cells);
+        }
+    }
+
+    /** Sets those of a layer's cells for which the condition is true, in the bitmap that starts at {@code passing[at]}. */
+    public void addPassing(Layer stored, int step, long[] cells, long[] passing, int at) {
+        if (!stored.addClasses(step, passingClasses, whenMissing, passing, at)) {
+            System.arraycopy(cells, 0, tested, 0, tested.length);
+            narrow(stored, step, tested);
+            RowLoops.best().addAll(tested, passing, at);
         }
     }
 

@@ -41,7 +41,7 @@ public final class RowBitmaps {
     }
 
     public static void addAll(long[] more, long[] cells) {
-        RowLoops.best().addAll(more, cells);
+        RowLoops.best().addAll(more, cells, 0);
     }
 
     /** Writes those of some cells that are in neither of two other bitmaps, from index {@code at} on. */

@@ -45,9 +45,9 @@ class RowLoops {
         return any != 0;
     }
 
-    void addAll(long[] more, long[] cells) {
+    void addAll(long[] more, long[] cells, int at) {
         for (int row = 0; row < GridPatch.ROWS; row++) {
-            cells[row] |= more[row];
+            cells[at + row] |= more[row];
         }
     }
 
@@ -104,7 +104,7 @@ class RowLoops {
             for (int turn = 0; turn < 4; turn++) {
                 cells[0] = turn & 1;
                 loops.keep(cells, cells, loops.isEmpty(cells) ? 0 : -1, 0, loops.intersect(cells, many, cells), cells);
-                loops.addAll(many, cells);
+                loops.addAll(many, cells, 0);
                 loops.select(cells, turn < 2 ? cells : many, 0, cells);
                 loops.subtract(cells, many, cells, many, turn * GridPatch.ROWS);
                 loops.addUp(many, 4 << turn, many);

@@ -8,9 +8,9 @@ import org.trixel.job.expression.Expression;
  * A comparison of a stored value with a constant, normalised to {@code value < limit} or its opposite.
  * {@link LayerCondition} can often decide it for a whole frame from the frame's least and greatest value.
  */
-record ThresholdCondition(double limit, boolean holdsBelow) {
+public record ThresholdCondition(double limit, boolean holdsBelow) {
 
-    static Optional<ThresholdCondition> of(Expression condition) {
+    public static Optional<ThresholdCondition> of(Expression condition) {
         if (condition instanceof Expression.Binary(BinaryOperator operator, Expression x, Expression y)) {
             if (x instanceof Expression.Value) {
                 return of(operator, y, false);

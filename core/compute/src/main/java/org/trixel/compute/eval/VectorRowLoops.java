@@ -47,11 +47,11 @@ final class VectorRowLoops extends RowLoops {
     }
 
     @Override
-    void addAll(long[] more, long[] cells) {
+    void addAll(long[] more, long[] cells, int at) {
         for (int row = 0; row < ROWS; row += LANES) {
-            LongVector.fromArray(LONGS, cells, row)
+            LongVector.fromArray(LONGS, cells, at + row)
                     .or(LongVector.fromArray(LONGS, more, row))
-                    .intoArray(cells, row);
+                    .intoArray(cells, at + row);
         }
     }
 

@@ -31,6 +31,19 @@ final class ClassCounts {
         System.arraycopy(cells, 0, bitmaps, size++ * GridPatch.ROWS, GridPatch.ROWS);
     }
 
+    /** A caller may write a bitmap here itself, from {@link #nextStart} on, and then {@link #addNext}. */
+    long[] bitmaps() {
+        return bitmaps;
+    }
+
+    int nextStart() {
+        return size * GridPatch.ROWS;
+    }
+
+    void addNext() {
+        size++;
+    }
+
     /** Adds those of some cells that are in neither of two other bitmaps. */
     void addAllBut(long[] cells, long[] first, long[] second) {
         RowBitmaps.subtract(cells, first, second, bitmaps, size++ * GridPatch.ROWS);

@@ -25,16 +25,16 @@ interface GridCollector {
     void flush(GridLayout layout);
 
     /**
-     * Makes the collectors for a job. Arguments that read only one driver layer and the position share a
+     * Makes the collectors for some aggregates. Arguments that read only one driver layer and the position share a
      * {@link SparseCollector} for that layer. Each product of a driver layer gets a {@link ProductCollector}, and all
      * other arguments share a {@link CellCollector}. Each is wrapped in a {@link DenseCollector} unless it serves a
      * quantile. Aggregates of pairs share a {@link CellCollector} of their own.
      */
-    static List<GridCollector> of(ScanState state, GroupRouter router) {
+    static List<GridCollector> of(List<ScanState.Target> targets, List<ScanState.PairTarget> pairs, GroupRouter router) {
         Map<Expression.Value, List<ScanState.Target>> byLayer = new LinkedHashMap<>();
         List<GridCollector> collectors = new ArrayList<>();
         List<ScanState.Target> rest = new ArrayList<>();
-        for (ScanState.Target target : state.targets()) {
+        for (ScanState.Target target : targets) {
             Optional<Expression.Value> only = onlyDriverValue(target.argument());
             if (only.isPresent()) {
                 byLayer.computeIfAbsent(only.get(), _ -> new ArrayList<>()).add(target);
@@ -47,8 +47,8 @@ interface GridCollector {
         if (!rest.isEmpty()) {
             collectors.add(DenseCollector.before(new CellCollector(rest, router), null, rest, router));
         }
-        if (!state.pairTargets().isEmpty()) {
-            collectors.add(new CellCollector(List.of(), state.pairTargets(), router));
+        if (!pairs.isEmpty()) {
+            collectors.add(new CellCollector(List.of(), pairs, router));
         }
         return collectors;
     }

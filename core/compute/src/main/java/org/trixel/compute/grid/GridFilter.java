@@ -27,6 +27,25 @@ interface GridFilter {
         return !RowBitmaps.isEmpty(cells);
     }
 
+    /**
+     * As {@link #select}, for a run of steps. Returns the array given, or one of its own that is good until the next
+     * call, with a row bitmap for each step of the patch. It may move the cursor within the run.
+     */
+    default long[] selectSteps(GridStep at, int from, int to, long[] bySteps) {
+        long[] cells = new long[GridPatch.ROWS];
+        for (int step = from; step < to; step++) {
+            at.moveTo(step);
+            select(at, cells);
+            System.arraycopy(cells, 0, bySteps, step * GridPatch.ROWS, GridPatch.ROWS);
+        }
+        return bySteps;
+    }
+
+    /** For conditions that must all hold. */
+    static GridFilter ofAll(List<Expression> conditions) {
+        return conditions.stream().map(GridFilter::of).reduce(GridFilter::both).orElse((_, _) -> {});
+    }
+
     static GridFilter of(Expression condition) {
         ExpressionInputs expressionInputs = ExpressionInputs.of(condition);
         if (expressionInputs.isConstant() || expressionInputs.isPositional()) {

@@ -1,5 +1,6 @@
 package org.trixel.compute.grid;
 
+import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,8 +34,8 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
 
 /**
- * The fast path for a rectilinear driver whose joins all match by {@code cell}. It works on row bitmaps, one step of
- * one patch at a time: a {@link GridFilter} clears the cells that fail {@code where}, and {@link GridCollector}s add
+ * The fast path for a rectilinear driver whose joins all match by {@code cell}. It works on row bitmaps, a few steps of
+ * one patch at a time: its {@link GridPipeline} clears the cells that fail {@code where}, and adds
  * the rest to their groups. Patches of the same footprint are scanned together, so that they share a
  * {@link GridLayout}. It leaves the same state as {@link PlainScanner}, which tests compare it with.
  */
@@ -48,8 +49,10 @@ public final class GridScanner implements TileScanner {
     private final BoundsFilter bounds;
     private final PeriodFinder periods;
     private final GroupRouter router;
-    private final GridFilter filter;
-    private final GridCollector[] collectors;
+    private final GridPipeline pipeline;
+    /** Whether the time of a step can decide its category, or which layers it reads. */
+    private final boolean variesBySteps;
+
     private final VisitCursor visit;
     private final Supplier<PlainScanner> plain;
     private final GridStep at;
@@ -62,7 +65,6 @@ public final class GridScanner implements TileScanner {
     /** For the tile in hand, by the very array of a patch's times. */
     private final IdentityHashMap<long[], StepMatches> schedules = new IdentityHashMap<>();
 
-    private final long[] kept = new long[GridPatch.ROWS];
     private @Nullable Trixel trixel;
     private int period = PeriodFinder.OUTSIDE;
     private int category;
@@ -92,8 +94,11 @@ public final class GridScanner implements TileScanner {
         bounds = BoundsFilter.ofDriver(job);
         periods = new PeriodFinder(state.chunk());
         router = new GroupRouter(state);
-        filter = job.where().map(GridFilter::of).orElse((_, _) -> {});
-        collectors = GridCollector.of(state, router).toArray(GridCollector[]::new);
+        pipeline = new GridPipeline(job, state, router);
+        variesBySteps = Stream.concat(
+                        job.grouping().by().keys().stream(),
+                        job.formulas().selections().stream().flatMap(selection -> selection.coordinates().stream()))
+                .anyMatch(VisitCursor::readsTime);
         axes = new RectangleAxes(job, state.chunk());
         visit = new VisitCursor(job, state.chunk());
         at = new GridStep(job, visit);
@@ -171,34 +176,29 @@ public final class GridScanner implements TileScanner {
     private void scan(Patch patch, StepMatches stepMatches, boolean countsCells) {
         at.enter(patch, stepMatches);
         boolean isRuledOut = bounds.rulesOut(patch);
-        for (int step = 0; step < stepMatches.periods().length; step++) {
-            if (stepMatches.periods()[step] != PeriodFinder.OUTSIDE) {
-                at.moveTo(step);
+        int[] periodOfStep = stepMatches.periods();
+        for (int from = stepMatches.first(), to; from < stepMatches.end(); from = to) {
+            to = from + 1;
+            while (!variesBySteps && to < stepMatches.end() && periodOfStep[to] == periodOfStep[from]) {
+                to++;
+            }
+            if (periodOfStep[from] != PeriodFinder.OUTSIDE) {
+                at.moveTo(from);
                 if (countsCells) {
-                    at.count(state.cellCounts());
+                    at.count(from, to, state.cellCounts());
                 }
                 int next = visit.category();
                 if (next != ValueAxis.NONE && !isRuledOut) {
-                    changeGroups(stepMatches.periods()[step], next);
-                    collect();
+                    changeGroups(periodOfStep[from], next);
+                    pipeline.add(at, from, to);
                 }
-            }
-        }
-    }
-
-    private void collect() {
-        if (filter.select(at, kept)) {
-            for (GridCollector collector : collectors) {
-                collector.add(at, kept);
             }
         }
     }
 
     private void changeGroups(int nextPeriod, int nextCategory) {
         if (nextPeriod != period || nextCategory != category) {
-            for (GridCollector collector : collectors) {
-                collector.flush(at.layout());
-            }
+            pipeline.flush(at.layout());
             router.enter(at.layout().localGroups(), nextPeriod, nextCategory);
             period = nextPeriod;
             category = nextCategory;

@@ -113,19 +113,30 @@ final class GridStep {
         }
     }
 
-    /** Counts the section's cells as scanned at this step. */
-    void count(CellCounts cellCounts) {
-        cellCounts.addScanned(cellCount);
+    /** Counts the section's cells as scanned at a run of steps. */
+    void count(int from, int to, CellCounts cellCounts) {
+        cellCounts.addScanned((long) cellCount * (to - from));
         for (int join = 0; join < partnerSteps.length; join++) {
-
-            cellCounts.addUnmatched(join, partnerSteps[join] == PartnerGrid.NO_STEP ? cellCount : cellsOutside[join]);
+            int[] matched = stepMatches.partnerSteps()[join];
+            int unmatched = 0;
+            for (int at = from; at < to; at++) {
+                unmatched += matched[at] == PartnerGrid.NO_STEP ? cellCount : cellsOutside[join];
+            }
+            cellCounts.addUnmatched(join, unmatched);
         }
     }
 
-    /** Writes a row bitmap for this step and each later one: the section's cells whose partners pass a test. */
+    /** Writes a row bitmap for each step in the chunk: the section's cells whose partners pass a test. */
     void findPassing(int join, LayerCondition test, long[] bitmaps) {
         layout.rowMap(join)
-                .findPassing(partners.get(join), stepMatches.partnerSteps()[join], step, test, section, bitmaps);
+                .findPassing(
+                        partners.get(join),
+                        stepMatches.partnerSteps()[join],
+                        stepMatches.first(),
+                        stepMatches.end(),
+                        test,
+                        section,
+                        bitmaps);
     }
 
     /** Returns false if the partner's values for a row bitmap cannot be had so, but must be gathered. */

@@ -32,11 +32,20 @@ final class PartnerFilter implements GridFilter {
         return select(at, at.section(), cells);
     }
 
+    @Override
+    public long[] selectSteps(GridStep at, int from, int to, long[] bySteps) {
+        return passing(at);
+    }
+
     private boolean select(GridStep at, long[] cells, long[] selected) {
+        return RowBitmaps.select(cells, passing(at), at.step() * GridPatch.ROWS, selected);
+    }
+
+    private long[] passing(GridStep at) {
         if (patchNumber != at.patchNumber()) {
             at.findPassing(join, test, passing);
             patchNumber = at.patchNumber();
         }
-        return RowBitmaps.select(cells, passing, at.step() * GridPatch.ROWS, selected);
+        return passing;
     }
 }

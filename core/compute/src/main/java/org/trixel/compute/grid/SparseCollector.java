@@ -27,7 +27,6 @@ final class SparseCollector implements GridCollector {
     private final CellClasses.Grain grain;
     private final ClassCounts zeros = new ClassCounts();
     private final @Nullable ClassCounts missings;
-    private final @Nullable ColumnTotals totals;
 
     private final long[] chosen = new long[Layer.WORDS];
     private final long[] times = new long[Patch.MAX_CELLS];
@@ -40,10 +39,6 @@ final class SparseCollector implements GridCollector {
         cells = new CellCollector(targets, router);
         grain = CellClasses.Grain.of(ExpressionInputs.of(arguments));
         missings = arguments.stream().allMatch(this::isMissingWithValue) ? null : new ClassCounts();
-        totals = arguments.equals(List.of(value))
-                        && ColumnTotals.supports(targets.getFirst().state())
-                ? new ColumnTotals((Moments) targets.getFirst().state(), router, times)
-                : null;
     }
 
     /** True only if the expression is missing wherever the value is. */
@@ -61,9 +56,6 @@ final class SparseCollector implements GridCollector {
     @Override
     public void add(GridStep at, long[] kept) {
         DriverFrame frame = at.driver(value);
-        if (totals != null && totals.add(at.layout(), frame.layer(), frame.step(), kept)) {
-            return;
-        }
         int count = RowBitmaps.intersect(kept, frame.nonZero(), chosen);
         if (count > 0) {
             cells.addNonZeros(at.layout(), frame, chosen, count);
@@ -86,9 +78,6 @@ final class SparseCollector implements GridCollector {
         cells.addCounted(layout, grain, zeros, 0, times);
         if (missings != null) {
             cells.addCounted(layout, grain, missings, Double.NaN, times);
-        }
-        if (totals != null) {
-            totals.flush(layout);
         }
     }
 }

@@ -14,13 +14,22 @@ import org.trixel.piece.Patch;
  *
  * @param periods by step
  * @param partnerSteps by join and step; none for a step outside the chunk
+ * @param first the first step in the chunk
+ * @param end the step after the last in the chunk
  */
-record StepMatches(int[] periods, int[][] partnerSteps) {
-
-    static StepMatches of(Patch patch, PeriodFinder periods, List<Join> joins, List<PartnerGrid> partners) {
-        StepMatches stepMatches =
-                new StepMatches(new int[patch.stepCount()], new int[partners.size()][patch.stepCount()]);
-        Arrays.setAll(stepMatches.periods, step -> periods.periodOf(patch, step));
+record StepMatches(int[] periods, int[][] partnerSteps, int first, int end) {
+    static StepMatches of(Patch patch, PeriodFinder finder, List<Join> joins, List<PartnerGrid> partners) {
+        int[] periods = new int[patch.stepCount()];
+        int first = periods.length;
+        int end = 0;
+        for (int step = 0; step < periods.length; step++) {
+            periods[step] = finder.periodOf(patch, step);
+            if (periods[step] != PeriodFinder.OUTSIDE) {
+                first = Math.min(first, step);
+                end = step + 1;
+            }
+        }
+        StepMatches stepMatches = new StepMatches(periods, new int[partners.size()][periods.length], first, end);
         for (int join = 0; join < partners.size(); join++) {
             PartnerGrid partner = partners.get(join);
             Join joined = joins.get(join);

@@ -1,5 +1,6 @@
 package org.trixel.compute.stage;
 
+import org.trixel.piece.codec.value.FrameReader;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -117,6 +118,11 @@ final class StageLayer implements Layer {
     }
 
     @Override
+    public boolean addClasses(int step, int classes, long whenMissing, long[] passing, int at) {
+        return false;
+    }
+
+    @Override
     public boolean mayHideZeros(int step) {
         return true;
     }
@@ -147,8 +153,8 @@ final class StageLayer implements Layer {
     }
 
     @Override
-    public void addFloats(int step, long[] chosen, int[] starts, double[] sums) {
-        throw notEncoded();
+    public @Nullable FrameReader frame(int step) {
+        return null;
     }
 
     @Override

@@ -46,7 +46,7 @@ public final class WarmClient {
 
     private Map<String, Object> answer(JsonNode request) throws IOException {
         if (request.has("job")) {
-            return run(request.get("job").asText());
+            return run(new JobText(request.get("job").asText(), request.path("regions").asText("")));
         }
         if (request.has("ingest")) {
             return ingest(
@@ -61,10 +61,10 @@ public final class WarmClient {
     }
 
     /** From submission until the last group is in memory. */
-    private Map<String, Object> run(String job) {
+    private Map<String, Object> run(JobText job) {
         last = new HeldResult();
         long start = System.nanoTime();
-        client.run(new JobText(job), OptionalLong.empty(), last, ProgressListener.NONE);
+        client.run(job, OptionalLong.empty(), last, ProgressListener.NONE);
         return Map.of("seconds", secondsSince(start));
     }
 

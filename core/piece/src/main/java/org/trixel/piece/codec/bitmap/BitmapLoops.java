@@ -67,7 +67,7 @@ public class BitmapLoops {
         return -(bits >>> number & 1);
     }
 
-    private static long choose(long choice, long ifSet, long ifClear) {
+    static long choose(long choice, long ifSet, long ifClear) {
         return choice & ifSet | ~choice & ifClear;
     }
 

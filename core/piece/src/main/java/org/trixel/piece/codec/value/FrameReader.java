@@ -1,5 +1,7 @@
 package org.trixel.piece.codec.value;
 
+import org.trixel.piece.codec.bitmap.ThinPlanes;
+import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +23,8 @@ import org.trixel.piece.codec.bitmap.FrameBitmaps;
  * filters and sums work on the packed codes directly. Not thread-safe.
  */
 public final class FrameReader {
+    private static final double LARGE_POWER_OF_TWO = 0x1p500;
+
     private final ByteReader in;
     private final int[] starts;
     private final CellMask cells;
@@ -114,6 +118,11 @@ public final class FrameReader {
         return packing;
     }
 
+    /** {@link Packing#NONE} itself if it has none. */
+    public Packing packingOrNone() {
+        return Objects.requireNonNullElse(packing(), Packing.NONE);
+    }
+
     public boolean givesFloats() {
         return coding().givesFloats(codes());
     }
@@ -121,6 +130,47 @@ public final class FrameReader {
     /** A power of two that divides every value, if those are plain {@link #floats}; otherwise 0. */
     public double floatQuantum() {
         return packing() == null && givesFloats() ? coding().quantum(codes()) : 0;
+    }
+
+    /** A power of two that divides every value, or 0 if none is known. It also writes the values' {@link #bound}s. */
+    public double quantum(double[] bounds) {
+        bound(bounds);
+        ValueCoding coding = coding();
+        double quantum = coding == ValueCoding.FLOAT64 ? 0 : coding.quantum(codes());
+        if (packing instanceof Packing(double scale, double offset)) {
+            // Rounding a multiple of a power of two gives another.
+            quantum = Math.min(quantum * lowestBit(scale), lowestBit(offset));
+            return quantum >= Double.MIN_NORMAL ? quantum : 0;
+        }
+        return quantum;
+    }
+
+    /**
+     * If the values are whole numbers of one quantum, up to 2^24 in size, that step evenly with their codes: that quantum,
+     * with the sign of the steps. So it is for small integers, and for floats of one sign and exponent. Otherwise 0.
+     */
+    double evenQuantum() {
+        PackedCodes stored = codes();
+        if (packing != null) {
+            return 0;
+        }
+        if (coding() == ValueCoding.FLOAT32) {
+            long greatest = stored.codeOf(stored.largest());
+            boolean isEven = stored.shift() > 0 && (stored.base() ^ greatest) >> Float.PRECISION == 0;
+            return isEven ? Math.copySign(coding().quantum(stored), first()) : 0;
+        }
+        return coding() == ValueCoding.INTEGER && stored.fitFloat32() ? 1 : 0;
+    }
+
+    /** The number of the least code. */
+    double first() {
+        return coding().numberOf(codes().base());
+    }
+
+    /** The largest power of two that divides a number. Any divides zero, so that gives a very large one. */
+    private static double lowestBit(double number) {
+        long bits = Double.doubleToRawLongBits(number) | 1L << Double.PRECISION - 1;
+        return number == 0 ? LARGE_POWER_OF_TWO : Math.ulp(number) * Long.lowestOneBit(bits);
     }
 
     public boolean hasMissing() {
@@ -145,6 +195,13 @@ public final class FrameReader {
         return false;
     }
 
+    /** As {@link ThinPlanes#addClasses}, for any frame. The cursor does not move. */
+    public boolean addClasses(int frame, int classes, long whenMissing, long[] passing, int at) {
+        return cells.count() <= ThinPlanes.MAX_CELLS
+                && ThinPlanes.addClasses(
+                        in.array(), starts[frame], starts[frame + 1], cells, classes, whenMissing, passing, at);
+    }
+
     public boolean mayHideZeros() {
         return (flags & FrameEncoder.PACKED_FLAG) != 0
                 || coding() == ValueCoding.FLOAT32
@@ -160,14 +217,6 @@ public final class FrameReader {
     /** The chosen cells must all be non-zero. */
     public void pick(long[] chosen, int[] places, double[] values, int at) {
         unpack(values, at, ValueLoops.KERNELS.best().pick(this, chosen, places, values, at));
-    }
-
-    /**
-     * Adds the value at bit {@code b} of word {@code w} to {@code sums[starts[w] + b]}. They need a
-     * {@link #floatQuantum}.
-     */
-    public void addFloats(long[] chosen, int[] starts, double[] sums) {
-        ValueLoops.KERNELS.best().add(this, chosen, starts, sums);
     }
 
     /** Clears the non-zero cells that are below a limit, or those that are not. They need a {@link #floatQuantum}. */

@@ -7,7 +7,7 @@ import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.simd.VectorKernels;
 
 /**
- * The hot loops that pick, add or filter a chosen subset of a frame's non-zero values. This class is the scalar
+ * The hot loops that pick or filter a chosen subset of a frame's non-zero values. This class is the scalar
  * fallback, which decodes each value on its own, and {@link VectorValueLoops} overrides it with SIMD code.
  */
 public class ValueLoops {
@@ -31,20 +31,6 @@ public class ValueLoops {
             }
         }
         return at;
-    }
-
-    /** Adds the number at bit {@code b} of word {@code w} to {@code sums[starts[w] + b]}. They must be floats. */
-    public void add(FrameReader frame, long[] cells, int[] starts, double[] sums) {
-        long[] nonZero = frame.nonZero();
-        PackedCodes codes = frame.codes();
-        ValueCoding coding = frame.coding();
-        for (int word = 0, rank = 0; word < BitStreams.WORDS; rank += Long.bitCount(nonZero[word++])) {
-            long ranks = Long.compress(cells[word], nonZero[word]);
-            for (long left = cells[word] & nonZero[word]; left != 0; left &= left - 1, ranks &= ranks - 1) {
-                sums[starts[word] + Long.numberOfTrailingZeros(left)] +=
-                        numberOf(coding, codes, rank + Long.numberOfTrailingZeros(ranks));
-            }
-        }
     }
 
     /** Clears the non-zero cells that are below a limit, or those that are not. Their numbers must be floats. */
@@ -78,14 +64,12 @@ public class ValueLoops {
         byte[] block = FrameEncoder.toBlock(List.of(new FrameEncoder(CellMask.MAX_CELLS).encode(values, all)));
         FrameReader frame = new FrameReader(block, 1, all).at(0);
         int[] places = new int[CellMask.MAX_CELLS];
-        int[] starts = new int[BitStreams.WORDS];
         double[] numbers = new double[CellMask.MAX_CELLS];
         long[] cells = new long[BitStreams.WORDS];
         return () -> {
             for (int turn = 0; turn < 4; turn++) {
                 System.arraycopy(frame.nonZero(), 0, cells, 0, BitStreams.WORDS);
                 loops.retain(frame, turn / 3.0, turn % 2 == 0, cells);
-                loops.add(frame, cells, starts, numbers);
                 loops.pick(frame, cells, places, numbers, 0);
             }
         };

@@ -40,8 +40,6 @@ public final class VectorValueLoops extends ValueLoops {
     /** Unpacking this many values costs as much as decoding an octet's on their own. */
     private static final int VALUES_AN_OCTET_PAYS_FOR = 128;
 
-    private static final long EACH_OCTET = 0x0706050403020100L;
-    private static final long EACH_WORD = 0x0808080808080808L;
     private static final VectorShuffle<Float> UPPER_HALF = VectorShuffle.iota(EIGHT_FLOATS, 4, 1, true);
     private static final int[] PLACES = IntStream.range(0, CellMask.MAX_CELLS).toArray();
     private static final byte[] OCTET_NUMBERS = new byte[OCTETS];
@@ -90,17 +88,6 @@ public final class VectorValueLoops extends ValueLoops {
     }
 
     @Override
-    public void add(FrameReader frame, long[] cells, int[] starts, double[] sums) {
-        Scratch scratch = SCRATCH.get();
-        int count = listOctets(cells, frame.nonZero(), scratch.octets);
-        if (count > 0 && scratch.unpack(frame, count)) {
-            add(scratch, count, frame.nonZero(), cells, starts, sums);
-        } else if (count > 0) {
-            super.add(frame, cells, starts, sums);
-        }
-    }
-
-    @Override
     public void retain(FrameReader frame, double limit, boolean keepsBelow, long[] cells) {
         Scratch scratch = SCRATCH.get();
         long[] nonZero = frame.nonZero();
@@ -143,10 +130,7 @@ public final class VectorValueLoops extends ValueLoops {
     /** Takes a byte of marks for each of four words. */
     private static int listWords(long marks, int firstWord, byte[] octets, int count) {
         for (int word = firstWord; word < firstWord + 4; word++, marks >>>= Byte.SIZE) {
-            int some = (int) marks & 0xFF;
-            LittleEndian.putLong(
-                    octets, count, Long.compress(EACH_OCTET + word * EACH_WORD, EdgeCodedBitmap.BYTE_MASKS[some]));
-            count += Integer.bitCount(some);
+            count = OctetLoops.list((int) marks & 0xFF, word, octets, count);
         }
         return count;
     }
@@ -173,29 +157,6 @@ public final class VectorValueLoops extends ValueLoops {
             at += Long.bitCount(wanted);
         }
         return at;
-    }
-
-    private static void add(Scratch scratch, int count, long[] nonZero, long[] cells, int[] starts, double[] sums) {
-        byte[] octets = scratch.octets;
-        int[] firstRanks = scratch.firstRanks;
-        float[] floats = scratch.floats;
-        for (int i = 0; i < count; i++) {
-            int place = (octets[i] & 0xFF) * Byte.SIZE;
-            long coded = nonZero[place >> 6];
-            int rank = firstRanks[place >> 6] + Long.bitCount(coded & (1L << place) - 1);
-            int at = starts[place >> 6] + (place & Long.SIZE - 1);
-            FloatVector values = FloatVector.fromArray(EIGHT_FLOATS, floats, rank)
-                    .expand(VectorMask.fromLong(EIGHT_FLOATS, coded >>> place))
-                    .blend(0, VectorMask.fromLong(EIGHT_FLOATS, ~cells[place >> 6] >>> place));
-            DoubleVector.fromArray(DOUBLES, sums, at)
-                    .add(values.convertShape(F2D, DOUBLES, 0))
-                    .intoArray(sums, at);
-            if (!IS_WIDE) {
-                DoubleVector.fromArray(DOUBLES, sums, at + 4)
-                        .add(values.rearrange(UPPER_HALF).convertShape(F2D, DOUBLES, 0))
-                        .intoArray(sums, at + 4);
-            }
-        }
     }
 
     /** Writes a stream of {@link BitStreams}, each turned over if {@code flip} is all ones. */

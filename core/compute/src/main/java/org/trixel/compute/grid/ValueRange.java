@@ -1,0 +1,40 @@
+package org.trixel.compute.grid;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.trixel.compute.eval.ExpressionInputs;
+import org.trixel.compute.eval.ThresholdCondition;
+import org.trixel.job.expression.BinaryOperator;
+import org.trixel.job.expression.Expression;
+
+/**
+ * The values from {@code least} up to, but not including, {@code limit}. Thresholds on the very value that a job adds up
+ * come to such a range, which {@link ColumnTotals} tests as it decodes.
+ */
+record ValueRange(double least, double limit) {
+    static final ValueRange ALL = new ValueRange(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+
+    /** The parts of a condition that must all hold. */
+    static List<Expression> conjunctsOf(Expression condition) {
+        if (condition instanceof Expression.Binary(var operator, var x, var y) && operator == BinaryOperator.AND) {
+            List<Expression> parts = new ArrayList<>(conjunctsOf(x));
+            parts.addAll(conjunctsOf(y));
+            return parts;
+        }
+        return List.of(condition);
+    }
+
+    /** Empty unless the condition is a threshold on that value. */
+    static Optional<ValueRange> of(Expression condition, Expression value) {
+        return ThresholdCondition.of(condition)
+                .filter(_ -> ExpressionInputs.of(condition).values().equals(List.of(value)))
+                .map(threshold -> threshold.holdsBelow()
+                        ? new ValueRange(ALL.least, threshold.limit())
+                        : new ValueRange(threshold.limit(), ALL.limit));
+    }
+
+    ValueRange intersection(ValueRange other) {
+        return new ValueRange(Math.max(least, other.least), Math.min(limit, other.limit));
+    }
+}
