@@ -27,7 +27,9 @@ def parse():
     parser = argparse.ArgumentParser("./trixel bench peers", description=__doc__)
     add = parser.add_argument
     add("--only", type=_some_of(PARTS), default=PARTS, metavar="PARTS", help=f"any of {', '.join(PARTS)}")
-    add("--jobs", type=_some_of(JOBS), default=list(JOBS), help=f"any of {', '.join(JOBS)}; all peers run the first two")
+    add(
+        "--jobs", type=_some_of(JOBS), default=list(JOBS), help=f"any of {', '.join(JOBS)}; all peers run the first two"
+    )
     add("--seed", type=int, default=1, help="of the data (default: 1)")
     add("--days", type=_positive, default=4, help="of data (default: 4)")
     add("--cores", type=_positive, default=8, help="for everything that is timed; the idlest are taken (default: 8)")

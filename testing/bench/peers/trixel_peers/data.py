@@ -37,7 +37,7 @@ class Grid:
         return len(self.latitudes), len(self.longitudes)
 
     def holders(self, other: "Grid") -> tuple[np.ndarray, np.ndarray]:
-        """The row and the column whose extent holds each of another grid's centres. Each owns its south or west edge."""
+        """The row and column whose extent holds each of another grid's centres. Each owns its south or west edge."""
         margin = self.step // 2 - self.inset
         rows = np.minimum((other.latitudes + 90_000_000 + margin) // self.step, self.shape[0] - 1)
         return rows, (other.longitudes + 180_000_000 + margin) // self.step % self.shape[1]

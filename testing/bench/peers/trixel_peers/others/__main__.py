@@ -22,7 +22,11 @@ def measure(module_name, job_name, data, method):
         answer = compute()
         return time.perf_counter() - start, lambda: answer
 
-    expected = exact.answer(data, job)[:, : used.days * HOURS // job.hours_in_period(data.days)] if getattr(module, "HAS_ANSWER", True) else None
+    expected = (
+        exact.answer(data, job)[:, : used.days * HOURS // job.hours_in_period(data.days)]
+        if getattr(module, "HAS_ANSWER", True)
+        else None
+    )
     this = psutil.Process()
     return method.measure(run, [this, *this.children(recursive=True)], used.cells(job.driver), expected)
 

@@ -1,4 +1,4 @@
-"""The peer to beat, on groups that are cells or polygons. It keeps a sum for each cell of ten rows, in the core's cache.
+"""The peer to beat, on groups that are cells or polygons. It keeps a sum for each cell of ten rows, in the cache.
 
 The polygons are turned into a label for each cell beforehand, untimed, as its other index maps are.
 """

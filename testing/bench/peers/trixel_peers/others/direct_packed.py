@@ -1,4 +1,4 @@
-"""The peer to beat, on a packed field. It adds the stored integers, and applies the scale and offset to their totals."""
+"""The peer to beat, on a packed field. It adds the stored integers, and applies the scale and offset to the sums."""
 
 from collections.abc import Callable
 

@@ -11,7 +11,9 @@ from ..data import CLOUD, DENSE, HOURS, PACKED, RAIN, SHOWERS, SKY, SURFACE, TEM
 LZ4 = numcodecs.Blosc("lz4hc", 9, numcodecs.Blosc.NOSHUFFLE)
 # Without a shuffle, lz4 cannot shrink a dense field at all.
 SHUFFLED_LZ4 = numcodecs.Blosc("lz4hc", 5, numcodecs.Blosc.SHUFFLE)
-CODECS = dict.fromkeys((RAIN, CLOUD, SHOWERS, SKY), LZ4) | dict.fromkeys((DENSE, PACKED, SURFACE, TEMPERATURE), SHUFFLED_LZ4)
+CODECS = dict.fromkeys((RAIN, CLOUD, SHOWERS, SKY), LZ4) | dict.fromkeys(
+    (DENSE, PACKED, SURFACE, TEMPERATURE), SHUFFLED_LZ4
+)
 ZSTD_ROWS = 180
 SHARD_ROWS = 360
 

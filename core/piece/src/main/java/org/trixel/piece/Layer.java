@@ -1,8 +1,8 @@
 package org.trixel.piece;
 
 import org.jspecify.annotations.Nullable;
-import org.trixel.piece.codec.value.FrameReader;
 import org.trixel.model.cells.Packing;
+import org.trixel.piece.codec.value.FrameReader;
 
 /**
  * Reads the values of one layer (a variable, or one level of it) of a {@link Patch}, step by step, with the file's
@@ -114,11 +114,4 @@ public interface Layer {
      * must {@link #givesFloats give floats}.
      */
     int floats(int step, float[] numbers, int at);
-
-    /**
-     * Adds the bits of {@code number * scale + addend}, for each of the {@link #floats} that has its bit set in
-     * {@code kept}, to the total with its index. Neither operation may round. The totals need 64 to spare. Returns
-     * false, and does nothing, unless they are plain floats of one sign that can be added straight from their codes.
-     */
-    boolean addBits(int step, long[] kept, float scale, float addend, int[] totals);
 }

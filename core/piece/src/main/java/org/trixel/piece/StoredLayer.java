@@ -1,6 +1,5 @@
 package org.trixel.piece;
 
-import java.util.Objects;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockBuffer;
@@ -137,11 +136,6 @@ final class StoredLayer implements Layer {
     @Override
     public int floats(int step, float[] numbers, int at) {
         return at(step).floats(numbers, at);
-    }
-
-    @Override
-    public boolean addBits(int step, long[] kept, float scale, float addend, int[] totals) {
-        return at(step).addBits(kept, scale, addend, totals);
     }
 
     private FrameReader at(int step) {

@@ -1,6 +1,7 @@
 package org.trixel.synthetic;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.List;

@@ -53,7 +53,13 @@ public final class SyntheticArchive {
                 dense,
                 grid("showers", "rate", "mm/h", fine, times, SyntheticField.Showers::new),
                 grid("sky", "mask", "", coarse, times, sky),
-                grid("packed", "air", "K", fine, times, made -> new SyntheticField.Packed(new SyntheticField.Temperature(made))),
+                grid(
+                        "packed",
+                        "air",
+                        "K",
+                        fine,
+                        times,
+                        made -> new SyntheticField.Packed(new SyntheticField.Temperature(made))),
                 grid("surface", "air", "K", fine, times, SyntheticField.Temperature::new));
         imager = swath("imager", spec.swathKilometres(), Duration.ZERO, 0);
         sounder = swath("sounder", sounderKilometres(), SOUNDER_LAG, sounderKilometres());

@@ -1,8 +1,8 @@
 package org.trixel.synthetic;
 
-import org.trixel.model.cells.Packing;
 import java.util.Arrays;
 import org.trixel.mesh.Microdegrees;
+import org.trixel.model.cells.Packing;
 
 /**
  * Generates one quantity, such as rain or temperature, on a global grid for any hour. The values are the same on every

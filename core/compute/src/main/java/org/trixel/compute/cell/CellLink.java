@@ -5,26 +5,41 @@ import org.trixel.piece.GridPatch;
 /**
  * One rectangle of a {@link RowMap}: the driving cells, in one {@link ColumnSegment} and a range of rows, whose
  * partners all lie in one block of the partner's grid, or all outside that grid.
- *
- * @param isStretch whether the partner is no finer than the driver here, so that {@link VectorLinkLoops} can serve
  */
-record CellLink(ColumnSegment segment, PartnerRows rows, int block, int firstRow, int endRow, boolean isStretch) {
-
-    static CellLink of(ColumnSegment segment, PartnerRows rows, int block, int firstRow, int endRow) {
-        boolean isStretch = segment.moves() != null;
-        for (int row = firstRow + 1; row < endRow; row++) {
-            isStretch &= (rows.inBlock(row) - rows.inBlock(row - 1) & ~1) == 0;
-        }
-        return new CellLink(segment, rows, block, firstRow, endRow, isStretch);
+record CellLink(ColumnSegment segment, PartnerRows rows, int block, int firstRow, int endRow) {
+    /** Where a partner's step, or {@link PartnerGrid#NO_STEP}, starts among a block's row bitmaps. */
+    static int startOf(int step) {
+        return (step + 1) * GridPatch.ROWS;
     }
 
     boolean isOutside() {
         return block == RowMap.OUTSIDE;
     }
 
-    /** A bit for each of its rows. */
-    int rowBits() {
-        return -1 >>> firstRow - endRow << firstRow;
+    /**
+     * Sets each of its cells that is asked about, if its partner's bit is set, at each of a range of steps.
+     *
+     * @param partners row bitmaps of its block
+     * @param steps the partner's, for each driving step
+     * @param bitmaps a row bitmap of the driver for each step, one after the other
+     */
+    void carry(long[] partners, int[] steps, int from, int to, long[] asked, long[] bitmaps) {
+        for (int row = firstRow; row < endRow; ) {
+            int source = rows.inBlock(row);
+            // Up to three rows that share a partner's row are set together. Repeating one does no harm.
+            int second = row + 1 < endRow && rows.inBlock(row + 1) == source ? row + 1 : row;
+            int third = second + 1 < endRow && rows.inBlock(second + 1) == source ? second + 1 : second;
+            long inFirst = asked[row];
+            long inSecond = asked[second];
+            long inThird = asked[third];
+            for (int step = from; step < to; step++) {
+                long bits = segment.expand(partners[startOf(steps[step]) + source]);
+                bitmaps[step * GridPatch.ROWS + row] |= bits & inFirst;
+                bitmaps[step * GridPatch.ROWS + second] |= bits & inSecond;
+                bitmaps[step * GridPatch.ROWS + third] |= bits & inThird;
+            }
+            row = third + 1;
+        }
     }
 
     boolean hasAny(long[] cells) {

@@ -1,7 +1,5 @@
 package org.trixel.compute.cell;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * A run of neighbouring driving columns whose partner columns ascend within one block, or all lie outside the partner's
  * grid. It holds the bit masks that translate a 64-bit row of the partner's block into a row of the driving patch
@@ -12,13 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param used the partner columns that any of them maps to
  * @param starts for each of those, the first driving column that maps to it
  * @param ends and the one after the last
- * @param moves another way to {@link #expand}, for vectors, unless partner columns are skipped. Once the first used
- *     column is turned to the first driving one, the bits of {@code moves[k]} are taken from {@code 2^k} places lower,
- *     for each {@code k} from the highest down.
+ * @param skips whether there are partner columns between those that are used
  */
-record ColumnSegment(long columns, int blockColumn, long used, long starts, long ends, long @Nullable [] moves) {
-    static final int MOVES = 6;
-
+record ColumnSegment(long columns, int blockColumn, long used, long starts, long ends, boolean skips) {
     /** @param sources for each driving column, the partner's in its block */
     static ColumnSegment of(int blockColumn, int[] sources, int first, int end) {
         long columns = -1L >>> first - end << first;
@@ -30,24 +24,7 @@ record ColumnSegment(long columns, int blockColumn, long used, long starts, long
         }
         long ends = starts & starts - 1 | columns + Long.lowestOneBit(columns);
         boolean skips = sources[end - 1] - sources[first] >= Long.bitCount(used);
-        return new ColumnSegment(columns, blockColumn, used, starts, ends, skips ? null : movesOf(sources, first, end));
-    }
-
-    /** Sources and distances both rise, so two bits that pass through one place on their way are the same bit. */
-    private static long[] movesOf(int[] sources, int first, int end) {
-        long[] moves = new long[MOVES];
-        for (int column = first; column < end; column++) {
-            int distance = column - first - (sources[column] - sources[first]);
-            for (int k = 0; k < MOVES; k++) {
-                moves[k] |= (long) (distance >> k & 1) << column - (distance & (1 << k) - 1);
-            }
-        }
-        return moves;
-    }
-
-    /** How far to turn a partner's row to the left before the {@link #moves}. */
-    int turn() {
-        return Long.numberOfTrailingZeros(columns) - Long.numberOfTrailingZeros(used) & Long.SIZE - 1;
+        return new ColumnSegment(columns, blockColumn, used, starts, ends, skips);
     }
 
     /** Subtracting the start of a run from its end sets all of its bits. An end at 64 is lost, to the same effect. */

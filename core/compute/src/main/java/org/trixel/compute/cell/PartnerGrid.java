@@ -82,7 +82,7 @@ public final class PartnerGrid {
         private final LayerCondition test;
         private final @Nullable Part[] parts;
         private final boolean[] isTested = new boolean[steps.count()];
-        /** As {@link LinkLoops#carry} takes them. */
+        /** As {@link CellLink#carry} takes them. */
         private final long[] passed = new long[(steps.count() + 1) * GridPatch.ROWS];
 
         private TestedBlock(TestKey key) {
@@ -126,7 +126,7 @@ public final class PartnerGrid {
                 for (int i = from; i < to; i++) {
                     int step = asked[i];
                     if (!isTested[step] && (i == from || step != asked[i - 1])) {
-                        test.addPassing(layer, step - part.firstStep, part.source.rows, passed, LinkLoops.startOf(step));
+                        test.addPassing(layer, step - part.firstStep, part.source.rows, passed, CellLink.startOf(step));
                     }
                 }
             }

@@ -1,11 +1,11 @@
 package org.trixel.compute.cell;
 
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.LayerCondition;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.codec.bitmap.CellMask;
@@ -19,8 +19,9 @@ public final class RowMap {
     static final int OUTSIDE = -1;
 
     private static final long[] ALL_CELLS = CellMask.first(CellMask.MAX_CELLS).words();
-    private static final int[] NO_STEPS =
-            IntStream.generate(() -> PartnerGrid.NO_STEP).limit(GridPatch.MAX_STEPS).toArray();
+    private static final int[] NO_STEPS = IntStream.generate(() -> PartnerGrid.NO_STEP)
+            .limit(GridPatch.MAX_STEPS)
+            .toArray();
     private static final double[] UNMATCHED =
             DoubleStream.generate(() -> Double.NaN).limit(GridPatch.MAX_CELLS).toArray();
 
@@ -54,7 +55,7 @@ public final class RowMap {
                 }
                 boolean isOutside = firstBlocks[first] == OUTSIDE || segment.blockColumn() == OUTSIDE;
                 int block = isOutside ? OUTSIDE : firstBlocks[first] + segment.blockColumn();
-                found.add(CellLink.of(segment, rows, block, first, last + 1));
+                found.add(new CellLink(segment, rows, block, first, last + 1));
                 first = last;
             }
         }
@@ -93,9 +94,9 @@ public final class RowMap {
             }
             if (!link.isOutside()) {
                 long[] passed = partner.tested(link.block(), test).passed(steps, from, to, partnersOf(i));
-                LinkLoops.best().carry(link, passed, steps, from, to, asked, bitmaps);
+                link.carry(passed, steps, from, to, asked, bitmaps);
             } else if (test.holdsForMissing()) {
-                LinkLoops.best().carry(link, ALL_CELLS, NO_STEPS, from, to, asked, bitmaps);
+                link.carry(ALL_CELLS, NO_STEPS, from, to, asked, bitmaps);
             }
         }
     }
@@ -122,7 +123,7 @@ public final class RowMap {
     /** As {@link #gather}, on vectors. Returns false unless the partner has floats, in columns that are no narrower. */
     public boolean stretch(PartnerGrid partner, int step, int layer, long[] cells, PartnerUpsampler partnerUpsampler) {
         for (CellLink link : links) {
-            if (link.segment().moves() == null) {
+            if (link.segment().skips()) {
                 return false;
             }
         }

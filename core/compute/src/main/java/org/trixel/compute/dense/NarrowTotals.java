@@ -18,7 +18,7 @@ import org.trixel.piece.codec.bitmap.BitStreams;
  * mantissas stand for them.
  *
  * <p>Totals are first kept by rank, for up to 16 steps that have the same non-zero cells, and then move to
- * {@link NarrowBins}. The mapped floats are added as raw bits, straight from the stored codes: the low 27 bits of a
+ * {@link NarrowBins}. The mapped floats are added as raw bits: the low 27 bits of a
  * total are then the sum of the mantissas, and the top five tell how many there were.
  */
 public final class NarrowTotals {
@@ -71,11 +71,8 @@ public final class NarrowTotals {
         } else {
             BitStreams.extract(kept, cells, step.kept);
         }
-        boolean needsTerms = state.needsSquares() || state.needsExtremes();
-        if (needsTerms || !layer.addBits(at, step.kept, step.scale, step.addend, totals[NarrowBins.SUM])) {
-            layer.floats(at, step.numbers, 0);
-            addTerms();
-        }
+        layer.floats(at, step.numbers, 0);
+        addTerms();
         return true;
     }
 

@@ -1,14 +1,14 @@
 package org.trixel.compute.grid;
 
-import org.trixel.compute.eval.RowBitmaps;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
 import java.util.EnumSet;
 import java.util.Set;
+import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.state.Moments;
 import org.trixel.job.expression.Expression;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 import org.trixel.piece.codec.value.FrameReader;

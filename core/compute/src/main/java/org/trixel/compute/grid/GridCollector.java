@@ -30,7 +30,8 @@ interface GridCollector {
      * other arguments share a {@link CellCollector}. Each is wrapped in a {@link DenseCollector} unless it serves a
      * quantile. Aggregates of pairs share a {@link CellCollector} of their own.
      */
-    static List<GridCollector> of(List<ScanState.Target> targets, List<ScanState.PairTarget> pairs, GroupRouter router) {
+    static List<GridCollector> of(
+            List<ScanState.Target> targets, List<ScanState.PairTarget> pairs, GroupRouter router) {
         Map<Expression.Value, List<ScanState.Target>> byLayer = new LinkedHashMap<>();
         List<GridCollector> collectors = new ArrayList<>();
         List<ScanState.Target> rest = new ArrayList<>();

@@ -31,11 +31,13 @@ final class GridPipeline {
     GridPipeline(Job job, ScanState state, GroupRouter router) {
         List<ScanState.Target> stored =
                 state.targets().stream().filter(ColumnTotals::supports).toList();
-        List<ScanState.Target> others =
-                state.targets().stream().filter(each -> !ColumnTotals.supports(each)).toList();
+        List<ScanState.Target> others = state.targets().stream()
+                .filter(each -> !ColumnTotals.supports(each))
+                .toList();
         collectors = GridCollector.of(others, state.pairTargets(), router).toArray(GridCollector[]::new);
-        boolean isOneSum =
-                collectors.length == 0 && stored.size() == 1 && ((Moments) stored.getFirst().state()).needsSums();
+        boolean isOneSum = collectors.length == 0
+                && stored.size() == 1
+                && ((Moments) stored.getFirst().state()).needsSums();
         List<Expression> tested = new ArrayList<>();
         List<Expression> rest = new ArrayList<>();
         List<ValueRange> ranges = new ArrayList<>();

@@ -6,7 +6,6 @@ import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
-import org.trixel.compute.state.Moments;
 import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.UnaryOperator;

@@ -1,6 +1,5 @@
 package org.trixel.compute.stage;
 
-import org.trixel.piece.codec.value.FrameReader;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
+import org.trixel.piece.codec.value.FrameReader;
 
 /** A layer of a {@link StagePatch}. Its values are plain doubles, so it offers none of the short cuts of encoded ones. */
 final class StageLayer implements Layer {
@@ -140,11 +140,6 @@ final class StageLayer implements Layer {
     @Override
     public double floatQuantum(int step) {
         return 0;
-    }
-
-    @Override
-    public boolean addBits(int step, long[] kept, float scale, float addend, int[] totals) {
-        return false;
     }
 
     @Override

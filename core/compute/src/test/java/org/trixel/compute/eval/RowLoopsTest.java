@@ -51,7 +51,7 @@ class RowLoopsTest {
         out[0][0] = loops.isEmpty(single) ? 1 : 0;
         out[0][1] = loops.intersect(out[0], nonZero, out[1]);
         out[0][2] = loops.select(seed % 2 == 0 ? single : nonZero, out[0], 2 * ROWS, out[2]) ? 1 : 0;
-        loops.addAll(nonZero, out[3]);
+        loops.addAll(nonZero, out[3], 0);
         loops.subtract(out[0], missing, nonZero, out[4], ROWS);
         loops.keep(missing, nonZero, -random.nextInt(2), -random.nextInt(2), -random.nextInt(2), out[5]);
         loops.addUp(bitmaps(random, 32), 4 * random.nextInt(1, 9), out[6]);

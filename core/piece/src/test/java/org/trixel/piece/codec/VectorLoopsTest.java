@@ -78,19 +78,11 @@ class VectorLoopsTest {
         double[] numbers = new double[CellMask.MAX_CELLS];
         int at = Math.min(random.nextInt(20), CellMask.MAX_CELLS - BitStreams.count(chosen));
         int end = loops.pick(frame, chosen, places, numbers, at);
-        double[] sums = new double[CellMask.MAX_CELLS];
         if (frame.floatQuantum() > 0) {
-            loops.add(
-                    frame,
-                    kept,
-                    IntStream.range(0, BitStreams.WORDS)
-                            .map(word -> word / 5 * Long.SIZE)
-                            .toArray(),
-                    sums);
             double limit = numbers[random.nextInt(at, Math.max(at + 1, end))];
             loops.retain(frame, random.nextBoolean() ? limit : Math.nextUp(limit), random.nextBoolean(), kept);
         }
-        return new Object[] {Arrays.copyOf(places, end), Arrays.copyOf(numbers, end), sums, kept};
+        return new Object[] {Arrays.copyOf(places, end), Arrays.copyOf(numbers, end), kept};
     }
 
     private static long[] bitmap(Random random) {

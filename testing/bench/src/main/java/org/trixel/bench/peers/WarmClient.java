@@ -46,7 +46,8 @@ public final class WarmClient {
 
     private Map<String, Object> answer(JsonNode request) throws IOException {
         if (request.has("job")) {
-            return run(new JobText(request.get("job").asText(), request.path("regions").asText("")));
+            return run(new JobText(
+                    request.get("job").asText(), request.path("regions").asText("")));
         }
         if (request.has("ingest")) {
             return ingest(

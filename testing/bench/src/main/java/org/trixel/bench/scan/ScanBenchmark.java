@@ -61,7 +61,9 @@ public final class ScanBenchmark {
     private static final Map<String, Task> TASKS = ImmutableMap.<String, Task>builder()
             .put("main", new Task("rain", CLEAR, DAILY, MEAN, "count(rain.rate)"))
             .put("real", new Task("showers", "sky.mask == 0", DAILY, "mean(showers.rate)"))
-            .put("real cloudy", new Task("showers", "sky.mask >= 2 and showers.rate > 0.5", DAILY, "mean(showers.rate)"))
+            .put(
+                    "real cloudy",
+                    new Task("showers", "sky.mask >= 2 and showers.rate > 0.5", DAILY, "mean(showers.rate)"))
             .put("packed", new Task("packed", CLEAR, DAILY, "mean(packed.air)"))
             .put("partner threshold", new Task("rain", "cloud.mask < 1.5", DAILY, MEAN))
             .put("float partner threshold", new Task("rain", "temperature.air < 275", DAILY, MEAN))

@@ -48,7 +48,9 @@ public final class ThinPlanes {
             long ifHigh = BitmapLoops.choose(low, BitmapLoops.bit(classes, 2), BitmapLoops.bit(classes, 3));
             second = first;
             first = BitmapLoops.choose(
-                    wordOf(bytes, start + 1, skipped, missingForm), whenMissing, BitmapLoops.choose(high, ifHigh, ifLow));
+                    wordOf(bytes, start + 1, skipped, missingForm),
+                    whenMissing,
+                    BitmapLoops.choose(high, ifHigh, ifLow));
         }
         long[] words = cells.words();
         for (int left = cells.wordsInUse(); left != 0; left &= left - 1) {

@@ -1,11 +1,10 @@
 package org.trixel.piece.codec.value;
 
-import org.trixel.piece.codec.bitmap.ThinPlanes;
-import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBuffer;
@@ -16,6 +15,7 @@ import org.trixel.piece.codec.bitmap.BitPlanes;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.bitmap.FrameBitmaps;
+import org.trixel.piece.codec.bitmap.ThinPlanes;
 
 /**
  * A cursor over the frames of one block, as {@link FrameEncoder} wrote them. Scans read all values through it, by way
@@ -156,10 +156,14 @@ public final class FrameReader {
         }
         if (coding() == ValueCoding.FLOAT32) {
             long greatest = stored.codeOf(stored.largest());
-            boolean isEven = stored.shift() > 0 && (stored.base() ^ greatest) >> Float.PRECISION == 0;
+            boolean isEven = !mixesFloatSigns() && (stored.base() ^ greatest) >> Float.PRECISION == 0;
             return isEven ? Math.copySign(coding().quantum(stored), first()) : 0;
         }
         return coding() == ValueCoding.INTEGER && stored.fitFloat32() ? 1 : 0;
+    }
+
+    boolean mixesFloatSigns() {
+        return coding() == ValueCoding.FLOAT32 && codes().shift() == 0;
     }
 
     /** The number of the least code. */
@@ -269,15 +273,6 @@ public final class FrameReader {
         checkState(givesFloats(), "These values cannot be had as floats");
         CodeUnpacker.KERNELS.best().unpack(coding(), codes(), nonZeros, numbers, at);
         return nonZeros;
-    }
-
-    /** Adds the bits of each kept float, times a scale and plus an addend, to a total of its own; or returns false. */
-    public boolean addBits(long[] kept, float scale, float addend, int[] totals) {
-        boolean canAdd = coding() == ValueCoding.FLOAT32 && CodeUnpacker.canAdd(codes(), nonZeros);
-        if (canAdd) {
-            CodeUnpacker.KERNELS.best().addBits(codes(), nonZeros, kept, scale, addend, totals);
-        }
-        return canAdd;
     }
 
     /** Writes every cell's value, with NaN for missing. */

@@ -1,6 +1,7 @@
 package org.trixel.piece.codec.value;
 
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
 
@@ -45,6 +46,9 @@ public final class OctetAdder {
     /** Frames whose values are evenly spaced are summed as whole numbers of a {@link #unit}, twice as many to a vector. */
     final int[] wholesByRank = new int[CellMask.MAX_CELLS];
 
+    int rankedCount;
+
+    private final Supplier<OctetLoops> bestLoops;
     private double unit;
     private int wholeFrames;
     /** The cells that those ranks are among. */
@@ -60,6 +64,12 @@ public final class OctetAdder {
      * @param counted gets a bitmap of the cells that are taken, zeros included
      */
     public OctetAdder(double least, double limit, double[] highs, double[] lows, long[] counted) {
+        this(least, limit, highs, lows, counted, OctetLoops.KERNELS::best);
+    }
+
+    OctetAdder(
+            double least, double limit, double[] highs, double[] lows, long[] counted, Supplier<OctetLoops> bestLoops) {
+        this.bestLoops = bestLoops;
         this.least = least;
         this.limit = limit;
         this.highs = highs;
@@ -74,7 +84,7 @@ public final class OctetAdder {
      */
     public boolean select(FrameReader frame, long[] kept, int from, int to) {
         countedAt = to;
-        return OctetLoops.KERNELS.best().select(this, frame.missing(), frame.nonZero(), kept, from);
+        return bestLoops.get().select(this, frame.missing(), frame.nonZero(), kept, from);
     }
 
     /**
@@ -85,12 +95,12 @@ public final class OctetAdder {
      * @param mayDefer whether enough steps will come before the next {@link #fold} to pay for it
      */
     public void add(FrameReader frame, double[] bounds, int[] starts, double splitter, boolean mayDefer) {
-        OctetLoops loops = OctetLoops.KERNELS.best();
+        OctetLoops loops = bestLoops.get();
         boolean mustTest = bounds[0] < least || bounds[1] >= limit;
         for (int word = 0; keepsZeros == 0 && !mustTest && word < BitStreams.WORDS; word++) {
             counted[countedAt + word] = wanted[word];
         }
-        if (mayDefer && !mustTest && hasRankedCells(frame, starts) && loops.addsByRank(frame)) {
+        if (mayDefer && !mustTest && hasRankedCells(frame, starts) && !frame.mixesFloatSigns()) {
             addByRank(loops, frame, splitter);
             return;
         }
@@ -105,7 +115,8 @@ public final class OctetAdder {
 
     private void addByRank(OctetLoops loops, FrameReader frame, double splitter) {
         long[] ranks = wanted;
-        if (frame.nonZeroCount() < CellMask.MAX_CELLS) {
+        rankedCount = frame.nonZeroCount();
+        if (rankedCount < CellMask.MAX_CELLS) {
             ranks = wantedRanks;
             Arrays.fill(ranks, 0);
             BitStreams.extract(wanted, ranked, ranks);
@@ -123,13 +134,14 @@ public final class OctetAdder {
             unit = quantum;
         }
         count = loops.list(ranks, lanes, octets, loops.wholeLanes());
-        loops.addWholes(this, frame.codes(), frame.coding() == ValueCoding.FLOAT32 ? 1 : 0, (int) (frame.first() / quantum));
+        loops.addWholes(
+                this, frame.codes(), frame.coding() == ValueCoding.FLOAT32 ? 1 : 0, (int) (frame.first() / quantum));
         wholeFrames++;
     }
 
     private void widenWholes() {
         if (wholeFrames > 0) {
-            OctetLoops.KERNELS.best().widen(wholesByRank, unit, highsByRank);
+            bestLoops.get().widen(wholesByRank, unit, highsByRank);
             hasHighsByRank = true;
             wholeFrames = 0;
         }
@@ -152,10 +164,10 @@ public final class OctetAdder {
     public void fold(int[] starts) {
         widenWholes();
         if (hasHighsByRank) {
-            OctetLoops.KERNELS.best().fold(highsByRank, ranked, starts, highs);
+            bestLoops.get().fold(highsByRank, ranked, starts, highs);
         }
         if (hasLowsByRank) {
-            OctetLoops.KERNELS.best().fold(lowsByRank, ranked, starts, lows);
+            bestLoops.get().fold(lowsByRank, ranked, starts, lows);
         }
         hasHighsByRank = false;
         hasLowsByRank = false;

@@ -88,14 +88,21 @@ class OctetLoops {
         }
     }
 
-    /** Whether {@link #addByRank} can take a frame. One value at a time, that would gain nothing. */
-    boolean addsByRank(FrameReader frame) {
-        return false;
-    }
-
-    /** As {@link #add} without a test, where the listed octets and the sums are by rank. */
+    /** As {@link #add} without a test, where the listed octets and the sums are by rank. Floats must have one sign. */
     void addByRank(OctetAdder adder, FrameReader frame, double splitter) {
-        throw new UnsupportedOperationException("Only vector loops add by rank");
+        PackedCodes codes = frame.codes();
+        ValueCoding coding = frame.coding();
+        Packing packing = frame.packingOrNone();
+        for (int i = 0; i < adder.count; i++) {
+            int octet = adder.octets[i] & 0xFF;
+            for (int left = adder.lanes[octet] & 0xFF; left != 0; left &= left - 1) {
+                int rank = octet * Byte.SIZE + Integer.numberOfTrailingZeros(left);
+                double value = coding.numberOf(codes.get(rank)) * packing.scale() + packing.offset();
+                double high = value + splitter - splitter;
+                adder.highsByRank[rank] += high;
+                adder.lowsByRank[rank] += value - high;
+            }
+        }
     }
 
     /** The width of the list that {@link #addWholes} takes. */
@@ -105,7 +112,14 @@ class OctetLoops {
 
     /** As {@link #addByRank}, it adds {@code first + (offset << shift >> dropped)} to the whole numbers. */
     void addWholes(OctetAdder adder, PackedCodes codes, int dropped, int first) {
-        throw new UnsupportedOperationException("Only vector loops add by rank");
+        int lanes = (1 << wholeLanes()) - 1;
+        for (int i = 0; i < adder.count; i++) {
+            int octet = adder.octets[i] & 0xFF;
+            for (int left = LittleEndian.intAt(adder.lanes, octet) & lanes; left != 0; left &= left - 1) {
+                int rank = octet * Byte.SIZE + Integer.numberOfTrailingZeros(left);
+                adder.wholesByRank[rank] += first + (int) (codes.get(rank) - codes.base() >> dropped);
+            }
+        }
     }
 
     /** Moves whole numbers of a unit to sums. */
@@ -149,11 +163,9 @@ class OctetLoops {
                     OctetAdder adder = adders[turn & 1];
                     loops.select(adder, frame.missing(), frame.nonZero(), turn < 3 ? kept : none, 0);
                     adder.count = loops.list(kept, adder.lanes, adder.octets, Byte.SIZE);
-                    loops.add(adder, frame, starts, turn / 2, turn % 2 == 1);
-                    if (loops.addsByRank(frame)) {
-                        loops.addByRank(adder, frame, turn / 2);
-                        loops.addWholes(adder, frame.codes(), 0, turn);
-                    }
+                    loops.add(adder, frame, starts, turn & 2, turn % 2 == 1);
+                    loops.addByRank(adder, frame, turn & 2);
+                    loops.addWholes(adder, frame.codes(), 0, turn);
                     loops.fold(adder.highsByRank, kept, starts, sums);
                 }
             }
@@ -164,7 +176,8 @@ class OctetLoops {
         CellMask cells = CellMask.first(CellMask.MAX_CELLS);
         int[] indexes = IntStream.range(0, cells.count()).toArray();
         double[] numbers = Arrays.stream(indexes).mapToDouble(numberOfCell).toArray();
-        byte[] frame = new FrameEncoder(cells.count()).encode(new LayerValues.Doubles(numbers, packing), indexes, cells);
+        byte[] frame =
+                new FrameEncoder(cells.count()).encode(new LayerValues.Doubles(numbers, packing), indexes, cells);
         byte[] block = FrameEncoder.toBlock(List.of(frame));
         BlockBuffer buffer = new BlockBuffer();
         System.arraycopy(block, 0, buffer.take(block.length), 0, block.length);

@@ -16,7 +16,6 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.VectorMask;
 
 /**
  * The SIMD version of {@link CodeUnpacker}. Eight codes fill whole bytes, so each vector has its codes at the same
@@ -49,66 +48,6 @@ final class VectorCodeUnpacker extends CodeUnpacker {
             multiply(coding.unit(), numbers, at, end);
         }
         unpackEach(coding, codes, vectors * LANES, count, numbers, at);
-    }
-
-    @Override
-    void addBits(PackedCodes codes, int count, long[] kept, float scale, float addend, int[] totals) {
-        int words = (count + Long.SIZE - 1) / Long.SIZE;
-        addCodes(
-                codes,
-                firstKept(kept, words),
-                endOfKept(kept, words),
-                kept,
-                Float.floatToRawIntBits(scale),
-                Float.floatToRawIntBits(addend),
-                totals);
-    }
-
-    /** Rounded down to a vector's first. */
-    private static int firstKept(long[] kept, int words) {
-        int word = 0;
-        while (word < words && kept[word] == 0) {
-            word++;
-        }
-        return word * Long.SIZE + (word == words ? 0 : Long.numberOfTrailingZeros(kept[word]) & -LANES);
-    }
-
-    private static int endOfKept(long[] kept, int words) {
-        int end = words;
-        while (end > 0 && kept[end - 1] == 0) {
-            end--;
-        }
-        return end * Long.SIZE - (end == 0 ? 0 : Long.numberOfLeadingZeros(kept[end - 1]));
-    }
-
-    /** The JIT would broadcast a float again at each use, so two come as bits. */
-    private static void addCodes(
-            PackedCodes codes, int from, int to, long[] kept, int scale, int addend, int[] totals) {
-        IntVector firstBits = IntVector.zero(INTS).addIndex(1).mul(codes.width());
-        ByteVector sources =
-                firstBits.lanewise(LSHR, 3).mul(0x01010101).add(0x03020100).reinterpretAsBytes();
-        IntVector moves = IntVector.broadcast(INTS, codes.shift() - 1)
-                .sub(firstBits.and(7))
-                .and(31);
-        IntVector mask = IntVector.broadcast(INTS, (int) codes.mask() << codes.shift() - 1);
-        IntVector base = IntVector.broadcast(INTS, Integer.rotateRight((int) codes.base(), 1));
-        FloatVector scales = IntVector.broadcast(INTS, scale).reinterpretAsFloats();
-        FloatVector addends = IntVector.broadcast(INTS, addend).reinterpretAsFloats();
-        byte[] bytes = codes.bytes();
-        int stride = codes.width() * LANES / Byte.SIZE;
-        for (int i = from, in = codes.start() + from / LANES * stride; i < to; i += LANES, in += stride) {
-            IntVector terms = sources.selectFrom(ByteVector.fromArray(BYTES, bytes, in))
-                    .reinterpretAsInts()
-                    .lanewise(ROL, moves)
-                    .and(mask)
-                    .add(base)
-                    .reinterpretAsFloats()
-                    .fma(scales, addends)
-                    .reinterpretAsInts();
-            IntVector.fromArray(INTS, totals, i)
-                    .add(terms, VectorMask.fromLong(INTS, kept[i >> 6] >>> i))
-                    .intoArray(totals, i);
-        }
     }
 
     /** Writes the bits of each code, rotated left by {@code turn}. */

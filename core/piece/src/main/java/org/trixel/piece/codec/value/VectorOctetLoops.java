@@ -1,7 +1,5 @@
 package org.trixel.piece.codec.value;
 
-import org.trixel.piece.codec.LittleEndian;
-import java.util.Arrays;
 import static jdk.incubator.vector.VectorOperators.AND_NOT;
 import static jdk.incubator.vector.VectorOperators.D2F;
 import static jdk.incubator.vector.VectorOperators.F2D;
@@ -16,6 +14,7 @@ import static org.trixel.piece.simd.PreferredSpecies.HALF_FLOATS;
 import static org.trixel.piece.simd.PreferredSpecies.INTS;
 import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.DoubleVector;
@@ -23,6 +22,7 @@ import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import org.trixel.model.cells.Packing;
+import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
@@ -55,14 +55,16 @@ final class VectorOctetLoops extends OctetLoops {
             .map(i -> Integer.bitCount(i >> 4 & (1 << (i >> 1 & 7)) - 1))
             .toArray();
     /** Tells the second int of each lane from the first. */
-    private static final int[] SECONDS = IntStream.range(0, 2 * LANES).map(i -> i & 1).toArray();
+    private static final int[] SECONDS =
+            IntStream.range(0, 2 * LANES).map(i -> i & 1).toArray();
     /** For each set of lanes, a vector that is all ones in those. */
-    private static final long[] MASKS = IntStream.range(0, LANES << LANES)
-            .mapToLong(i -> -(i / LANES >> i % LANES & 1))
+    private static final long[] MASKS = IntStream.range(0, (ALL_LANES + 1) * LANES)
+            .mapToLong(i -> -((i / LANES) >> (i & LANES - 1) & 1))
             .toArray();
 
-    private static final int[] INT_MASKS =
-            IntStream.range(0, 256 * Byte.SIZE).map(i -> -(i >> 3 >> (i & 7) & 1)).toArray();
+    private static final int[] INT_MASKS = IntStream.range(0, 256 * Byte.SIZE)
+            .map(i -> -(i >> 3 >> (i & 7) & 1))
+            .toArray();
 
     private static final byte[] OCTET_NUMBERS = new byte[OctetAdder.OCTETS];
 
@@ -112,19 +114,30 @@ final class VectorOctetLoops extends OctetLoops {
         PackedCodes codes = frame.codes();
         ValueCoding coding = frame.coding();
         return coding != ValueCoding.FLOAT64
-                && codes.width() + codes.shift() <= Integer.SIZE
+                && fitVectors(codes, frame.nonZeroCount())
                 && (coding == ValueCoding.FLOAT32
                         ? codes.base() >= LEAST_NORMAL_CODE
-                        : codes.base() == (int) codes.base())
-                && codes.start() + frame.nonZeroCount() * codes.width() / Byte.SIZE + BYTES.length()
-                        < codes.bytes().length;
+                        : codes.base() == (int) codes.base());
+    }
+
+    private static boolean fitVectors(PackedCodes codes, int count) {
+        return codes.width() + codes.shift() <= Integer.SIZE
+                && codes.start() + count * codes.width() / Byte.SIZE + BYTES.length() < codes.bytes().length;
     }
 
     @Override
     void add(OctetAdder adder, FrameReader frame, int[] starts, double splitter, boolean mustTest) {
         if (suits(frame)) {
             int work = workOf(frame, splitter) | (mustTest ? TEST : 0);
-            addOctets(adder, frame.nonZero(), frame.codes(), frame.coding(), frame.packingOrNone(), starts, splitter, work);
+            addOctets(
+                    adder,
+                    frame.nonZero(),
+                    frame.codes(),
+                    frame.coding(),
+                    frame.packingOrNone(),
+                    starts,
+                    splitter,
+                    work);
         } else {
             super.add(adder, frame, starts, splitter, mustTest);
         }
@@ -138,14 +151,12 @@ final class VectorOctetLoops extends OctetLoops {
                 | (splitter == 0 ? 0 : SPLIT);
     }
 
-    /** Floats must all have one sign. */
-    @Override
-    boolean addsByRank(FrameReader frame) {
-        return suits(frame) && (frame.coding() != ValueCoding.FLOAT32 || frame.codes().shift() > 0);
-    }
-
     @Override
     void addByRank(OctetAdder adder, FrameReader frame, double splitter) {
+        if (!suits(frame)) {
+            super.addByRank(adder, frame, splitter);
+            return;
+        }
         PackedCodes codes = frame.codes();
         boolean isFloat = frame.coding() == ValueCoding.FLOAT32;
         addRanks(
@@ -221,7 +232,9 @@ final class VectorOctetLoops extends OctetLoops {
                 int at = octet * Byte.SIZE + lane;
                 if ((work & SPLIT) != 0) {
                     DoubleVector high = value.add(split).sub(split);
-                    DoubleVector.fromArray(DOUBLES, lows, at).add(value.sub(high)).intoArray(lows, at);
+                    DoubleVector.fromArray(DOUBLES, lows, at)
+                            .add(value.sub(high))
+                            .intoArray(lows, at);
                     value = high;
                 }
                 DoubleVector.fromArray(DOUBLES, highs, at).add(value).intoArray(highs, at);
@@ -236,6 +249,14 @@ final class VectorOctetLoops extends OctetLoops {
 
     @Override
     void addWholes(OctetAdder adder, PackedCodes codes, int dropped, int first) {
+        if (fitVectors(codes, adder.rankedCount)) {
+            addInts(adder, codes, dropped, first);
+        } else {
+            super.addWholes(adder, codes, dropped, first);
+        }
+    }
+
+    private static void addInts(OctetAdder adder, PackedCodes codes, int dropped, int first) {
         int width = codes.width();
         IntVector firstBits = IntVector.zero(INTS).addIndex(1).mul(width);
         IntVector lows = firstBits.lanewise(LSHR, 5);

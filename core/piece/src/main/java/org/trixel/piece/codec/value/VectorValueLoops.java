@@ -18,11 +18,9 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorShuffle;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
-import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.BitmapLoops;
 import org.trixel.piece.codec.bitmap.CellMask;
-import org.trixel.piece.codec.bitmap.EdgeCodedBitmap;
 
 /**
  * The SIMD version of {@link ValueLoops}. It unpacks all of a frame's floats, which on vectors costs less than finding

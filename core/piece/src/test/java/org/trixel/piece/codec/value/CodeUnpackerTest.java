@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.trixel.piece.codec.ChecksummedBlock;
-import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.simd.VectorModule;
 
 class CodeUnpackerTest {
@@ -52,25 +51,6 @@ class CodeUnpackerTest {
             assertThat(Arrays.mismatch(Arrays.copyOf(found, 3 + count), expected))
                     .as("%s, width %s, shift %s", coding, width, shift)
                     .isEqualTo(-1);
-            if (coding == ValueCoding.FLOAT32 && CodeUnpacker.canAdd(codes, count)) {
-                checkAddBits(unpacker, codes, Arrays.copyOfRange(expected, 3, 3 + count));
-            }
         }
-    }
-
-    private void checkAddBits(CodeUnpacker unpacker, PackedCodes codes, float[] numbers) {
-        long[] kept = new long[BitStreams.WORDS];
-        int[] totals = random.ints(numbers.length + 64).toArray();
-        int[] expected = totals.clone();
-        for (int i = 0; i < numbers.length; i++) {
-            // A code that wraps round, or stands for NaN, is never written.
-            boolean isSound = Float.isFinite(numbers[i]) && codes.get(i) < 1L << 32 && Math.abs(numbers[i]) < 1e38;
-            if (isSound && random.nextBoolean()) {
-                kept[i >> 6] |= 1L << i;
-                expected[i] += Float.floatToRawIntBits(numbers[i] * 2 + 0.5f);
-            }
-        }
-        unpacker.addBits(codes, numbers.length, kept, 2, 0.5f, totals);
-        assertThat(totals).isEqualTo(expected);
     }
 }

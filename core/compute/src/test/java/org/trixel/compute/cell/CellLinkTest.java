@@ -1,32 +1,20 @@
 package org.trixel.compute.cell;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.trixel.piece.GridPatch.COLUMNS;
 import static org.trixel.piece.GridPatch.ROWS;
 
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.trixel.piece.simd.VectorModule;
 
-class LinkLoopsTest {
+class CellLinkTest {
     private static final int STEPS = 3;
 
     private final Random random = new Random(1);
 
     @Test
-    void thePlainOneGivesEachCellItsPartnersBit() {
-        check(new LinkLoops());
-    }
-
-    @Test
-    void soDoesTheVectorOne() {
-        assumeTrue(VectorModule.isUsable(), "The Vector API is not at hand");
-        check(new VectorLinkLoops());
-    }
-
-    private void check(LinkLoops loops) {
+    void itGivesEachCellItsPartnersBit() {
         for (int trial = 0; trial < 2_000; trial++) {
             int first = random.nextBoolean() ? 0 : random.nextInt(COLUMNS);
             int end = random.nextBoolean() ? COLUMNS : random.nextInt(first, COLUMNS) + 1;
@@ -36,23 +24,21 @@ class LinkLoopsTest {
             int[] rows = sources(ROWS, firstRow);
             PartnerRows partnerRows = new PartnerRows(
                     new int[ROWS], Arrays.stream(rows).asLongStream().toArray(), new int[0]);
-            long[][] partners = new long[STEPS][];
-            Arrays.setAll(partners, _ -> random.longs(ROWS).toArray());
+            long[] partners = random.longs((STEPS + 1) * ROWS).toArray();
+            int[] steps = random.ints(STEPS, PartnerGrid.NO_STEP, STEPS).toArray();
+            long[] asked = random.longs(ROWS).toArray();
             long[] bitmaps = random.longs(STEPS * ROWS).toArray();
             long[] expected = bitmaps.clone();
             for (int at = ROWS; at < expected.length; at++) {
                 int row = at % ROWS;
                 for (int column = first; column < end && row >= firstRow && row < endRow; column++) {
-                    long bit = partners[at / ROWS][rows[row]] >>> columns[column] & 1;
-                    expected[at] = expected[at] & ~(1L << column) | bit << column;
+                    long bit = partners[CellLink.startOf(steps[at / ROWS]) + rows[row]] >>> columns[column] & 1;
+                    expected[at] |= bit << column & asked[row];
                 }
             }
 
-            loops.carry(
-                    CellLink.of(ColumnSegment.of(0, columns, first, end), partnerRows, 0, firstRow, endRow),
-                    partners,
-                    1,
-                    bitmaps);
+            new CellLink(ColumnSegment.of(0, columns, first, end), partnerRows, 0, firstRow, endRow)
+                    .carry(partners, steps, 1, STEPS, asked, bitmaps);
 
             assertThat(bitmaps).as("trial %d", trial).isEqualTo(expected);
         }
