@@ -26,8 +26,12 @@ final class IngestClient {
     }
 
     IngestReport ingest(
-            String dataset, List<Function<Dataset, CellSource>> files, Namesakes namesakes, ProgressListener progress) {
-        IngestAttempts.Attempt attempt = new StreamedIngest(nodes, timeout, user, files, namesakes, progress);
+            String dataset,
+            List<Function<Dataset, CellSource>> files,
+            Namesakes namesakes,
+            PartLimits limits,
+            ProgressListener progress) {
+        IngestAttempts.Attempt attempt = new StreamedIngest(nodes, timeout, user, files, namesakes, limits, progress);
         return new IngestAttempts(mayBeStale -> datasets.describeOne(dataset, mayBeStale), attempt).run();
     }
 

@@ -1,9 +1,9 @@
 package org.trixel.client;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trixel.ingest.slab.SlabEncoder;
@@ -17,16 +17,15 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.IngestRequest;
+import org.trixel.protocol.v1.Lanes;
 
 /**
  * A client's attempt at an ingest: it streams plain cells to a coordinator, which cuts them into pieces,
  * replicates those and commits. If that node fails, all cells are sent again to another, which first settles whether
- * the earlier attempt committed; so the ingest takes effect once.
+ * the earlier attempt committed; so the ingest takes effect once. An ingest that makes several parts is left
+ * to a {@link BulkIngest}.
  */
 final class StreamedIngest implements IngestAttempts.Attempt {
-    /** Counting their cells opens each file once more. */
-    private static final int MAX_FILES_COUNTED = 256;
-
     /** A node reserves as much for more as for an unknown number. */
     private static final long MAX_CELLS_COUNTED = 2_000_000;
 
@@ -35,6 +34,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     private final String user;
     private final List<Function<Dataset, CellSource>> files;
     private final Namesakes namesakes;
+    private final PartLimits limits;
     private final ProgressDeadline deadline;
     private boolean hasSentCells;
     private IngestReply.Accepted accepted = IngestReply.Accepted.getDefaultInstance();
@@ -48,7 +48,9 @@ final class StreamedIngest implements IngestAttempts.Attempt {
             String user,
             List<Function<Dataset, CellSource>> files,
             Namesakes namesakes,
+            PartLimits limits,
             ProgressListener progress) {
+        this.limits = limits;
         this.nodes = nodes;
         this.timeout = timeout;
         this.user = user;
@@ -57,7 +59,6 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         deadline = nodes.deadline(timeout, progress);
     }
 
-    /** A small ingest declares its size, so that it need not wait for others to end. */
     @Override
     public IngestReport run(DatasetList description, Runnable checkpoint) {
         Dataset dataset = IngestAttempts.datasetOf(description);
@@ -69,39 +70,43 @@ final class StreamedIngest implements IngestAttempts.Attempt {
                 }
             }
         };
-        try {
-            if (files.size() == 1) {
-                try (CellSource lone = files.getFirst().apply(dataset)) {
-                    return stream(start(dataset, Math.max(1, cellsOf(lone))), call -> send(call, lone, 0));
+        IngestFiles headers;
+        if (files.size() == 1) {
+            try (CellSource lone = files.getFirst().apply(dataset)) {
+                headers = IngestFiles.of(files.getFirst(), lone, dataset);
+                if (headers.areFew(limits)) {
+                    return streamAtOneNode(dataset, headers.cells(), call -> send(call, lone, 0));
                 }
             }
-            OptionalLong cells = cellsIfFew(dataset);
-            if (cells.isPresent()) {
-                return stream(start(dataset, Math.max(1, cells.getAsLong())), sendAll);
-            }
-        } catch (TrixelException e) {
-            // Its small size got it little memory, which may be too little for scattered cells or a wide halo.
-            if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
-                throw e;
+        } else {
+            headers = IngestFiles.read(files, dataset);
+        }
+        Lanes lanes = headers.areFew(limits) ? Lanes.getDefaultInstance() : BulkIngest.listLanes(nodes, timeout);
+        if (lanes.getLanesCount() > 0) {
+            List<IngestFiles.Part> parts = headers.divide(limits, lanes.getBucketMillis(), lanes.getLanesCount());
+            // A part that is very large stages its manifest in pages, even if it is the only one.
+            if (parts.size() > 1 || headers.values() > limits.maxValues()) {
+                return new BulkIngest(nodes, start(dataset, 0).build(), headers, parts, lanes, deadline::reached)
+                        .run(checkpoint);
             }
         }
-        return stream(start(dataset, 0), sendAll);
+        return streamAtOneNode(dataset, headers.cells(), sendAll);
     }
 
-    private OptionalLong cellsIfFew(Dataset dataset) {
-        if (files.size() > MAX_FILES_COUNTED) {
-            return OptionalLong.empty();
-        }
-        long cells = 0;
-        for (Function<Dataset, CellSource> file : files) {
-            try (CellSource source = file.apply(dataset)) {
-                cells += cellsOf(source);
+    /** A small ingest declares its size, so that it need not wait for others to end. */
+    private IngestReport streamAtOneNode(
+            Dataset dataset, long cells, Consumer<DuplexCall<IngestRequest, IngestReply>> sendFiles) {
+        if (cells <= MAX_CELLS_COUNTED) {
+            try {
+                return stream(start(dataset, Math.max(1, cells)), sendFiles);
+            } catch (TrixelException e) {
+                // Its small size got it little memory, which may be too little for scattered cells or a wide halo.
+                if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
+                    throw e;
+                }
             }
-            if (cells > MAX_CELLS_COUNTED) {
-                return OptionalLong.empty();
-            }
         }
-        return OptionalLong.of(cells);
+        return stream(start(dataset, 0), sendFiles);
     }
 
     private IngestReport stream(
@@ -143,19 +148,26 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     }
 
     private void send(DuplexCall<IngestRequest, IngestReply> call, CellSource source, int file) {
-        SlabEncoder writer = new SlabEncoder(
-                new ProgressReportingSource(source, part -> reached((file + part) / files.size())), accepted);
+        send(call, accepted, source, part -> reached((file + part) / files.size()));
+    }
+
+    static void send(DuplexCall<IngestRequest, IngestReply> call, IngestReply.Accepted accepted, CellSource source, ProgressListener progress) {
+        SlabEncoder writer = new SlabEncoder(new ProgressReportingSource(source, progress), accepted);
         call.send(IngestRequest.newBuilder().setSource(writer.header()).build());
         writer.forEachSlab(
                 slab -> call.send(IngestRequest.newBuilder().setSlab(slab).build()));
     }
 
-    /** Each {@code staged} after the first means that another write of the same units came in between. */
-    private IngestReply commit(DuplexCall<IngestRequest, IngestReply> call) {
+    static IngestReply end(DuplexCall<IngestRequest, IngestReply> call) {
         call.send(IngestRequest.newBuilder()
                 .setEnd(IngestRequest.End.getDefaultInstance())
                 .build());
-        IngestReply reply = call.receive();
+        return call.receive();
+    }
+
+    /** Each {@code staged} after the first means that another write of the same units came in between. */
+    private IngestReply commit(DuplexCall<IngestRequest, IngestReply> call) {
+        IngestReply reply = end(call);
         IdleTimeout conflicts = new IdleTimeout(timeout);
         for (int asked = 0; reply.hasStaged(); asked++) {
             if (asked > 1 && conflicts.isOver()) {
@@ -175,9 +187,5 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     private void reached(double fraction) {
         hasSentCells = true;
         deadline.reached(fraction);
-    }
-
-    private static long cellsOf(CellSource source) {
-        return (long) source.rows() * source.columns() * source.units().size();
     }
 }

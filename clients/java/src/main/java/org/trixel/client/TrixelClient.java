@@ -185,8 +185,10 @@ public final class TrixelClient implements AutoCloseable {
 
     /**
      * Stores the files' cells as one version, wholly or not at all. They are streamed to a node, which cuts them.
+     * A large ingest is read by several threads, and streamed to many nodes.
      *
-     * @param files each opens one file for the given dataset; they are opened one at a time, and maybe more than once
+     * @param files each opens one file for the given dataset; they may be opened more than once, and by several
+     *     threads at once, but each source is read by one thread at a time
      */
     public IngestReport ingest(String dataset, List<Function<Dataset, CellSource>> files, ProgressListener progress) {
         return ingest(dataset, files, Namesakes.REFUSE, progress);
@@ -194,7 +196,16 @@ public final class TrixelClient implements AutoCloseable {
 
     public IngestReport ingest(
             String dataset, List<Function<Dataset, CellSource>> files, Namesakes namesakes, ProgressListener progress) {
-        return ingests.ingest(dataset, files, namesakes, progress);
+        return ingest(dataset, files, namesakes, PartLimits.DEFAULT, progress);
+    }
+
+    public IngestReport ingest(
+            String dataset,
+            List<Function<Dataset, CellSource>> files,
+            Namesakes namesakes,
+            PartLimits limits,
+            ProgressListener progress) {
+        return ingests.ingest(dataset, files, namesakes, limits, progress);
     }
 
     /** Returns the version from which the steps are gone. */

@@ -11,9 +11,9 @@ import org.trixel.protocol.rpc.TaskGroup;
 /**
  * The lease of an uncommitted ingest. A background thread renews it in the catalog for as long as the
  * {@link IngestPipeline} runs; without renewals, nodes take its process for dead, abort the ingest and sweep its
- * pieces. Closing the lease before the commit aborts the ingest at once.
+ * pieces. Closing the lease between {@link #beforeSending} and the commit aborts the ingest at once.
  */
-final class IngestLease implements AutoCloseable {
+public final class IngestLease implements AutoCloseable {
     /**
      * Aborting only saves the federation from waiting for the lease to expire, so it is not worth much of the user's
      * time.
@@ -22,15 +22,22 @@ final class IngestLease implements AutoCloseable {
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
-    private final IngestCalls calls;
+    /** A write to the catalog. */
+    public interface Write {
+        void make(UUID ingest, Duration timeout);
+    }
+
+    private final Write renew;
+    private final Write abort;
     private final UUID ingest;
     private final TaskGroup renewer = new TaskGroup(1);
     private volatile @Nullable TrixelException abortedBy;
     private boolean hasPieces;
 
     /** Starts renewing after one period, so an ingest that is shorter than that costs the catalog nothing. */
-    IngestLease(IngestCalls calls, UUID ingest, Duration period) {
-        this.calls = calls;
+    public IngestLease(Write renew, Write abort, UUID ingest, Duration period) {
+        this.renew = renew;
+        this.abort = abort;
         this.ingest = ingest;
         renewer.start(() -> {
             for (boolean isRenewed = true; abortedBy == null; isRenewed = renew(period)) {
@@ -54,13 +61,13 @@ final class IngestLease implements AutoCloseable {
 
     /** Returns once the ingest is aborted, unless it has committed. */
     void abort(Duration timeout) {
-        calls.abort(ingest, timeout);
+        abort.make(ingest, timeout);
         hasPieces = false;
     }
 
     private boolean renew(Duration timeout) {
         try {
-            calls.renew(ingest, timeout);
+            renew.make(ingest, timeout);
             return true;
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.STALE_INGEST) {

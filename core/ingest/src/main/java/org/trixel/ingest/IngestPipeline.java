@@ -1,15 +1,11 @@
 package org.trixel.ingest;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.primitives.Ints;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -33,18 +29,14 @@ import org.trixel.piece.cut.Batch;
 import org.trixel.piece.cut.CutterLimits;
 import org.trixel.piece.cut.PieceCutter;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
-import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.CutProto;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Parcel;
-import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
-import org.trixel.protocol.v1.TileSetProto;
 
 /**
  * One attempt at an ingest, from cells to commit. It runs on the coordinator. The caller drives it in three steps:
@@ -59,7 +51,7 @@ import org.trixel.protocol.v1.TileSetProto;
  * </ol>
  *
  * <p>Each attempt has a fresh ingest id, and holds an {@link IngestLease}. Closing it before it has committed aborts
- * it. Only one thread may call it at a time.
+ * it. A part of a bulk ingest is not committed: it {@link #stage}s its manifest instead, in pages. Only one thread may call it at a time.
  */
 public final class IngestPipeline implements AutoCloseable {
     /** A parcel is sent once it holds this much. */
@@ -71,7 +63,8 @@ public final class IngestPipeline implements AutoCloseable {
     private final IngestCalls calls;
     private final Dataset dataset;
     private final Duration timeout;
-    private final UUID id = UUID.randomUUID();
+    private final Duration renewalPeriod;
+    private final Optional<PageSink> pageSink;
     private final TaskGroup senders;
 
     /** A permit for each byte that the senders may hold. A parcel with more takes them all. */
@@ -82,18 +75,24 @@ public final class IngestPipeline implements AutoCloseable {
     /** Hands one batch's parcels to the senders while the next is cut. The senders are its own until it has ended. */
     private final TaskGroup dispatcher = new TaskGroup(1);
 
-    private final List<SentBatch> batches = new ArrayList<>();
-
     /** The experiment of each of the cutter's units. */
     private final List<Experiment> experiments = new ArrayList<>();
 
     /** By the index of a swath's unit. */
     private final Map<Integer, TimeRange> granuleTimes = new HashMap<>();
 
-    private final IngestLease lease;
     private final PieceCutter cutter;
     private final long maxManifestBytes;
-    private final AtomicLong manifestBytes = new AtomicLong();
+    private final AtomicLong unitBytes = new AtomicLong();
+    private ManifestPage page;
+    private int pagesStaged;
+    private int unitsStaged;
+
+    /** Stages the pages of one part of a bulk ingest. */
+    public interface PageSink {
+        /** @param pagesOfPart 0 unless it is the last */
+        void stage(IngestManifest page, int pagesOfPart);
+    }
 
     /**
      * The limits and timeouts of an attempt.
@@ -113,7 +112,15 @@ public final class IngestPipeline implements AutoCloseable {
             Duration timeout) {}
 
     public IngestPipeline(IngestCalls calls, Dataset dataset, Tiling tiling, Settings settings) {
+        this(calls, dataset, tiling, settings, Optional.empty());
+    }
+
+    /** @param pageSink present for a part of a bulk ingest */
+    public IngestPipeline(
+            IngestCalls calls, Dataset dataset, Tiling tiling, Settings settings, Optional<PageSink> pageSink) {
         this.calls = calls;
+        this.pageSink = pageSink;
+        this.renewalPeriod = settings.renewalPeriod();
         this.dataset = dataset;
         this.timeout = settings.timeout();
         this.maxManifestBytes = settings.maxManifestBytes();
@@ -121,21 +128,23 @@ public final class IngestPipeline implements AutoCloseable {
         this.maxBytesInFlight = Ints.saturatedCast(settings.batchBytes());
         this.sendable = new Semaphore(maxBytesInFlight);
         this.senders = new TaskGroup(settings.parcelsInFlight());
-        this.lease = new IngestLease(calls, id, settings.renewalPeriod());
+        this.page = new ManifestPage(calls, dataset, renewalPeriod);
     }
 
     public UUID id() {
-        return id;
+        return page.id;
     }
 
     /** Reads all of a source, which may be closed afterwards. */
     public void add(CellSource source) {
         for (IngestUnit unit : source.units()) {
-            countInManifest(UNIT_BYTES
-                    + (unit instanceof IngestUnit.Granule granule
-                            ? granule.name().length()
-                            : 0)
-                    + source.experiment().name().length());
+            countInManifest(
+                    unitBytes,
+                    UNIT_BYTES
+                            + (unit instanceof IngestUnit.Granule granule
+                                    ? granule.name().length()
+                                    : 0)
+                            + source.experiment().name().length());
             experiments.add(source.experiment());
         }
         cutter.add(source);
@@ -153,9 +162,23 @@ public final class IngestPipeline implements AutoCloseable {
      * again.
      */
     public Committed commit() {
-        Committed outcome = commitOrAbort(manifest(cutter.units()));
-        lease.committed();
+        List<IngestUnit> units = cutter.units();
+        Committed outcome = commitOrAbort(page.manifest(units, experiments, 0, units.size()));
+        page.lease.committed();
         return outcome;
+    }
+
+    /** Ends a part of a bulk ingest, by staging its last page. Call {@link #finish} first. */
+    public void stage() {
+        stagePage(experiments.size(), pagesStaged + 1);
+    }
+
+    private void stagePage(int endOfUnits, int pagesOfPart) {
+        pageSink.orElseThrow().stage(page.manifest(cutter.units(), experiments, unitsStaged, endOfUnits), pagesOfPart);
+        page.lease.committed();
+        page.lease.close();
+        pagesStaged++;
+        unitsStaged = Math.max(unitsStaged, endOfUnits);
     }
 
     /** The cells that have been cut so far, each counted once at each step. Dropped cells are left out. */
@@ -190,7 +213,7 @@ public final class IngestPipeline implements AutoCloseable {
             if (refusal.code() != ErrorCode.STALE_INGEST) {
                 throw refusal;
             }
-            lease.abort(timeout);
+            page.lease.abort(timeout);
             try {
                 return calls.commit(manifest);
             } catch (TrixelException e) {
@@ -200,22 +223,26 @@ public final class IngestPipeline implements AutoCloseable {
     }
 
     private void send(Batch batch) {
-        checkState(batch.number() == batches.size(), "Batches must come in order");
-        lease.beforeSending();
+        if (pageSink.isPresent() && page.isFull(maxManifestBytes / 4)) {
+            dispatcher.awaitAll();
+            senders.awaitAll();
+            stagePage(page.endOfUnits(), 0);
+            page = new ManifestPage(calls, dataset, renewalPeriod);
+        }
         SentBatch sent = new SentBatch(batch, extentsToRecord(batch));
-        batches.add(sent);
+        BatchId id = page.add(batch, sent);
         if (dataset.schema().geometry() instanceof Geometry.Swath) {
             for (int place = 0; place < batch.units().length; place++) {
                 granuleTimes.merge(
                         batch.units()[place], batch.unitExtents().get(place).times(), TimeRange::span);
             }
         }
-        dispatcher.start(() -> dispatch(batch, sent));
+        dispatcher.start(() -> dispatch(batch, id, sent));
     }
 
     /** The last parcel waits until the whole batch is verified, so nothing of a small one is sent before that. */
-    private void dispatch(Batch batch, SentBatch sent) {
-        Parcel.Builder parcel = Parcel.newBuilder().setBatch(ModelWire.encode(new BatchId(id, batch.number())));
+    private void dispatch(Batch batch, BatchId id, SentBatch sent) {
+        Parcel.Builder parcel = Parcel.newBuilder().setBatch(ModelWire.encode(id));
         AtomicInteger piecesLeft = new AtomicInteger(batch.planned().size());
         AtomicLong bytes = new AtomicLong();
         try (batch) {
@@ -245,7 +272,7 @@ public final class IngestPipeline implements AutoCloseable {
                 sendable.release(permits);
             }
             if (piecesLeft.addAndGet(-parcel.getPiecesCount()) == 0) {
-                countInManifest(sent.manifest().getSerializedSize());
+                countInManifest(page.bytes, sent.manifest().getSerializedSize());
             }
         });
     }
@@ -259,8 +286,9 @@ public final class IngestPipeline implements AutoCloseable {
                 : List.of();
     }
 
-    private void countInManifest(long bytes) {
-        if (manifestBytes.addAndGet(bytes) > maxManifestBytes) {
+    private void countInManifest(AtomicLong counter, long bytes) {
+        counter.addAndGet(bytes);
+        if (unitBytes.get() + page.bytes.get() > maxManifestBytes) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The ingest has too many steps or granules, or covers too many tiles, for one commit. Nothing was"
@@ -278,69 +306,11 @@ public final class IngestPipeline implements AutoCloseable {
                 .build());
     }
 
-    private IngestManifest manifest(List<IngestUnit> units) {
-        IngestManifest.Builder manifest = IngestManifest.newBuilder()
-                .setIngest(id.toString())
-                .setDataset(dataset.id().toString())
-                .setHalo(ModelWire.encode(dataset.ingestHalo()));
-        for (IngestUnit unit : units) {
-            switch (unit) {
-                case IngestUnit.Step step -> manifest.addSteps(step.time());
-                case IngestUnit.Granule granule -> manifest.addGranules(granule.name());
-            }
-        }
-        if (experiments.stream().anyMatch(Experiment::isKnown)) {
-            experiments.forEach(experiment -> manifest.addExperiments(experiment.name()));
-        }
-        batches.forEach(batch -> manifest.addBatches(batch.manifest()));
-        return manifest.build();
-    }
-
     @Override
     public void close() {
         dispatcher.close();
         senders.close();
         cutter.close();
-        lease.close();
-    }
-
-    /** What the commit needs to know of a batch, without its bytes. */
-    private static final class SentBatch {
-        private final BatchManifest description;
-        /** One receipt for each node and disk, keyed by itself without tiles. */
-        private final Map<Receipt, TileSetProto> receipts = new LinkedHashMap<>();
-
-        private final LongSummaryStatistics sizes = new LongSummaryStatistics();
-
-        SentBatch(Batch batch, List<UnitExtent> unitExtents) {
-            description = BatchManifest.newBuilder()
-                    .setFootprint(TileSetWire.encode(batch.planned().keySet()))
-                    .addAllUnits(Ints.asList(batch.units()))
-                    .addAllUnitExtents(
-                            unitExtents.stream().map(ModelWire::encode).toList())
-                    .setTimes(ModelWire.encode(batch.times()))
-                    .addAllOwnedTimes(
-                            batch.ownedTimes().stream().map(ModelWire::encode).toList())
-                    .setCells(batch.cells())
-                    .build();
-        }
-
-        synchronized void addPiece(int bytes) {
-            sizes.accept(bytes);
-        }
-
-        synchronized void add(Receipts more) {
-            for (Receipt receipt : more.getReceiptsList()) {
-                receipts.merge(receipt.toBuilder().clearTiles().build(), receipt.getTiles(), TileSetWire::union);
-            }
-        }
-
-        synchronized BatchManifest manifest() {
-            BatchManifest.Builder manifest =
-                    description.toBuilder().setLargestPiece(sizes.getMax()).setBytes(sizes.getSum());
-            receipts.forEach(
-                    (receipt, tiles) -> manifest.addReceipts(receipt.toBuilder().setTiles(tiles)));
-            return manifest.build();
-        }
+        page.lease.close();
     }
 }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.state.BulkIngestRegistry;
 import org.trixel.catalog.state.CompactionRegistry;
 import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.state.JobRegistry;
@@ -137,6 +138,9 @@ public interface Catalog extends AutoCloseable {
 
     /** The leases, aborts and hinted copies of ingests, which decide which pieces a node may remove. */
     IngestRegistry ingests();
+
+    /** The ingests whose manifests are staged in pages. */
+    BulkIngestRegistry bulkIngests();
 
     /** The writes that add, drain and remove nodes. */
     MemberWriter members();

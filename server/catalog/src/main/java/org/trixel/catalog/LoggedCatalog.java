@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.trixel.catalog.peer.CatalogTimeout;
 import org.trixel.catalog.peer.JobWriteBatcher;
+import org.trixel.catalog.state.BulkIngestRegistry;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.CompactionRegistry;
 import org.trixel.catalog.state.IngestRegistry;
@@ -28,6 +29,7 @@ import org.trixel.model.result.JobId;
 import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
@@ -53,6 +55,30 @@ public abstract class LoggedCatalog implements Catalog {
     /** Returns the command's value once the replica has applied it, or throws its refusal. */
     public abstract long write(Command command, Duration timeout);
 
+    /** As {@link #write}. If a bulk ingest's installation is in the way, it helps that to its end, and tries again. */
+    private long writeInTurn(Command command, Duration timeout) {
+        IdleTimeout blocked = new IdleTimeout(timeout);
+        while (true) {
+            try {
+                return write(command, timeout);
+            } catch (TrixelException e) {
+                if (e.code() != ErrorCode.OVERLOADED) {
+                    throw e;
+                }
+                do {
+                    if (blocked.isOver()) {
+                        throw e;
+                    }
+                    write(
+                            Command.newBuilder()
+                                    .setAdvancePages(Command.AdvancePages.getDefaultInstance())
+                                    .build(),
+                            timeout);
+                } while (replica().head().hasInstallation());
+            }
+        }
+    }
+
     @Override
     public void create(UUID request, Dataset dataset, Duration timeout) {
         Command.Create.Builder create = Command.Create.newBuilder()
@@ -74,12 +100,16 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public long commit(IngestManifest manifest, Duration timeout) {
-        return write(Command.newBuilder().setCommit(manifest).build(), timeout);
+        return replica()
+                .manifests()
+                .write(
+                        manifest,
+                        sent -> writeInTurn(Command.newBuilder().setCommit(sent).build(), timeout));
     }
 
     @Override
     public long delete(DeleteRequest request, Duration timeout) {
-        return write(Command.newBuilder().setDelete(request).build(), timeout);
+        return writeInTurn(Command.newBuilder().setDelete(request).build(), timeout);
     }
 
     @Override
@@ -174,7 +204,12 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public IngestRegistry ingests() {
-        return replica().ingests(this::write);
+        return replica().ingests(this::writeInTurn);
+    }
+
+    @Override
+    public BulkIngestRegistry bulkIngests() {
+        return replica().bulkIngests(this::writeInTurn);
     }
 
     @Override
@@ -184,7 +219,7 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public CompactionRegistry compactions() {
-        return replica().compactions(this::write);
+        return replica().compactions(this::writeInTurn);
     }
 
     @Override
@@ -194,7 +229,7 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public RetentionRegistry retention() {
-        return replica().retention(this::write);
+        return replica().retention(this::writeInTurn);
     }
 
     @Override

@@ -14,17 +14,17 @@ import org.trixel.model.error.TrixelException;
  * Numbers the units (time steps or granules) of one ingest in the order in which they come, and refuses a unit that
  * comes twice.
  */
-final class UnitList {
+public final class UnitList {
     private final Schema schema;
     private final List<IngestUnit> units = new ArrayList<>();
     private final Map<IngestUnit, String> fileOf = new HashMap<>();
 
-    UnitList(Schema schema) {
+    public UnitList(Schema schema) {
         this.schema = schema;
     }
 
     /** Returns the index of the source's first unit. */
-    int add(CellSource source) {
+    public int add(CellSource source) {
         int first = units.size();
         for (IngestUnit unit : source.units()) {
             // A step is known by its time alone, whatever its bounds.

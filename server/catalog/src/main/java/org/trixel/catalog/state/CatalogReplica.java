@@ -109,6 +109,14 @@ public final class CatalogReplica implements AutoCloseable {
         return new IngestRegistry(store, log, releaseListeners::add);
     }
 
+    public ManifestWriter manifests() {
+        return new ManifestWriter(store, view);
+    }
+
+    public BulkIngestRegistry bulkIngests(CommandLog log) {
+        return new BulkIngestRegistry(store, view, log);
+    }
+
     public CompactionRegistry compactions(CommandLog log) {
         return new CompactionRegistry(store, view, log);
     }

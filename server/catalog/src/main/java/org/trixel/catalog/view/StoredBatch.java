@@ -27,7 +27,7 @@ public interface StoredBatch {
     /** The log index of the entry that made it. With its number, this is its place in the catalog. */
     long serial();
 
-    /** The version that added its first unit. The units of a compacted batch came with different versions. */
+    /** The version that added its first unit. The units of a compacted batch came with different versions. It is {@link Long#MAX_VALUE} if the batch was only staged when it was read. */
     long version();
 
     /** The halo that its pieces were cut with. */

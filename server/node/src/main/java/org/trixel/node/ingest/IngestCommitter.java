@@ -1,5 +1,6 @@
 package org.trixel.node.ingest;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
@@ -55,14 +57,26 @@ final class IngestCommitter {
 
     /** Returns the ingest's version. It is safe to repeat. */
     long commit(IngestManifest manifest, Duration timeout) {
-        IngestManifest sent = renewReceipts(withoutDeadNodes(manifest));
+        return propose(() -> withoutDeadNodes(manifest), sent -> catalog.commit(sent, timeout));
+    }
+
+    /** Likewise stages a page of a bulk ingest. Nodes that have died are left to the {@link CopyAudit} at its end. */
+    void stage(UUID ingest, UUID part, IngestManifest page, int pagesOfPart, Duration timeout) {
+        var _ = propose(() -> page, sent -> {
+            catalog.bulkIngests().stage(ingest, part, sent, pagesOfPart, timeout);
+            return 0;
+        });
+    }
+
+    private long propose(Supplier<IngestManifest> manifest, ToLongFunction<IngestManifest> write) {
+        IngestManifest sent = renewReceipts(manifest.get());
         for (int tries = 1; ; tries++) {
             try {
-                return catalog.commit(sent, timeout);
+                return write.applyAsLong(sent);
             } catch (TrixelException e) {
                 // The refusal has brought this node's view up to date, which may show further restarts.
                 IngestManifest renewed = e.code() == ErrorCode.STALE_INGEST && tries < MAX_TRIES
-                        ? renewReceipts(withoutDeadNodes(manifest))
+                        ? renewReceipts(manifest.get())
                         : sent;
                 if (renewed.equals(sent)) {
                     throw e;

@@ -44,6 +44,11 @@ record IngestMemoryPlan(long shareBytes) {
                 (long) Math.min(wanted * copies + forSchemas, (double) Math.min(MAX_SHARE_BYTES, maxBytes / SHARES)));
     }
 
+    /** How many ingests of unknown size fit in so many bytes, if they fit more than one. */
+    static long largeIngestsIn(long maxBytes) {
+        return maxBytes / (SHARES * MAX_SHARE_BYTES);
+    }
+
     long bytes() {
         return SHARES * shareBytes;
     }

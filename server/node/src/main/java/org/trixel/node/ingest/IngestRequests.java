@@ -9,6 +9,7 @@ import static org.trixel.node.rpc.RequestChecks.checkTimes;
 import org.trixel.node.rpc.RequestChecks;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestRequest;
+import org.trixel.protocol.v1.PartsRequest;
 
 /** Validates the form of clients' ingests and deletes. */
 final class IngestRequests {
@@ -24,6 +25,17 @@ final class IngestRequests {
         if (!start.getEarlierAttempt().isEmpty()) {
             checkId("earlier_attempt", start.getEarlierAttempt());
         }
+        if (!start.getBulkIngest().isEmpty()) {
+            checkId("bulk_ingest", start.getBulkIngest());
+            checkArgument(start.getEarlierAttempt().isEmpty(), "A part of a bulk ingest has no 'earlier_attempt'");
+        }
+    }
+
+    static void check(PartsRequest request) {
+        checkTimeout(request.getTimeoutMillis());
+        checkId("bulk_ingest", request.getBulkIngest());
+        checkName("dataset", request.getDataset());
+        request.getPartsList().forEach(part -> checkId("parts", part));
     }
 
     static void check(DeleteRequest request) {

@@ -29,6 +29,7 @@ public final class IngestServices {
     private final Witnesses witnesses;
     private final SiteRelay relay;
     private final StreamingIngestService streaming;
+    private final BulkIngestService bulk;
 
     public IngestServices(
             PeerNetwork network,
@@ -58,12 +59,17 @@ public final class IngestServices {
                 scratch,
                 network.health(),
                 leaseRenewalPeriod);
+        int lanes = Math.clamp(IngestMemoryPlan.largeIngestsIn(memory.maxBytes()), 1, cpu.cores());
+        bulk = new BulkIngestService(network, catalog, data.datasets(), lanes, leaseRenewalPeriod);
     }
 
     public void route(RpcRoutes routes) {
         routes.duplex(ClientsGrpc.getIngestMethod(), CLIENT, (_, stream) -> streaming.serve(stream))
                 .limitedAs(RequestClass.CELLS)
                 .checkedBy(IngestRequests::check);
+        routes.unary(ClientsGrpc.getListLanesMethod(), CLIENT, _ -> bulk.listLanes());
+        routes.unary(ClientsGrpc.getCommitPartsMethod(), CLIENT, bulk::commit).checkedBy(IngestRequests::check);
+        routes.unary(ClientsGrpc.getAbortPartsMethod(), CLIENT, bulk::abort).checkedBy(IngestRequests::check);
         routes.unary(ClientsGrpc.getDeleteMethod(), CLIENT, this::delete).checkedBy(IngestRequests::check);
 
         routes.unary(PeersGrpc.getRelayMethod(), PEER, relay::relay).limitedAs(RequestClass.RELAYED_PARCEL);

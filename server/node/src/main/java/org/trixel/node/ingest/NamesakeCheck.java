@@ -4,9 +4,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.trixel.catalog.Catalog;
-import org.trixel.ingest.IngestPipeline;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -20,7 +20,12 @@ import org.trixel.model.time.TimeRange;
  * <p>It reads this node's replica of the catalog, which may be behind. That loses nothing: a commit that would replace
  * anything newer than the version seen before the check is a write conflict, and is checked again.
  */
-record NamesakeCheck(Catalog catalog, Dataset dataset, IngestPipeline pipeline) {
+record NamesakeCheck(Catalog catalog, Dataset dataset, Granules granules) {
+    interface Granules {
+        /** Gives each granule's name, and the span of its cells' times if it has any. */
+        void forEach(BiConsumer<String, Optional<TimeRange>> action);
+    }
+
     private record Namesake(String name, Optional<TimeRange> times, TimeRange stored) {}
 
     void run(Duration timeout) {
@@ -47,7 +52,7 @@ record NamesakeCheck(Catalog catalog, Dataset dataset, IngestPipeline pipeline) 
     private List<Namesake> namesakes() {
         Function<String, Optional<TimeRange>> storedTimes = catalog.ingests().timesOfGranules(dataset.id());
         List<Namesake> found = new ArrayList<>();
-        pipeline.forEachGranule((name, times) -> storedTimes
+        granules.forEach((name, times) -> storedTimes
                 .apply(name)
                 .filter(stored -> times.filter(stored::overlaps).isEmpty())
                 .ifPresent(stored -> found.add(new Namesake(name, times, stored))));

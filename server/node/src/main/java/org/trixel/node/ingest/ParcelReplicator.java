@@ -50,12 +50,6 @@ final class ParcelReplicator {
     private static final int MAX_COPIES_PER_SITE = 3;
 
     /**
-     * Each node uses only a few relays at a site, since a long-distance connection that is seldom used starts slowly
-     * every time.
-     */
-    private static final int RELAYS_PER_SITE = 3;
-
-    /**
      * How many of a site's nodes are tried as relay in one round. Each try may serialise the parcel again, and a site
      * may have 60 nodes.
      */
@@ -107,8 +101,7 @@ final class ParcelReplicator {
             Set<String> failing = round == 0
                     ? unreachableSites()
                     : Set.copyOf(catalog.federation().sites());
-            int turn = catalog.federation().members().indexOf(network.self())
-                    + Math.floorMod(relayTurn.incrementAndGet(), RELAYS_PER_SITE);
+            int turn = relayTurn.incrementAndGet();
             StoreLimit.Round limits = storeLimit.beginRound();
             Queue<TrixelException> overloads = new ConcurrentLinkedQueue<>();
             TaskGroup.forEach(
@@ -141,7 +134,8 @@ final class ParcelReplicator {
 
     private Set<String> unreachableSites() {
         return catalog.federation().sites().stream()
-                .filter(site -> catalog.federation().membersAt(site).stream().allMatch(network::isSuspect))
+                .filter(site -> !site.equals(network.self().site())
+                        && network.peersAt(site).isEmpty())
                 .collect(Collectors.toSet());
     }
 
@@ -191,10 +185,8 @@ final class ParcelReplicator {
         if (request.getCopiesCount() == 0) {
             return Optional.empty();
         }
-        List<Member> relays = new ArrayList<>(
-                site.equals(network.self().site())
-                        ? List.of(network.self())
-                        : catalog.federation().membersAt(site));
+        List<Member> relays =
+                new ArrayList<>(site.equals(network.self().site()) ? List.of(network.self()) : network.peersAt(site));
         Collections.rotate(relays, turn);
         Optional<TrixelException> overload = Optional.empty();
         int tries = 0;

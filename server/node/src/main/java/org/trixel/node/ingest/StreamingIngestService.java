@@ -6,6 +6,9 @@ import java.util.UUID;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.CommandLimits;
+import org.trixel.catalog.state.tables.BulkIngestTable;
+import org.trixel.catalog.view.IngestState;
+import org.trixel.ingest.IngestLease;
 import org.trixel.ingest.IngestPipeline;
 import org.trixel.ingest.slab.SlabSource;
 import org.trixel.model.cells.IngestUnit;
@@ -32,7 +35,8 @@ import org.trixel.protocol.v1.IngestRequest.StepCase;
  * The coordinator of an ingest, which serves the {@code Clients.Ingest} stream. It reserves memory, receives
  * plain cells from the client in slabs, and runs an {@link IngestPipeline} on this node to cut and replicate them. It
  * commits only after asking the client once more, so that an ingest whose client has given up cannot overwrite a newer
- * one. {@code docs/streaming-ingest.md} describes the exchange.
+ * one. {@code docs/streaming-ingest.md} describes the exchange. If the cells are a part of a bulk ingest, it
+ * stages their manifest instead, and leaves the commit to a {@link BulkIngestService}.
  *
  * <p>The client sees no piece, receipt or manifest, so it can falsify none. Each call is one attempt, under an ingest
  * id that this node draws, so no call can write under another's id. Thread-safe.
@@ -90,6 +94,12 @@ final class StreamingIngestService {
                 health,
                 Duration.ofMillis(start.getTimeoutMillis()),
                 Duration.ofMillis(start.getWaitedMillis()));
+        if (!start.getBulkIngest().isEmpty()) {
+            call.reply(IngestReply.newBuilder()
+                    .setStored(storePart(start, call, calls))
+                    .build());
+            return;
+        }
         Committed outcome = settleEarlierAttempt(start, calls).orElseGet(() -> attempt(start, call, calls));
         witnesses.awaitSafe(calls.maxWait());
         call.reply(IngestReply.newBuilder()
@@ -121,6 +131,52 @@ final class StreamingIngestService {
 
     private Committed attempt(
             IngestRequest.Start start, DuplexStream<IngestRequest, IngestReply> call, NodeIngestCalls calls) {
+        return cut(
+                start,
+                call,
+                calls,
+                Optional.empty(),
+                (requests, pipeline, namesakes) -> commit(requests, pipeline, namesakes, call, calls));
+    }
+
+    /** While it runs, a part keeps its whole ingest alive. */
+    private IngestReply.Stored storePart(
+            IngestRequest.Start start, DuplexStream<IngestRequest, IngestReply> call, NodeIngestCalls calls) {
+        catalog.requireFormat(BulkIngestTable.FIRST_FORMAT, "A bulk ingest", calls.maxWait());
+        UUID ingest = BulkIngestService.idOf(start.getBulkIngest());
+        if (!(catalog.ingests().stateOf(ingest) instanceof IngestState.Open)) {
+            throw new TrixelException(
+                    ErrorCode.STALE_INGEST,
+                    "The ingest has ended, or was silent for too long, so it takes no more parts.");
+        }
+        UUID part = UUID.randomUUID();
+        IngestPipeline.PageSink pages =
+                (page, pagesOfPart) -> committer.stage(ingest, part, page, pagesOfPart, calls.maxWait());
+        try (var _ = new IngestLease(calls::renew, calls::abort, ingest, renewalPeriod)) {
+            return cut(start, call, calls, Optional.of(pages), (_, pipeline, namesakes) -> {
+                // The commit would refuse it too, but only after all other parts.
+                namesakes.ifPresent(check -> check.run(calls.maxWait()));
+                pipeline.stage();
+                return IngestReply.Stored.newBuilder()
+                        .setPart(part.toString())
+                        .setCells(pipeline.cells())
+                        .setDropped(pipeline.dropped())
+                        .build();
+            });
+        }
+    }
+
+    /** What is done with a stream's cells once they have their copies. */
+    private interface Ending<T> {
+        T run(SlowClientGuard requests, IngestPipeline pipeline, Optional<NamesakeCheck> namesakes);
+    }
+
+    private <T> T cut(
+            IngestRequest.Start start,
+            DuplexStream<IngestRequest, IngestReply> call,
+            NodeIngestCalls calls,
+            Optional<IngestPipeline.PageSink> pages,
+            Ending<T> ending) {
         Dataset dataset = datasets.requireById(datasetId(start), calls.maxWait());
         HaloCost halo = new HaloCost(
                 dataset.schema(),
@@ -130,15 +186,16 @@ final class StreamingIngestService {
                 IngestMemoryPlan.of(dataset, start.getMaxCells(), (int) halo.copies(), memory.maxBytes());
         try (IngestMemory.Reservation reservation =
                         memory.reserve(start.getUser(), memoryPlan.bytes(), calls.maxWait());
-                IngestPipeline pipeline = newPipeline(dataset, memoryPlan, calls)) {
+                IngestPipeline pipeline = newPipeline(dataset, memoryPlan, calls, pages)) {
             call.reply(IngestReply.newBuilder()
                     .setAccepted(IngestReply.Accepted.newBuilder().setTakesCompactLayers(true))
                     .build());
             SlowClientGuard requests = new SlowClientGuard(call, reservation::isContended);
             receiveCells(requests, pipeline, limitsOf(memoryPlan), start.getMaxCells());
-            Optional<NamesakeCheck> namesakes =
-                    start.getReplace() ? Optional.empty() : Optional.of(new NamesakeCheck(catalog, dataset, pipeline));
-            return commit(requests, pipeline, namesakes, call, calls);
+            Optional<NamesakeCheck> namesakes = start.getReplace()
+                    ? Optional.empty()
+                    : Optional.of(new NamesakeCheck(catalog, dataset, pipeline::forEachGranule));
+            return ending.run(requests, pipeline, namesakes);
         }
     }
 
@@ -171,7 +228,11 @@ final class StreamingIngestService {
         };
     }
 
-    private IngestPipeline newPipeline(Dataset dataset, IngestMemoryPlan memoryPlan, NodeIngestCalls calls) {
+    private IngestPipeline newPipeline(
+            Dataset dataset,
+            IngestMemoryPlan memoryPlan,
+            NodeIngestCalls calls,
+            Optional<IngestPipeline.PageSink> pages) {
         IngestPipeline.Settings settings = new IngestPipeline.Settings(
                 memoryPlan.batchBytes(),
                 limitsOf(memoryPlan),
@@ -179,7 +240,7 @@ final class StreamingIngestService {
                 PARCELS_IN_FLIGHT,
                 renewalPeriod,
                 calls.maxWait());
-        return new IngestPipeline(calls, dataset, catalog.view().federation().tiling(), settings);
+        return new IngestPipeline(calls, dataset, catalog.view().federation().tiling(), settings, pages);
     }
 
     private static void receiveCells(

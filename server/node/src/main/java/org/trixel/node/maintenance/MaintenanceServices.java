@@ -13,6 +13,7 @@ import org.trixel.node.data.PieceRemovalGuard;
 import org.trixel.node.maintenance.compaction.CompactedPieceBuilder;
 import org.trixel.node.maintenance.compaction.Compactor;
 import org.trixel.node.maintenance.controller.MaintenanceController;
+import org.trixel.node.maintenance.gc.BulkIngestJanitor;
 import org.trixel.node.maintenance.gc.GarbageCollectionTrigger;
 import org.trixel.node.maintenance.gc.ReceiptService;
 import org.trixel.node.maintenance.gc.SweepService;
@@ -94,6 +95,7 @@ public final class MaintenanceServices implements AutoCloseable {
                         new MapSwitchover(catalog, new CompletenessCollector(network, catalog), rebalancer::putLast),
                         new AutomaticSplitter(network, catalog),
                         rebalancer,
+                        new BulkIngestJanitor(catalog, sweepAfter),
                         new GarbageCollectionTrigger(catalog.retention())));
         compactor = new Compactor(network, catalog, sweeping.renewalPeriod());
     }

@@ -2,6 +2,7 @@ package org.trixel.node.rpc;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,20 +10,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
-import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.Pong;
@@ -30,10 +27,12 @@ import org.trixel.protocol.v1.Receipt;
 
 /**
  * Pings the nodes on which an acknowledgement, or the release of a copy, would rest. The catalog cannot do that, since
- * its state machine knows only the log. Thread-safe.
+ * its state machine knows only the log. The pings fan out as a tree, so few cross between sites. Thread-safe.
  */
 public record Witnesses(PeerNetwork network, CatalogView catalog) {
-    private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
+    /** A node that is dead or frozen fails sooner. */
+    private static final Duration PING_LIMIT = Duration.ofSeconds(10);
+
     private static final Duration PAUSE = Duration.ofMillis(100);
 
     /**
@@ -113,17 +112,8 @@ public record Witnesses(PeerNetwork network, CatalogView catalog) {
     }
 
     private Set<Member> answering(Collection<Member> nodes, Predicate<Pong> counts) {
-        Set<Member> found = ConcurrentHashMap.newKeySet();
-        TaskGroup.forEach(nodes, node -> {
-            try {
-                if (counts.test(network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance()))) {
-                    found.add(node);
-                }
-            } catch (TrixelException e) {
-                TrixelException.throwIfInterrupted();
-                LOG.debug("Node {} is no witness: {}", node, e.getMessage());
-            }
-        });
-        return found;
+        Map<Member, Pong> pongs =
+                network.askAll(nodes, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), PING_LIMIT);
+        return Maps.filterValues(pongs, counts::test).keySet();
     }
 }

@@ -124,6 +124,9 @@ public final class CatalogStateMachine {
             case FINISH_WIDENING -> datasets.finishWidening(command.getFinishWidening());
             case DROP -> datasets.drop(command.getDrop());
             case COMMIT -> CommitCommands.commit(transition, datasets, command.getCommit());
+            case STAGE_PAGE -> new PageCommands(transition, datasets).stage(command.getStagePage());
+            case COMMIT_PAGES -> new PageCommands(transition, datasets).commit(command.getCommitPages(), before);
+            case ADVANCE_PAGES -> new PageCommands(transition, datasets).advance(command.getAdvancePages());
             case DELETE -> CommitCommands.delete(transition, datasets, command.getDelete());
             case SPLITTING -> SettingsCommands.setSplitting(transition, command.getSplitting());
             case CANCEL_JOB -> JobCommands.cancel(transition, new JobId(command.getCancelJob()));

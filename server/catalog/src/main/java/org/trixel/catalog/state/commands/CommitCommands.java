@@ -15,9 +15,9 @@ import java.util.UUID;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.BucketStatisticsTable;
+import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DeadSpaceIndex;
 import org.trixel.catalog.state.tables.StateTransition;
@@ -32,7 +32,6 @@ import org.trixel.catalog.v1.Totals;
 import org.trixel.catalog.v1.UnitRecord;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
-import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -70,11 +69,16 @@ final class CommitCommands {
         this.bucketStatisticsTable = new BucketStatisticsTable(transition, dataset.id());
     }
 
+    private static CommitCommands unlessLocked(StateTransition transition, Dataset dataset) {
+        BulkIngestTable.checkNotLocked(transition.head(), dataset.id());
+        return new CommitCommands(transition, dataset);
+    }
+
     static long commit(StateTransition transition, DatasetCommands datasets, IngestManifest manifest) {
         UUID ingest = UUID.fromString(manifest.getIngest());
         return once(transition, idOf(manifest), manifest.getDataset(), RequestFingerprints.of(manifest), () -> {
             CommitCommands commitCommands =
-                    new CommitCommands(transition, datasets.current(DatasetId.parse(manifest.getDataset())));
+                    unlessLocked(transition, datasets.current(DatasetId.parse(manifest.getDataset())));
             LeaseCommands.end(transition, ingest);
             WriteConflicts conflicts =
                     new WriteConflicts(transition, commitCommands.dataset, manifest.getSeenVersion());
@@ -90,7 +94,7 @@ final class CommitCommands {
     static long delete(StateTransition transition, DatasetCommands datasets, DeleteRequest request) {
         checkArgument(!request.getId().isEmpty(), "it has no id");
         return once(transition, idOf(request), request.getDataset(), RequestFingerprints.of(request), () -> {
-            CommitCommands commitCommands = new CommitCommands(transition, datasets.named(request.getDataset()));
+            CommitCommands commitCommands = unlessLocked(transition, datasets.named(request.getDataset()));
             commitCommands.remove(
                     request, new WriteConflicts(transition, commitCommands.dataset, request.getSeenVersion()));
             long version = transition.nextVersion();
@@ -102,7 +106,7 @@ final class CommitCommands {
 
     /** For compaction: moves the sources' units to the compacted batch, and removes the sources. */
     static void replace(StateTransition transition, Dataset dataset, List<BatchRecord> sources, BatchRecord compacted) {
-        CommitCommands commitCommands = new CommitCommands(transition, dataset);
+        CommitCommands commitCommands = unlessLocked(transition, dataset);
         for (BatchRecord source : sources) {
             BatchRemoval.remove(transition, source);
             commitCommands.count(source, -1);
@@ -116,10 +120,12 @@ final class CommitCommands {
     /** Whether it is a commit or a delete whose id has taken effect already. */
     static boolean isRepeat(KeyValueStore store, Command command) {
         return (command.hasCommit() && store.get(idOf(command.getCommit())).isPresent())
+                || (command.hasStagePage()
+                        && store.get(idOf(command.getStagePage().getPage())).isPresent())
                 || (command.hasDelete() && store.get(idOf(command.getDelete())).isPresent());
     }
 
-    private static StoreKey idOf(IngestManifest manifest) {
+    static StoreKey idOf(IngestManifest manifest) {
         return CatalogTable.INGEST_IDS.key.and(
                 UUID.fromString(manifest.getIngest()).toString());
     }
@@ -134,8 +140,7 @@ final class CommitCommands {
      *
      * @param change takes the next version, and returns how many units it replaced or deleted
      */
-    private static long once(
-            StateTransition transition, StoreKey id, String dataset, long fingerprint, LongSupplier change) {
+    static long once(StateTransition transition, StoreKey id, String dataset, long fingerprint, LongSupplier change) {
         Optional<IngestRecord> known = transition.store().get(id, IngestRecord.parser());
         if (known.isPresent()) {
             RequestFingerprints.checkRepeat(known.get().getFingerprint(), fingerprint);
@@ -158,7 +163,7 @@ final class CommitCommands {
         return version;
     }
 
-    private void finish(long version) {
+    void finish(long version) {
         losses.forEach((loser, batches) -> batches.forEach((number, units) -> hide(loser, number, units, version)));
         transition.pendingWrites().put(CatalogTable.TOTALS.key.and(dataset.id()), totals.build());
         bucketStatisticsTable.write(version);
@@ -170,55 +175,35 @@ final class CommitCommands {
 
     private void add(
             IngestManifest manifest, List<BatchRecord.Builder> batches, WriteConflicts conflicts, long version) {
-        boolean hasGranules = manifest.getGranulesCount() > 0;
-        // A unit in the high half and a batch in the low: there can be millions, too many for an object each.
-        LongStream.Builder placed = LongStream.builder();
         for (BatchRecord.Builder batch : batches) {
-            for (int unit : batch.getUnitsList()) {
-                placed.add((long) unit << Integer.SIZE | batch.getId().getNumber());
-                if (hasGranules) {
-                    batch.addGranules(manifest.getGranules(unit));
-                } else {
-                    batch.addSteps(manifest.getSteps(unit));
-                }
-            }
             put(batch.setSerial(serial()).setVersion(version).build());
             new HintedCopyCommands(transition).index(batch);
         }
-        long[] places = placed.build().sorted().toArray();
-        StoreKey prefix = CatalogTable.UNITS.key.and(dataset.id());
-        int unitCount = manifest.getGranulesCount() + manifest.getStepsCount();
-        for (int unit = 0, next = 0; unit < unitCount; unit++) {
-            UnitRecord.Builder record = UnitRecord.newBuilder().setVersion(version);
-            for (; next < places.length && places[next] >> Integer.SIZE == unit; next++) {
-                record.addPlaces(place(batches.get((int) places[next]), unit));
-            }
-            StoreKey key = hasGranules ? prefix.and(manifest.getGranules(unit)) : prefix.and(manifest.getSteps(unit));
+        ManifestUnits units = new ManifestUnits(manifest, dataset.id(), serial());
+        for (int unit = 0; unit < units.count(); unit++) {
+            StoreKey key = units.keyOf(unit);
             Optional<UnitRecord> older = transition.store().get(key, UnitRecord.parser());
-            older.ifPresent(lost -> lose(lost, conflicts));
-            if (manifest.getExperimentsCount() > 0) {
-                long step = manifest.getSteps(unit);
-                record.setExperiment(manifest.getExperiments(unit));
-                older.ifPresent(lost -> checkExperiment(step, lost, record));
+            if (older.isPresent()) {
+                units.checkMayReplace(unit, older.get(), conflicts, dataset);
+                lose(older.get());
             }
-            transition.pendingWrites().put(key, record.build());
+            transition.pendingWrites().put(key, units.recordOf(unit, version));
         }
-        totals.setUnits(totals.getUnits() + unitCount).setLastIngest(version);
+        countIngested(units.count(), version);
     }
 
-    private void checkExperiment(long step, UnitRecord older, UnitRecord.Builder newer) {
-        if (new Experiment(newer.getExperiment()).contradicts(new Experiment(older.getExperiment()))) {
-            throw new TrixelException(
-                    ErrorCode.SCHEMA_MISMATCH,
-                    "The ingest has the step %s of the experiment '%s', but dataset '%s' has it of '%s', so nothing was"
-                            + " changed. Create a dataset for each experiment with --like; or, to replace the steps after"
-                            + " all, first remove them with `trixel delete %s --time START END`.",
-                    dataset.schema().calendar().format(step),
-                    newer.getExperiment(),
-                    dataset.name(),
-                    older.getExperiment(),
-                    dataset.name());
-        }
+    void countIngested(int units, long version) {
+        totals.setUnits(totals.getUnits() + units).setLastIngest(version);
+    }
+
+    /** Records a batch that no snapshot sees and no total counts, but whose pieces are kept, repaired and moved. */
+    void stage(BatchRecord.Builder batch) {
+        record(batch.setSerial(serial()).setVersion(BatchTable.STAGED).build());
+        new HintedCopyCommands(transition).index(batch);
+    }
+
+    long unitsLost() {
+        return unitsLost;
     }
 
     /** A unit may be in several of the sources, and in other batches besides. */
@@ -278,19 +263,29 @@ final class CommitCommands {
 
     private void remove(StoreKey unit, byte[] record, WriteConflicts conflicts) {
         transition.pendingWrites().remove(unit);
-        lose(KeyValueStore.parse(record, UnitRecord.parser()), conflicts);
+        UnitRecord lost = KeyValueStore.parse(record, UnitRecord.parser());
+        conflicts.checkUnit(lost);
+        lose(lost);
     }
 
-    private void lose(UnitRecord unit, WriteConflicts conflicts) {
-        conflicts.checkUnit(unit);
+    /** Returns how many batches lose a unit for the first time in this entry. */
+    int lose(UnitRecord unit) {
         unitsLost++;
         totals.setUnits(totals.getUnits() - 1);
-        for (UnitRecord.Place place : unit.getPlacesList()) {
+        return lose(unit.getPlacesList());
+    }
+
+    /** Likewise, for some of a unit's places. */
+    int lose(List<UnitRecord.Place> places) {
+        int batches = 0;
+        for (UnitRecord.Place place : places) {
             List<Integer> lost = losses.computeIfAbsent(place.getSerial(), _ -> new TreeMap<>())
                     .computeIfAbsent(place.getBatch(), _ -> new ArrayList<>());
             transition.budget().chargeHeap(lost.isEmpty() ? HEAP_BYTES_A_LOSING_BATCH : HEAP_BYTES_A_LOSS);
+            batches += lost.isEmpty() ? 1 : 0;
             lost.add(place.getUnit());
         }
+        return batches;
     }
 
     private void hide(long serial, int number, List<Integer> units, long version) {
@@ -302,18 +297,22 @@ final class CommitCommands {
         units.forEach(unit -> after.setHiddenAt(Collections.binarySearch(before.getUnitsList(), unit), version));
         count(before, -1);
         put(after.build());
-        transition.head().setLastHiding(version);
+        transition.head().setLastHiding(Math.max(transition.head().getLastHiding(), version));
     }
 
-    private void put(BatchRecord batch) {
+    void put(BatchRecord batch) {
+        record(batch);
+        GarbageCollection.noteIfHidden(transition, batch);
+        DeadSpaceIndex.note(transition.pendingWrites(), batch);
+        count(batch, 1);
+    }
+
+    private void record(BatchRecord batch) {
         transition
                 .pendingWrites()
                 .put(BatchTable.keyOf(batch.getSerial(), batch.getId().getNumber()), batch);
         totals.setSpanClasses(totals.getSpanClasses() | 1L << TimeIndex.put(transition.pendingWrites(), batch));
         totals.setOverhangMillis(Math.max(totals.getOverhangMillis(), TimeIndex.overhang(batch)));
-        GarbageCollection.noteIfHidden(transition, batch);
-        DeadSpaceIndex.note(transition.pendingWrites(), batch);
-        count(batch, 1);
     }
 
     private void count(BatchRecord batch, int sign) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.trixel.catalog.state.limits.DatasetCheck;
+import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DatasetTable;
 import org.trixel.catalog.state.tables.DropTable;
@@ -70,6 +71,7 @@ final class DatasetCommands {
             return earlier.get();
         }
         Dataset dataset = named(drop.getName());
+        BulkIngestTable.checkNotLocked(transition.head(), dataset.id());
         new WriteConflicts(transition, dataset, drop.getSeenVersion()).checkWholeDataset();
         transition.setChangedDataset(dataset.name());
         transition.pendingWrites().remove(CatalogTable.DATASETS.key.and(dataset.name()));

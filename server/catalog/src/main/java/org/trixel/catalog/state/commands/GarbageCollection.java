@@ -44,15 +44,17 @@ final class GarbageCollection {
     /** To be called whenever a batch's record is written. One without a live unit waits for the horizon from now on. */
     static void noteIfHidden(StateTransition transition, BatchRecord batch) {
         if (!batch.getHiddenAtList().contains(0L)) {
+            // An installation hides units as of a version that is yet to come.
+            long version =
+                    batch.getHiddenAtList().stream().reduce(transition.head().getVersion(), Math::max);
             StoreKey row = CatalogTable.HIDDEN_BATCHES
                     .key
-                    .and(transition.head().getVersion())
+                    .and(version)
                     .and(batch.getSerial())
                     .and(batch.getId().getNumber());
             transition.pendingWrites().put(row, new byte[0]);
             Expiry.Builder expiry = transition.head().getExpiryBuilder();
-            expiry.setCollectedFrom(
-                    Math.min(expiry.getCollectedFrom(), transition.head().getVersion()));
+            expiry.setCollectedFrom(Math.min(expiry.getCollectedFrom(), version));
         }
     }
 

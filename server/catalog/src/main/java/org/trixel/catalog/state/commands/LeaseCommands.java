@@ -2,6 +2,7 @@ package org.trixel.catalog.state.commands;
 
 import java.util.Optional;
 import java.util.UUID;
+import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.store.StoreKey;
@@ -48,6 +49,9 @@ public final class LeaseCommands {
         UUID ingest = UUID.fromString(abort.getIngest());
         if (stateOf(transition.store(), ingest) instanceof IngestState.Open(long lease)
                 && (!abort.hasLease() || abort.getLease() == lease)) {
+            if (BulkIngestTable.isInstalling(transition.head(), ingest)) {
+                throw BulkIngestTable.busy(transition.head());
+            }
             end(transition, ingest);
             transition.pendingWrites().put(key(CatalogTable.ABORTED_INGESTS, ingest), new byte[0]);
         }
@@ -60,7 +64,7 @@ public final class LeaseCommands {
         transition.pendingWrites().remove(key(CatalogTable.LEASES, ingest));
     }
 
-    private static void checkNotAborted(StoreReader store, UUID ingest) {
+    static void checkNotAborted(StoreReader store, UUID ingest) {
         if (isAborted(store, ingest)) {
             throw new TrixelException(
                     ErrorCode.STALE_INGEST,

@@ -2,16 +2,20 @@ package org.trixel.catalog.state.commands;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.trixel.catalog.state.limits.MeteredTiles;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.v1.BatchRecord;
+import org.trixel.catalog.v1.HeadOrBuilder;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
@@ -26,6 +30,7 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.OwnedTimesProto;
+import org.trixel.protocol.v1.Receipt;
 import org.trixel.protocol.v1.UnitExtentProto;
 
 /**
@@ -34,17 +39,19 @@ import org.trixel.protocol.v1.UnitExtentProto;
  * {@link ReceiptCheck}. The result is the record that the catalog keeps for each batch.
  */
 final class ManifestCheck {
+    private final HeadOrBuilder head;
     private final Tiling tiling;
     private final MeteredTiles tiles;
-    private final ReceiptCheck receipts;
+    private final Supplier<ReceiptCheck> receipts;
 
     ManifestCheck(StateTransition transition) {
         this.tiling = transition.map().tiling();
         this.tiles = transition.tiles();
-        this.receipts = new ReceiptCheck(transition);
+        this.head = transition.head();
+        this.receipts = Suppliers.memoize(() -> new ReceiptCheck(transition));
     }
 
-    /** Returns a record for each batch. The caller adds its version, its serial and the names of its units. */
+    /** Returns a record for each batch. The caller adds its version and its serial. */
     List<BatchRecord.Builder> check(IngestManifest manifest, Dataset dataset) {
         int unitCount = checkUnits(manifest, dataset);
         Halo halo = ModelWire.decode(manifest.getHalo());
@@ -55,19 +62,35 @@ final class ManifestCheck {
                     dataset.name(),
                     dataset.ingestHalo());
         }
+        boolean isChecked = manifest.getCopiesCheckedAt() != 0;
+        if (isChecked && manifest.getCopiesCheckedAt() < Math.max(head.getMapIndex(), head.getNodesChangedAt())) {
+            throw new TrixelException(
+                    ErrorCode.STALE_INGEST,
+                    "The nodes have changed since the ingest's copies were counted. Ingest again.");
+        }
         UUID ingest = UUID.fromString(manifest.getIngest());
         List<BatchRecord.Builder> records = new ArrayList<>();
         for (BatchManifest batch : manifest.getBatchesList()) {
             List<Tile> footprint = tiles.decode(batch.getFootprint());
             footprint.forEach(tile -> checkTile(tile, dataset));
-            records.add(record(batch, unitCount)
+            records.add(record(batch, manifest, unitCount)
                     .setId(ModelWire.encode(new BatchId(ingest, records.size())))
                     .setDataset(dataset.id().toString())
                     .setHalo(manifest.getHalo())
                     .setFootprint(tiles.encode(footprint))
-                    .addAllHandoffNodes(receipts.check(footprint, batch.getReceiptsList())));
+                    .addAllHandoffNodes(
+                            isChecked
+                                    ? Lists.transform(batch.getReceiptsList(), ManifestCheck::handoffNode)
+                                    : receipts.get().check(footprint, batch.getReceiptsList())));
         }
         return records;
+    }
+
+    private static BatchRecord.HandoffNode handoffNode(Receipt hinted) {
+        return BatchRecord.HandoffNode.newBuilder()
+                .setNode(hinted.getNode())
+                .setTiles(hinted.getTiles())
+                .build();
     }
 
     private static int checkUnits(IngestManifest manifest, Dataset dataset) {
@@ -101,7 +124,8 @@ final class ManifestCheck {
                 tiling);
     }
 
-    private static BatchRecord.Builder record(BatchManifest batch, int unitCount) {
+    private static BatchRecord.Builder record(BatchManifest batch, IngestManifest manifest, int unitCount) {
+        int firstUnit = manifest.getFirstUnit();
         TimeRange times = ModelWire.decode(batch.getTimes());
         checkArgument(
                 times.start() < times.end() && TimeRange.ALWAYS.span(times).equals(TimeRange.ALWAYS),
@@ -117,7 +141,10 @@ final class ManifestCheck {
                 .sorted()
                 .toArray();
         checkArgument(
-                units.length > 0 && units[0] >= 0 && units[units.length - 1] < unitCount,
+                units.length > 0
+                        && firstUnit >= 0
+                        && units[0] >= firstUnit
+                        && units[units.length - 1] - firstUnit < unitCount,
                 "a batch must have units, and only those of its ingest");
         checkArgument(
                 batch.getUnitExtentsCount() == 0
@@ -137,6 +164,11 @@ final class ManifestCheck {
         for (int place = 0; place < units.length; place++) {
             if (place == 0 || units[place] != units[place - 1]) {
                 record.addUnits(units[place]).addHiddenAt(0);
+                if (manifest.getGranulesCount() > 0) {
+                    record.addGranules(manifest.getGranules(units[place] - firstUnit));
+                } else {
+                    record.addSteps(manifest.getSteps(units[place] - firstUnit));
+                }
             }
         }
         return record;

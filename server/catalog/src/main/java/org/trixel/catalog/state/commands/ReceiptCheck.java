@@ -13,8 +13,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.limits.EntryBudget;
+import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.model.error.ErrorCode;
@@ -31,7 +34,7 @@ import org.trixel.protocol.v1.TileSetProto;
  * becomes a hinted copy. One manifest's batches mostly name the same disks and sets of nodes, so an instance caches its
  * verdicts.
  */
-final class ReceiptCheck {
+public final class ReceiptCheck {
     private static final int MAX_VERDICTS_KEPT = 1 << 14;
 
     private final StateTransition transition;
@@ -49,8 +52,15 @@ final class ReceiptCheck {
         members.forEach(member -> numbers.put(member.name(), numbers.size()));
     }
 
+    /** For a proposer, to check receipts on its own replica. Any later entry may void the verdicts. */
+    public static ReceiptCheck ahead(StoreReader store, StateView view) {
+        EntryBudget budget = new EntryBudget(/* residentBytes= */ 0);
+        return new ReceiptCheck(
+                new StateTransition(store, budget, view.head().toBuilder(), view.tileMap(), view.copyRule()));
+    }
+
     /** Returns the nodes that have hinted copies. Refuses with {@code STALE_INGEST} if any leaf has too few copies. */
-    List<BatchRecord.HandoffNode> check(List<Tile> footprint, List<Receipt> receipts) {
+    public List<BatchRecord.HandoffNode> check(List<Tile> footprint, List<Receipt> receipts) {
         Map<Tile, BitSet> copiesByTile = new HashMap<>();
         List<Tile> leaves = transition.tiles().leaves(map, footprint);
         for (Tile leaf : leaves) {

@@ -23,8 +23,11 @@ final class RequestFingerprints {
 
     /** Receipts are renewed between tries. Pieces are write-once, so their sizes are enough to tell batches apart. */
     static long of(IngestManifest manifest) {
-        Hasher hasher =
-                hasherOf(manifest.toBuilder().clearSeenVersion().clearBatches().build());
+        Hasher hasher = hasherOf(manifest.toBuilder()
+                .clearSeenVersion()
+                .clearCopiesCheckedAt()
+                .clearBatches()
+                .build());
         manifest.getBatchesList()
                 .forEach(batch -> hasher.putLong(batch.getCells()).putLong(batch.getBytes()));
         return hasher.hash().asLong();

@@ -72,6 +72,7 @@ public final class ReserveQuotas {
             }
         } else if (command.hasCreate()
                 || command.hasCommit()
+                || command.hasStagePage()
                 || (command.hasBeginWidening() && !isCancellation(view, command.getBeginWidening()))) {
             // These can take far more room than their requests do, and are of no use without room for pieces.
             throw refusal("ingests, new datasets or wider halos");

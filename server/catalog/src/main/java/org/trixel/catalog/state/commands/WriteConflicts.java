@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
@@ -68,9 +69,9 @@ final class WriteConflicts {
 
     /**
      * Refuses an ingest of a unit that was deleted after the version seen. Deletes need no such check, since two of
-     * them have the same effect in either order.
+     * them have the same effect in either order. Returns how many it has read.
      */
-    void checkTombstones(IngestManifest manifest) {
+    int checkTombstones(IngestManifest manifest) {
         StoreKey prefix = CatalogTable.TOMBSTONES.key.and(dataset.id());
         List<DeleteRequest> missed = new ArrayList<>();
         transition.store().scan(prefix.and(seenVersion + 1), prefix.end(), (_, units) -> {
@@ -80,6 +81,19 @@ final class WriteConflicts {
         if (missed.size() > MAX_TOMBSTONES_READ || (!missed.isEmpty() && anyConcerns(missed, manifest))) {
             throw conflict();
         }
+        return missed.size();
+    }
+
+    /** Whether the dataset has had an ingest or a delete since the version seen. If not, no unit need be checked. */
+    boolean arePossible() {
+        StoreKey tombstones = CatalogTable.TOMBSTONES.key.and(dataset.id());
+        AtomicBoolean hasMissedDelete = new AtomicBoolean();
+        transition.store().scan(tombstones.and(seenVersion + 1), tombstones.end(), (_, _) -> {
+            hasMissedDelete.set(true);
+            return false;
+        });
+        return hasMissedDelete.get()
+                || BatchTable.totals(transition.store(), dataset.id()).getLastIngest() > seenVersion;
     }
 
     /** A drop removes every unit, and goes by a name that may have passed to a newer dataset. */

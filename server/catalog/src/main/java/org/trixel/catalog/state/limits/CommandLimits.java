@@ -37,6 +37,7 @@ public final class CommandLimits {
     static void check(Command command, EntryBudget budget) {
         switch (command.getKindCase()) {
             case COMMIT -> checkManifest(command.getCommit(), budget);
+            case STAGE_PAGE -> checkManifest(command.getStagePage().getPage(), budget);
             case CREATE -> {
                 checkId(command.getCreate().getRequest());
                 DatasetCheck.decode(command.getCreate().getDataset());
@@ -46,7 +47,16 @@ public final class CommandLimits {
                 checkSmall(command);
             }
             // The cost of these depends on the state, and is metered as they are applied.
-            case CONFIRM, HANDOFF, BEGIN, SWITCH_OVER, CANCEL, COMPACT, UPDATE_MEMBERS, LEAVE, FINALIZE -> {}
+            case CONFIRM,
+                    COMMIT_PAGES,
+                    HANDOFF,
+                    BEGIN,
+                    SWITCH_OVER,
+                    CANCEL,
+                    COMPACT,
+                    UPDATE_MEMBERS,
+                    LEAVE,
+                    FINALIZE -> {}
             default -> checkSmall(command);
         }
     }

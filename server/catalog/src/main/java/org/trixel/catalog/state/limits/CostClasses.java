@@ -61,7 +61,7 @@ public final class CostClasses {
 
     private static CostClass guess(Command command) {
         long bytes = command.getSerializedSize();
-        long steps = command.hasCommit() ? STEPS_A_MANIFEST_BYTE * bytes : bytes / 2;
+        long steps = command.hasCommit() || command.hasStagePage() ? STEPS_A_MANIFEST_BYTE * bytes : bytes / 2;
         if (steps > MAX_MEDIUM_STEPS) {
             return CostClass.LARGE;
         }
@@ -71,6 +71,8 @@ public final class CostClasses {
             case DELETE -> command.getDelete().hasSteps() ? CostClass.ADMINISTRATIVE : CostClass.SMALL;
             // It does as much as its class allows.
             case COLLECT -> CostClass.MEDIUM;
+            // Each does tens of milliseconds of work, and many follow one another.
+            case COMMIT_PAGES, ADVANCE_PAGES -> CostClass.MEDIUM;
             default -> steps > MAX_SMALL_STEPS ? CostClass.MEDIUM : CostClass.SMALL;
         };
     }

@@ -92,7 +92,7 @@ public final class EntryBudget {
     /** What to do about a command that is too large in any way. */
     static String remedyFor(Command.KindCase kind) {
         return switch (kind) {
-            case COMMIT -> "Ingest fewer files at a time, or delete what they replace first.";
+            case COMMIT, STAGE_PAGE -> "Ingest fewer files at a time, or delete what they replace first.";
             case DELETE -> "Delete a shorter range at a time, or drop the dataset.";
             case CONFIRM -> "Simplify the job's regions.";
             case CREATE -> "Create the dataset with fewer variables, or for a smaller grid.";

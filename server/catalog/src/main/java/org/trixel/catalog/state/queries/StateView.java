@@ -32,6 +32,7 @@ import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.catalog.state.limits.EntryBudget;
 import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.BucketStatisticsTable;
+import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DatasetTable;
 import org.trixel.catalog.state.tables.DiskTable;
@@ -48,10 +49,12 @@ import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.InstallationRecord;
 import org.trixel.catalog.v1.Registration;
 import org.trixel.catalog.v1.Totals;
 import org.trixel.catalog.view.BucketStatistics;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.CatalogView.Ingest;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
@@ -67,6 +70,7 @@ import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
+import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.JobRecord;
 
@@ -497,7 +501,18 @@ public final class StateView implements CatalogView {
     public Summary summary(String name) {
         Dataset dataset = DatasetTable.named(datasetsByName(), name);
         Totals totals = BatchTable.totals(store, dataset.id());
-        return new Summary(totals.getUnits(), liveTimes(dataset), totals.getCells(), totals.getBytes());
+        Optional<TimeRange> times = liveTimes(dataset);
+        // Read last, since those rows may have been of an installation that has just begun.
+        Head head = storedHead();
+        if (BulkIngestTable.isInstallingInto(head, dataset.id())) {
+            InstallationRecord under = head.getInstallation();
+            totals = under.getTotalsBefore();
+            times = under.hasTimesBefore() ? Optional.of(ModelWire.decode(under.getTimesBefore())) : Optional.empty();
+        } else if (!totals.equals(BatchTable.totals(store, dataset.id()))) {
+            // Or of one that has just ended.
+            return summary(name);
+        }
+        return new Summary(totals.getUnits(), times, totals.getCells(), totals.getBytes());
     }
 
     private Answer searchOnce(Search search) {

@@ -10,6 +10,9 @@ import org.trixel.model.dataset.DatasetId;
  * <i>serial</i>, the log index of the entry that made it, and by its number within that entry.
  */
 public final class BatchTable {
+    /** The version of a batch that is staged and not committed. No snapshot reaches it. */
+    public static final long STAGED = Long.MAX_VALUE;
+
     private BatchTable() {}
 
     /** @param dataset its id */

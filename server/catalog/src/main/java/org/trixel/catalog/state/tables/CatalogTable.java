@@ -80,7 +80,7 @@ public enum CatalogTable {
     BUCKET_STATISTICS(50),
     /** Dataset, version → the {@code DeleteRequest}'s units. See {@code WriteConflicts}. */
     TOMBSTONES(51),
-    /** Request id and dataset name → why it was refused. */
+    /** Request id and dataset name, or a bulk ingest's id → why it was refused. */
     REFUSALS(42),
     /** Version → the replica's history when it was made. See {@code HistoryChain}. */
     VERSION_HISTORIES(60),
@@ -88,6 +88,10 @@ public enum CatalogTable {
     CREATIONS(63),
     /** Its history → the same record. */
     CREATIONS_BY_HISTORY(64),
+    /** Ingest id → {@code BulkIngestRecord}, until all its pages are installed or discarded. */
+    BULK_INGESTS(70),
+    /** Ingest id, page number → {@code PageRecord}, until the page is installed or discarded. */
+    PAGES(71),
     /**
      * Index → {@code Entry}, for the latest. From here on, tables are no part of the state, and differ between nodes.
      */

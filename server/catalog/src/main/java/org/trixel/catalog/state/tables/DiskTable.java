@@ -52,6 +52,7 @@ public final class DiskTable {
                     .ifPresent(old ->
                             transition.pendingWrites().put(CatalogTable.RETIRED_DISKS.key.and(old), new byte[0]));
             transition.pendingWrites().put(CatalogTable.DISKS.key.and(node), start);
+            transition.noteNodesChanged();
         }
         return transition.head().getVersion();
     }

@@ -33,6 +33,7 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
         federation.members().forEach(member -> record.addMembers(encode(member, federation.settingsOf(member))));
         federation.formerMembers().forEach(member -> record.addGone(encode(member, MemberSettings.DEFAULT)));
         transition.pendingWrites().put(CatalogTable.MEMBERS.key, record.build());
+        transition.noteNodesChanged();
     }
 
     public static MemberRecord encode(Member member, MemberSettings memberSettings) {

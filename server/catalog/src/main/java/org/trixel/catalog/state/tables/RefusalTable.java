@@ -3,9 +3,11 @@ package org.trixel.catalog.state.tables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Optional;
+import java.util.UUID;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -32,6 +34,21 @@ public final class RefusalTable {
                 .ifPresent(key -> pendingWrites.put(
                         key, String.valueOf(refusal.getMessage()).getBytes(UTF_8)));
         return pendingWrites;
+    }
+
+    /** Keeps why a bulk ingest's commit was last refused, for its committer: that can be many entries after it began. */
+    public static void recordCommitOf(PendingWrites pendingWrites, UUID ingest, TrixelException refusal) {
+        pendingWrites.put(keyOf(ingest), (refusal.code() + " " + refusal.getMessage()).getBytes(UTF_8));
+    }
+
+    public static Optional<TrixelException> ofCommit(StoreReader store, UUID ingest) {
+        return store.get(keyOf(ingest))
+                .map(row -> new String(row, UTF_8).split(" ", 2))
+                .map(parts -> new TrixelException(ErrorCode.valueOf(parts[0]), "%s", parts[1]));
+    }
+
+    public static StoreKey keyOf(UUID bulkIngest) {
+        return CatalogTable.REFUSALS.key.and(bulkIngest.toString());
     }
 
     private static ErrorCode codeOf(Command command) {

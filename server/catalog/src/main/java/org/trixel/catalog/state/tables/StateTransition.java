@@ -91,8 +91,21 @@ public final class StateTransition {
         map = changed.at(head.getIndex());
     }
 
+    /** Voids the checks of receipts that proposers have made so far. */
+    public void noteNodesChanged() {
+        if (head.getFormat() >= BulkIngestTable.FIRST_FORMAT) {
+            head.setNodesChangedAt(head.getIndex());
+        }
+    }
+
+    /** Refuses with {@code OVERLOADED} if that version would show the rows of an unfinished installation. */
     public long nextVersion() {
         long version = VersionGaps.after(head, head.getVersion());
+        BulkIngestTable.checkNotReserved(head, version);
+        return advanceTo(version);
+    }
+
+    public long advanceTo(long version) {
         head.setVersion(version);
         pendingWrites.put(CatalogTable.VERSION_AGES.key.and(version), head.getClockMillis());
         return version;

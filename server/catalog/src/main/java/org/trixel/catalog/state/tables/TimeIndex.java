@@ -178,8 +178,8 @@ public final class TimeIndex {
     }
 
     private static Optional<TimeRange> liveTimes(byte[] value) {
-        ByteBuffer row = ByteBuffer.wrap(value).position(2 * Long.BYTES);
-        return row.getLong() == Long.MAX_VALUE
+        ByteBuffer row = ByteBuffer.wrap(value).position(Long.BYTES);
+        return row.getLong() != BatchTable.STAGED && row.getLong() == Long.MAX_VALUE
                 ? Optional.of(new TimeRange(row.getLong(), row.getLong()))
                 : Optional.empty();
     }

@@ -1,0 +1,293 @@
+package org.trixel.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import io.grpc.MethodDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.DuplexCall;
+import org.trixel.protocol.rpc.EarlierRelease;
+import org.trixel.protocol.rpc.TaskGroup;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.IngestReply;
+import org.trixel.protocol.v1.IngestRequest;
+import org.trixel.protocol.v1.Lanes;
+import org.trixel.protocol.v1.PartsReply;
+import org.trixel.protocol.v1.PartsRequest;
+
+/**
+ * A client's attempt at a large ingest, by scatter and commit. It reads several parts at once, and streams each to a
+ * node of its site, which cuts and replicates it and stages its manifest. A part whose node fails is sent again to
+ * another. One call to any node then commits them all, as one version. The id under which it does that commits at most
+ * once, so the call is simply repeated if its node fails.
+ */
+final class BulkIngest {
+    /** A part is void if a halo was widened or its copies were lost, which seldom happens twice. */
+    private static final int MAX_ROUNDS = 5;
+
+    /** Aborting only saves the federation from waiting for the lease to expire. */
+    private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(2);
+
+    /** A lane also waits for its node, so more of them than cores keep the cores busy. */
+    private static final int LANES_A_CORE = 2;
+
+    private static final long MIN_LANE_BYTES = 16 << 20;
+    private static final long MAX_BAND_BYTES = 128 << 20;
+
+    private final FailoverNodes nodes;
+    private final Duration timeout;
+    private final IngestRequest.Start start;
+    private final IngestFiles files;
+    private final List<IngestFiles.Part> parts;
+    private final LanePool lanes;
+    private final int width;
+    private final ProgressListener progress;
+
+    /** By the index of a part. */
+    private final Map<Integer, IngestReply.Stored> stored = new ConcurrentSkipListMap<>();
+
+    /** For each part, the most values that any try has read. */
+    private final long[] valuesRead;
+
+    private final double valuesInAll;
+    private long valuesReadInAll;
+
+    /** @param start for an ingest of these files at one node */
+    BulkIngest(
+            FailoverNodes nodes,
+            IngestRequest.Start start,
+            IngestFiles files,
+            List<IngestFiles.Part> parts,
+            Lanes lanes,
+            ProgressListener progress) {
+        this.nodes = nodes;
+        this.timeout = Duration.ofMillis(start.getTimeoutMillis());
+        this.start =
+                start.toBuilder().setBulkIngest(UUID.randomUUID().toString()).build();
+        this.files = files;
+        this.parts = parts;
+        this.lanes = new LanePool(lanes, timeout);
+        this.progress = progress;
+        valuesRead = new long[parts.size()];
+        valuesInAll = Math.max(1, files.values());
+        long laneBytes = MIN_LANE_BYTES + Math.min(MAX_BAND_BYTES, files.valuesOfLargestUnit() * Double.BYTES);
+        Runtime runtime = Runtime.getRuntime();
+        width = Math.clamp(
+                runtime.maxMemory() / 2 / laneBytes,
+                1,
+                Math.min(lanes.getLanesCount(), LANES_A_CORE * runtime.availableProcessors()));
+    }
+
+    /** Has no lanes unless the federation takes bulk ingests. */
+    static Lanes listLanes(FailoverNodes nodes, Duration timeout) {
+        AtomicReference<Lanes> listed = new AtomicReference<>(Lanes.getDefaultInstance());
+        nodes.withFailover(nodes.deadline(timeout, ProgressListener.NONE), node -> {
+            try {
+                node.call(ClientsGrpc.getListLanesMethod(), Empty.getDefaultInstance(), listed::set);
+            } catch (TrixelException e) {
+                if (!(e.getCause() instanceof EarlierRelease)) {
+                    throw e;
+                }
+            }
+        });
+        return requireNonNull(listed.get());
+    }
+
+    /** @param checkpoint as in {@link IngestAttempts.Attempt} */
+    IngestReport run(Runnable checkpoint) {
+        IngestReply.Committed outcome;
+        try {
+            outcome = sendAndCommit(checkpoint);
+        } catch (RuntimeException failure) {
+            outcome = abortAfter(failure).orElseThrow(() -> failure);
+        }
+        nodes.noteVersion(outcome.getVersion());
+        return new IngestReport(
+                outcome.getVersion(),
+                stored.values().stream().mapToLong(IngestReply.Stored::getCells).sum(),
+                stored.values().stream()
+                        .mapToLong(IngestReply.Stored::getDropped)
+                        .sum(),
+                outcome.getReplaced());
+    }
+
+    private IngestReply.Committed sendAndCommit(Runnable checkpoint) {
+        List<Integer> toSend = IntStream.range(0, parts.size()).boxed().toList();
+        for (int round = 0; round < MAX_ROUNDS; round++) {
+            try (TaskGroup senders = new TaskGroup(width)) {
+                for (int part : toSend) {
+                    checkpoint.run();
+                    senders.start(() -> stored.put(part, sendUntilStored(part)));
+                }
+                senders.awaitAll();
+            }
+            PartsReply reply = commit();
+            if (reply.hasCommitted()) {
+                return reply.getCommitted();
+            }
+            Set<String> lacking = Set.copyOf(reply.getLackingList());
+            toSend = List.copyOf(Maps.filterValues(stored, part -> lacking.contains(part.getPart()))
+                    .keySet());
+        }
+        throw new TrixelException(
+                ErrorCode.TOO_FEW_COPIES,
+                "Nodes keep failing, and with them the copies of the ingest's cells. Nothing was ingested. See 'trixel"
+                        + " status', bring nodes back, and repeat the ingest.");
+    }
+
+    private IngestReply.Stored sendUntilStored(int part) {
+        long values = parts.get(part).values();
+        for (int voided = 0; ; ) {
+            Optional<LanePool.Lane> lane = lanes.take(values);
+            try {
+                Optional<IngestReply.Stored> outcome =
+                        lane.isPresent() ? tryLane(lane.get(), part) : Optional.of(sendWithFailover(part));
+                if (outcome.isPresent()) {
+                    return outcome.get();
+                }
+            } catch (TrixelException e) {
+                if (Remedy.of(e.code()) != Remedy.SEND_AGAIN || ++voided == MAX_ROUNDS) {
+                    throw e;
+                }
+            } finally {
+                lanes.release(lane);
+            }
+        }
+    }
+
+    /** Empty if another lane may do better. */
+    private Optional<IngestReply.Stored> tryLane(LanePool.Lane lane, int part) {
+        boolean isAccepted = false;
+        try (DuplexCall<IngestRequest, IngestReply> call =
+                nodes.connectionTo(lane.host(), lane.port()).open(ClientsGrpc.getIngestMethod(), () -> {})) {
+            IngestReply.Accepted accepted = begin(call, start);
+            isAccepted = true;
+            IngestReply.Stored outcome = send(call, accepted, part, ProgressListener.NONE);
+            lanes.succeeded();
+            return Optional.of(outcome);
+        } catch (TrixelException e) {
+            TrixelException.throwIfInterrupted();
+            Remedy remedy = Remedy.of(e.code());
+            // Its address may even lead to another federation from here, so its refusal to begin is not final.
+            if (remedy == Remedy.SEND_AGAIN || (isAccepted && !remedy.isFailover())) {
+                throw e;
+            }
+            lanes.failed(lane, parts.get(part).values(), e.code());
+            return Optional.empty();
+        }
+    }
+
+    /** That may lead to another site, whose lanes are then used. */
+    private IngestReply.Stored sendWithFailover(int part) {
+        ProgressDeadline deadline = nodes.deadline(timeout, ProgressListener.NONE);
+        List<IngestReply.Stored> outcomes = new ArrayList<>();
+        nodes.withFailover(deadline, node -> {
+            try (DuplexCall<IngestRequest, IngestReply> call = node.openSilent(ClientsGrpc.getIngestMethod())) {
+                IngestReply.Accepted accepted = begin(
+                        call,
+                        start.toBuilder()
+                                .setWaitedMillis(deadline.waited().toMillis())
+                                .build());
+                outcomes.add(send(call, accepted, part, deadline::reached));
+            }
+        });
+        lanes.relist(listLanes(nodes, timeout));
+        return outcomes.getLast();
+    }
+
+    private static IngestReply.Accepted begin(DuplexCall<IngestRequest, IngestReply> call, IngestRequest.Start start) {
+        call.send(IngestRequest.newBuilder().setStart(start).build());
+        return call.receive().getAccepted();
+    }
+
+    /** @param ofThisTry hears how much of the part has been read */
+    private IngestReply.Stored send(DuplexCall<IngestRequest, IngestReply> call, IngestReply.Accepted accepted, int part, ProgressListener ofThisTry) {
+        double valuesOfPart = Math.max(1, parts.get(part).values());
+        long valuesSent = 0;
+        for (IngestFiles.Slice slice : parts.get(part).slices()) {
+            long before = valuesSent;
+            files.open(
+                    slice,
+                    source -> StreamedIngest.send(call, accepted, source, fraction -> {
+                        long read = before + (long) (fraction * slice.values());
+                        ofThisTry.reached(read / valuesOfPart);
+                        noteRead(part, read);
+                    }));
+            valuesSent += slice.values();
+        }
+        return StreamedIngest.end(call).getStored();
+    }
+
+    private synchronized void noteRead(int part, long values) {
+        if (values > valuesRead[part]) {
+            valuesReadInAll += values - valuesRead[part];
+            valuesRead[part] = values;
+            lanes.progressed();
+            progress.reached(valuesReadInAll / valuesInAll);
+        }
+    }
+
+    /** Optimistic concurrency control, as for a delete: only a client that still waits reads the version again. */
+    private PartsReply commit() {
+        PartsRequest.Builder request = request();
+        stored.values().forEach(part -> request.addParts(part.getPart()));
+        return FailoverNodes.untilNoConflict(timeout, () -> {
+            request.setSeenVersion(nodes.call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), timeout)
+                    .getVersion());
+            return end(ClientsGrpc.getCommitPartsMethod(), request, timeout);
+        });
+    }
+
+    /**
+     * Returns the ingest's outcome if a commit has got there first. Before another attempt may begin, this one must be
+     * known to be aborted, or the ingest could take effect twice.
+     */
+    private Optional<IngestReply.Committed> abortAfter(RuntimeException failure) {
+        boolean mayStartAgain = failure instanceof TrixelException e && Remedy.of(e.code()) == Remedy.SEND_AGAIN;
+        boolean wasInterrupted = Thread.interrupted();
+        try {
+            PartsReply reply =
+                    end(ClientsGrpc.getAbortPartsMethod(), request(), mayStartAgain ? timeout : ABORT_TIMEOUT);
+            return reply.hasCommitted() ? Optional.of(reply.getCommitted()) : Optional.empty();
+        } catch (TrixelException e) {
+            if (mayStartAgain) {
+                throw e;
+            }
+            return Optional.empty();
+        } finally {
+            if (wasInterrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private PartsReply end(
+            MethodDescriptor<PartsRequest, PartsReply> method, PartsRequest.Builder request, Duration limit) {
+        List<PartsReply> replies = new ArrayList<>();
+        nodes.withFailover(
+                nodes.deadline(limit, ProgressListener.NONE),
+                node -> node.callSilent(
+                        method, request.setTimeoutMillis(node.waitMillis()).build(), replies::add));
+        return replies.getLast();
+    }
+
+    private PartsRequest.Builder request() {
+        return PartsRequest.newBuilder()
+                .setBulkIngest(start.getBulkIngest())
+                .setDataset(start.getDataset())
+                .setGeneration(start.getGeneration())
+                .setReplace(start.getReplace());
+    }
+}
