@@ -38,6 +38,8 @@ SOUND_REQUESTS = {
     "DropDataset": lambda: client.DropRequest(id=new_id(), dataset="absent", **TIMEOUT),
     "Retain": lambda: client.RetainRequest(wanted={"versions_millis": 10**9, "jobs_millis": 10**9}, **TIMEOUT),
     "Ingest": lambda: ingest.IngestRequest(start={"dataset": "target", "max_cells": 4, **TIMEOUT}),
+    "CommitParts": lambda: ingest.PartsRequest(bulk_ingest=new_id(), dataset="spare", parts=[new_id()], **TIMEOUT),
+    "AbortParts": lambda: ingest.PartsRequest(bulk_ingest=new_id(), dataset="spare", **TIMEOUT),
     "Delete": lambda: model.DeleteRequest(id=new_id(), dataset="spare", steps=pieces.FIRST_STEP, **TIMEOUT),
     "ShowMap": lambda: tile_map.MapRequest(selection={"times": pieces.PERIOD}, limit=10),
     "SplitTiles": lambda: tile_map.SplitRequest(tiles=[HOME_TILE], shape={"levels": 1, "parts": 1}, **TIMEOUT),

@@ -82,12 +82,16 @@ final class BulkIngest {
         this.progress = progress;
         valuesRead = new long[parts.size()];
         valuesInAll = Math.max(1, files.values());
-        long laneBytes = MIN_LANE_BYTES + Math.min(MAX_BAND_BYTES, files.valuesOfLargestUnit() * Double.BYTES);
         Runtime runtime = Runtime.getRuntime();
         width = Math.clamp(
-                runtime.maxMemory() / 2 / laneBytes,
+                runtime.maxMemory() / 2 / bytesOfLane(files.valuesOfLargestUnit()),
                 1,
                 Math.min(lanes.getLanesCount(), LANES_A_CORE * runtime.availableProcessors()));
+    }
+
+    /** An estimate of the heap that reading and sending one part takes. */
+    private static long bytesOfLane(long valuesOfUnit) {
+        return MIN_LANE_BYTES + Math.min(MAX_BAND_BYTES, valuesOfUnit * Double.BYTES);
     }
 
     /** Has no lanes unless the federation takes bulk ingests. */
@@ -276,10 +280,18 @@ final class BulkIngest {
     private PartsReply end(
             MethodDescriptor<PartsRequest, PartsReply> method, PartsRequest.Builder request, Duration limit) {
         List<PartsReply> replies = new ArrayList<>();
-        nodes.withFailover(
-                nodes.deadline(limit, ProgressListener.NONE),
-                node -> node.callSilent(
-                        method, request.setTimeoutMillis(node.waitMillis()).build(), replies::add));
+        ProgressDeadline deadline = nodes.deadline(limit, ProgressListener.NONE);
+        nodes.withFailover(deadline, node -> {
+            try {
+                node.callSilent(method, request.setTimeoutMillis(node.waitMillis()).build(), replies::add);
+            } catch (TrixelException e) {
+                if (e.code() == ErrorCode.NODE_UNREACHABLE && method.equals(ClientsGrpc.getCommitPartsMethod())) {
+                    // A node bounds its own waits, so it was at work until it was lost, for however long.
+                    deadline.worked();
+                }
+                throw e;
+            }
+        });
         return replies.getLast();
     }
 

@@ -200,6 +200,25 @@ class SimulationTest {
 
     @Test
     @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void bulkIngestsAreWholeOrAbsentAndLeaveNothingBehind() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, BulkIngests.class).play(seeds(System.getProperty("seeds", "1-40")), JVMS);
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Dbulk -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains(
+                        "bulk ingest ended by its id",
+                        "bulk ingest ended by another write",
+                        "part that had lost its copies",
+                        "batch removed by ADVANCE_PAGES",
+                        "worst loss");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
     void aSeedGivesTheSameTraceInAnotherJvmAndAfterOtherSchedules() throws IOException {
         assertThat(schedules.findDivergences(seeds(System.getProperty("twice", "1-12"))))
                 .isEmpty();
@@ -235,7 +254,7 @@ class SimulationTest {
                         : Boolean.getBoolean("wide")
                                 ? WideSites.class
                                 : Boolean.getBoolean("shared") ? SharedEntries.class : Player.class;
-        Schedules chosen = new Schedules(folder, jvm, script);
+        Schedules chosen = new Schedules(folder, jvm, Boolean.getBoolean("bulk") ? BulkIngests.class : script);
 
         assertThat(chosen.replay(Long.getLong("replay"), trace).failure())
                 .as("See %s", trace)

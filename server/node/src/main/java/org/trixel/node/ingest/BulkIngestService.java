@@ -90,6 +90,9 @@ final class BulkIngestService {
 
     PartsReply commit(PartsRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        if (request.getPartsCount() == 0) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Name the 'parts' to commit.");
+        }
         catalog.requireFormat(BulkIngestTable.FIRST_FORMAT, "A bulk ingest", timeout);
         UUID ingest = idOf(request.getBulkIngest());
         try (var _ = new IngestLease(catalog.ingests()::renew, catalog.ingests()::abort, ingest, renewalPeriod)) {

@@ -56,6 +56,8 @@ final class Rewriter {
             "java/lang/Runtime.maxMemory",
             "java/util/stream/IntStream.parallel",
             "java/nio/file/Files.getFileStore",
+            "org/trixel/client/BulkIngest.bytesOfLane",
+            "org/trixel/catalog/state/commands/Installation.workOfEntry",
             "org/trixel/job/group/Grouping.groupsPerChunk",
             "org/trixel/compute/ChunkMerge.bands",
             "org/trixel/node/query/coordinator/ResultPath.gainsFor",

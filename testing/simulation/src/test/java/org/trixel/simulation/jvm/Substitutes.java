@@ -85,6 +85,15 @@ public final class Substitutes {
         return task;
     }
 
+    public static long bytesOfLane(long unused) {
+        return 1;
+    }
+
+    /** So that a commit of a few units takes several entries. */
+    public static int workOfEntry() {
+        return 8;
+    }
+
     public static int groupsPerChunk(Grouping grouping) {
         return Math.min(
                 grouping.groupsPerChunk(), Host.current().world().knobs().groupsPerChunk());

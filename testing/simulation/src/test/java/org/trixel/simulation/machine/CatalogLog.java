@@ -89,6 +89,13 @@ public final class CatalogLog {
         });
     }
 
+    /** For reading only. */
+    public BulkIngestRegistry bulkIngests() {
+        return truth.bulkIngests((_, _) -> {
+            throw new UnsupportedOperationException();
+        });
+    }
+
     /** Calls back at the moment when a command takes effect, or is refused. */
     public void onEntry(Consumer<Command> listener) {
         listeners.add(listener);

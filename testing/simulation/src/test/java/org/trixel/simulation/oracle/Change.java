@@ -88,11 +88,11 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
                 .anyMatch(unit -> isIngest() || requireNonNull(latest.get(unit)).isIngest());
     }
 
-    public Receipt makeThrough(TrixelClient client) {
+    public Receipt makeThrough(TrixelClient client, PartLimits limits) {
         if (isIngest()) {
             List<Function<Dataset, CellSource>> files = new ArrayList<>();
             units.keySet().forEach(unit -> files.add(_ -> file(unit)));
-            IngestReport report = client.ingest(archive.label(), files, Namesakes.REPLACE, ProgressListener.NONE);
+            IngestReport report = client.ingest(archive.label(), files, Namesakes.REPLACE, limits, ProgressListener.NONE);
             return new Receipt(report.version(), report.replaced());
         }
         return new Receipt(isDrop() ? client.dropDataset(archive.label()) : deleteThrough(client), 0);

@@ -38,6 +38,8 @@ public final class DiskAudit {
     /** Released ones too. */
     private final Map<BatchId, StoredBatch> committed = new LinkedHashMap<>();
 
+    private final Set<UUID> begun = new HashSet<>();
+
     private Set<BatchId> live = Set.of();
     private List<HintedCopy> hintedCopies = List.of();
     private TileMap map;
@@ -66,6 +68,9 @@ public final class DiskAudit {
             if (committed.putIfAbsent(batch.id(), batch) == null) {
                 checkNew(moment, batch);
             }
+        }
+        if (entry.hasCommitPages()) {
+            checkChosen(entry.getCommitPages());
         }
         if (entry.hasHandoff()) {
             hintedBefore.stream().filter(this::hasEnded).forEach(this::checkHandoff);
@@ -104,6 +109,20 @@ public final class DiskAudit {
         }
         if (hintedCopiesOf(batch).anyMatch(hintedCopy -> catalog.tileMap().isSplit(hintedCopy.tile()))) {
             world.count("commit of a tile that was split meanwhile");
+        }
+    }
+
+    /** The entry that begins a bulk ingest's installation must find the copies that its pages were staged with. */
+    private void checkChosen(Command.CommitPages commit) {
+        UUID ingest = UUID.fromString(commit.getIngest());
+        BulkIngestRegistry registry = cluster.log().bulkIngests();
+        if (registry.isInstalling(ingest) && begun.add(ingest)) {
+            BitSet.valueOf(commit.getPages().toByteArray()).stream()
+                    .boxed()
+                    .flatMap(number -> registry.page(ingest, number).stream())
+                    .flatMap(page -> copies.batches().filter(batch -> batch.serial() == page.serial()))
+                    .flatMap(copies::parts)
+                    .forEach(part -> copies.checkRule("commit of pages", part, copies::hasUnlessUnnoticed));
         }
     }
 
@@ -181,6 +200,10 @@ public final class DiskAudit {
         if (!map.moves().isEmpty() || !map.pendingSplits().isEmpty()) {
             return Optional.of(
                     "%d moves and %s are pending".formatted(map.moves().size(), map.pendingSplits()));
+        }
+        if (!cluster.log().bulkIngests().list().isEmpty()
+                || copies.batches().anyMatch(batch -> batch.version() > catalog.version())) {
+            return Optional.of("A bulk ingest has left pages");
         }
         if (!hintedCopies.isEmpty()) {
             HintedCopy hintedCopy = hintedCopies.getFirst();

@@ -1,5 +1,6 @@
 package org.trixel.simulation.oracle;
 
+import com.google.common.collect.MoreCollectors;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ public final class History {
     private final Map<Host, Change> attempted = new LinkedHashMap<>();
     private final List<Host> authors = new ArrayList<>();
     private final Map<String, Host> streamedAttempts = new HashMap<>();
+    private final Map<UUID, Host> openBulkIngests = new LinkedHashMap<>();
     /** For each client that has ended or died, the version that was the newest then. */
     private final Map<Host, Integer> newestAtEnd = new LinkedHashMap<>();
 
@@ -36,15 +38,30 @@ public final class History {
     }
 
     /** The id of a streamed attempt is drawn by a node, and is known as its client's by the node's reply. */
-    public void overhear(Host receiver, Object message) {
+    public void overhear(Host sender, Host receiver, Object message) {
         if (message instanceof IngestReply reply && reply.hasStaged()) {
             streamedAttempts.put(reply.getStaged().getAttempt(), receiver);
+        } else if (message instanceof PartsRequest request) {
+            openBulkIngests.put(UUID.nameUUIDFromBytes(request.getBulkIngest().getBytes(StandardCharsets.UTF_8)), sender);
+        } else if (message instanceof PartsReply reply && reply.getLackingCount() > 0) {
+            world.count("part that had lost its copies");
         }
     }
 
-    public void tookEffect(Command command) {
+    /** The entry that ends an installation need not name its ingest. */
+    private String takeCommittedBulkIngest(Command command, IngestRegistry ingests) {
+        UUID ingest = openBulkIngests.keySet().stream()
+                .filter(open -> ingests.outcomeOf(open).filter(outcome -> outcome.getVersion() > newest()).isPresent())
+                .collect(MoreCollectors.onlyElement());
+        streamedAttempts.put(ingest.toString(), requireNonNull(openBulkIngests.remove(ingest)));
+        world.count("bulk ingest ended by " + (command.getAdvancePages().getIngest().isEmpty() ? "another write" : "its id"));
+        return ingest.toString();
+    }
+
+    public void tookEffect(Command command, IngestRegistry ingests) {
         String id = switch (command.getKindCase()) {
             case COMMIT -> command.getCommit().getIngest();
+            case COMMIT_PAGES, ADVANCE_PAGES -> takeCommittedBulkIngest(command, ingests);
             case DELETE -> command.getDelete().getId();
             case DROP -> command.getDrop().getRequest();
             default -> throw new AssertionError(command.getKindCase() + " made a version");

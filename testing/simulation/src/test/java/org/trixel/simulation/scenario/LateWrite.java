@@ -23,7 +23,7 @@ record LateWrite(Cluster cluster, Requests requests, Users users) {
     void play() {
         Dice dice = cluster.world().dice();
         boolean isIngest = dice.chance(0.7);
-        Command.KindCase kind = isIngest ? Command.KindCase.COMMIT : Command.KindCase.DELETE;
+        Command.KindCase kind = isIngest ? users.kindOfCommit() : Command.KindCase.DELETE;
         Change late = isIngest ? Change.drawIngest(Archive.TRACK, dice) : Change.drawDelete(Archive.TRACK, dice);
         Runnable arrive = cluster.log().holdBack(kind);
         try (TaskGroup taskGroup = new TaskGroup(1)) {

@@ -111,6 +111,15 @@ final class Nemesis {
         undo.run();
     }
 
+    /** Likewise with a fault of any kind, such as the loss of a site or of the client. */
+    void strikeAtAnyOf(List<Command.KindCase> entries, List<String> steps) {
+        if (dice.chance(0.5)) {
+            strikeAt(entries, steps);
+        } else {
+            strike(dice.pick(kinds), ambush.at(dice.pick(steps)));
+        }
+    }
+
     void strikeAtLeave() {
         strikeAt(List.of(Command.KindCase.LEAVE), List.of("ProveCompleteness", "before LEAVE", "after LEAVE"));
     }

@@ -72,11 +72,11 @@ final class Scenario {
         disks = new DiskAudit(cluster);
         versions = new VersionAudit(cluster, history, promises);
         cluster.sockets().tap(new Wiretap(world));
-        cluster.sockets().tap((_, to, _, message) -> history.overhear(to, message));
+        cluster.sockets().tap((from, to, _, message) -> history.overhear(from, to, message));
         log.onEntry(new MapTally(world, log.view())::note);
         log.onEntry(entry -> {
             if (log.view().version() > history.newest()) {
-                history.tookEffect(entry);
+                history.tookEffect(entry, log.ingests());
             }
         });
         log.onEntry(promises::note);
@@ -91,6 +91,11 @@ final class Scenario {
 
     void playWithSharedConfirmations() {
         cluster.log().shareConfirmations(dice.millis(20, 900));
+        play();
+    }
+
+    void playInParts() {
+        users.ingestInParts();
         play();
     }
 

@@ -54,6 +54,7 @@ final class Users {
     private final Multiset<Archive> cancelsAcknowledged = EnumMultiset.create(Archive.class);
 
     private boolean asksForAnalyses;
+    private PartLimits partLimits = PartLimits.DEFAULT;
 
     Users(World world, Requests requests, History history, Promises promises, FullDisks fullDisks) {
         this.world = world;
@@ -66,6 +67,14 @@ final class Users {
 
     void askForAnalyses() {
         asksForAnalyses = true;
+    }
+
+    void ingestInParts() {
+        partLimits = new PartLimits(1, 1, 1);
+    }
+
+    Command.KindCase kindOfCommit() {
+        return partLimits.equals(PartLimits.DEFAULT) ? Command.KindCase.COMMIT : Command.KindCase.COMMIT_PAGES;
     }
 
     void doAnything() {
@@ -108,7 +117,7 @@ final class Users {
                 && !history.hasTakenEffect(Host.current());
         requests.make("change", change, isDropped, client -> {
             history.attempts(Host.current(), change);
-            history.acknowledged(Host.current(), change.makeThrough(client));
+            history.acknowledged(Host.current(), change.makeThrough(client, partLimits));
         });
     }
 

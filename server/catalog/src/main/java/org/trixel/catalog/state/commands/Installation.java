@@ -38,14 +38,11 @@ import org.trixel.protocol.ModelWire;
  * numbers that are not used stand for the same cells as the one before them. An instance serves one entry.
  */
 final class Installation {
-    /** An entry's work, where reading and writing a unit's row counts as one. */
-    private static final int WORK_AN_ENTRY = 3072;
-
     private static final int WORK_A_BATCH = 24;
     private static final int WORK_A_LOSING_BATCH = 48;
     private static final int WORK_A_PERIOD = 4;
     private static final int BYTES_A_WORK = 128;
-    private static final int MAX_PLACES_LOST_AT_ONCE = WORK_AN_ENTRY / WORK_A_LOSING_BATCH;
+    private static final int MAX_PLACES_LOST_AT_ONCE = 64;
 
     /** An installation of fewer items than this takes the very next version. */
     private static final long MIN_ITEMS_FOR_SPARE_VERSIONS = 1 << 15;
@@ -76,6 +73,11 @@ final class Installation {
         state = transition.head().getInstallationBuilder();
         ingest = UUID.fromString(state.getIngest());
         commits = new CommitCommands(transition, dataset);
+    }
+
+    /** Some 10 to 20 ms, where reading and writing a unit's row counts as one. */
+    private static int workOfEntry() {
+        return 3072;
     }
 
     static void begin(
@@ -134,7 +136,7 @@ final class Installation {
             PageRecord page =
                     transition.store().get(pageKey(), PageRecord.parser()).orElseThrow();
             // However large the page is, the entry must get on with it.
-            work += Math.min(WORK_AN_ENTRY / 2, 1 + page.getSerializedSize() / BYTES_A_WORK);
+            work += Math.min(workOfEntry() / 2, 1 + page.getSerializedSize() / BYTES_A_WORK);
             if (!visitor.test(page)) {
                 return false;
             }
@@ -249,6 +251,6 @@ final class Installation {
     }
 
     private boolean isSpent() {
-        return work >= WORK_AN_ENTRY;
+        return work >= workOfEntry();
     }
 }
