@@ -283,7 +283,8 @@ final class BulkIngest {
         ProgressDeadline deadline = nodes.deadline(limit, ProgressListener.NONE);
         nodes.withFailover(deadline, node -> {
             try {
-                node.callSilent(method, request.setTimeoutMillis(node.waitMillis()).build(), replies::add);
+                node.callSilent(
+                        method, request.setTimeoutMillis(node.waitMillis()).build(), replies::add);
             } catch (TrixelException e) {
                 if (e.code() == ErrorCode.NODE_UNREACHABLE && method.equals(ClientsGrpc.getCommitPartsMethod())) {
                     // A node bounds its own waits, so it was at work until it was lost, for however long.

@@ -29,8 +29,8 @@ class StreamedIngestTest {
     }
 
     @Test
-    void manyFilesAreNotCounted() {
-        assertThat(cellsDeclaredFor(1000, ErrorCode.BAD_FILE)).containsExactly(0L);
+    void soDoMany() {
+        assertThat(cellsDeclaredFor(1000, ErrorCode.BAD_FILE)).containsExactly(1000L);
     }
 
     /** By each start of an ingest of so many files of one cell, at a node that refuses them all. */

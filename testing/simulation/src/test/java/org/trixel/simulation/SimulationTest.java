@@ -19,6 +19,7 @@ import org.trixel.simulation.oracle.Partners;
 import org.trixel.simulation.probe.OutsideInputs;
 import org.trixel.simulation.probe.StaticState;
 import org.trixel.simulation.scenario.Analyses;
+import org.trixel.simulation.scenario.BulkIngests;
 import org.trixel.simulation.scenario.HungDisks;
 import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Overlaps;

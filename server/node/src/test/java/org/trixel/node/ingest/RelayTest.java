@@ -30,6 +30,7 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.node.rpc.Gateways;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -72,6 +73,7 @@ class RelayTest {
 
     @Test
     void aRoundTriesThreeRelaysOfASite() {
+        network.gateways = Gateways.PER_SITE;
         ParcelReplicator replicator = replicator(_ -> {
             throw new TrixelException(ErrorCode.IO_FAILURE, "Broken.");
         });

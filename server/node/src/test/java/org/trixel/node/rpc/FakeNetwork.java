@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 
@@ -35,6 +35,9 @@ public final class FakeNetwork implements PeerNetwork {
         return new Member(name, name.substring(0, 1), "localhost", 1, 2);
     }
 
+    /** How many it has at each other site. */
+    public int gateways = 2;
+
     @Override
     public Member self() {
         return A1;
@@ -62,7 +65,8 @@ public final class FakeNetwork implements PeerNetwork {
 
     @Override
     public List<Member> peersAt(String site) {
-        return Stream.of(node(site + 1), node(site + 2))
+        return IntStream.rangeClosed(1, gateways)
+                .mapToObj(number -> node(site + number))
                 .filter(node -> !isSuspect(node))
                 .toList();
     }

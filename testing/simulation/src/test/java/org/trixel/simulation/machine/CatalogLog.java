@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.trixel.catalog.peer.SharedConfirmations;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.state.BulkIngestRegistry;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.store.KeyValueStore;

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.trixel.client.IngestReport;
 import org.trixel.client.Namesakes;
+import org.trixel.client.PartLimits;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
 import org.trixel.model.cells.CellPositions;
@@ -92,7 +93,8 @@ public record Change(Archive archive, SortedMap<Integer, List<Cell>> units) {
         if (isIngest()) {
             List<Function<Dataset, CellSource>> files = new ArrayList<>();
             units.keySet().forEach(unit -> files.add(_ -> file(unit)));
-            IngestReport report = client.ingest(archive.label(), files, Namesakes.REPLACE, limits, ProgressListener.NONE);
+            IngestReport report =
+                    client.ingest(archive.label(), files, Namesakes.REPLACE, limits, ProgressListener.NONE);
             return new Receipt(report.version(), report.replaced());
         }
         return new Receipt(isDrop() ? client.dropDataset(archive.label()) : deleteThrough(client), 0);

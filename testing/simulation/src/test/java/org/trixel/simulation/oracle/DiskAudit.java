@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.BulkIngestRegistry;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.ProofSet;
 import org.trixel.catalog.view.CatalogView;

@@ -1,16 +1,21 @@
 package org.trixel.simulation.oracle;
 
-import com.google.common.collect.MoreCollectors;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.MoreCollectors;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
+import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.v1.Command;
 import org.trixel.protocol.v1.IngestReply;
+import org.trixel.protocol.v1.PartsReply;
+import org.trixel.protocol.v1.PartsRequest;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
@@ -42,7 +47,8 @@ public final class History {
         if (message instanceof IngestReply reply && reply.hasStaged()) {
             streamedAttempts.put(reply.getStaged().getAttempt(), receiver);
         } else if (message instanceof PartsRequest request) {
-            openBulkIngests.put(UUID.nameUUIDFromBytes(request.getBulkIngest().getBytes(StandardCharsets.UTF_8)), sender);
+            openBulkIngests.put(
+                    UUID.nameUUIDFromBytes(request.getBulkIngest().getBytes(StandardCharsets.UTF_8)), sender);
         } else if (message instanceof PartsReply reply && reply.getLackingCount() > 0) {
             world.count("part that had lost its copies");
         }
@@ -51,10 +57,13 @@ public final class History {
     /** The entry that ends an installation need not name its ingest. */
     private String takeCommittedBulkIngest(Command command, IngestRegistry ingests) {
         UUID ingest = openBulkIngests.keySet().stream()
-                .filter(open -> ingests.outcomeOf(open).filter(outcome -> outcome.getVersion() > newest()).isPresent())
+                .filter(open -> ingests.outcomeOf(open)
+                        .filter(outcome -> outcome.getVersion() > newest())
+                        .isPresent())
                 .collect(MoreCollectors.onlyElement());
         streamedAttempts.put(ingest.toString(), requireNonNull(openBulkIngests.remove(ingest)));
-        world.count("bulk ingest ended by " + (command.getAdvancePages().getIngest().isEmpty() ? "another write" : "its id"));
+        world.count("bulk ingest ended by "
+                + (command.getAdvancePages().getIngest().isEmpty() ? "another write" : "its id"));
         return ingest.toString();
     }
 

@@ -44,10 +44,10 @@ public final class HungDisks {
                 history,
                 new Promises(cluster.log().view(), RetentionPolicy.DEFAULT),
                 new FullDisks(cluster));
-        cluster.sockets().tap((_, to, _, message) -> history.overhear(to, message));
+        cluster.sockets().tap((from, to, _, message) -> history.overhear(from, to, message));
         cluster.log().onEntry(entry -> {
             if (cluster.log().view().version() > history.newest()) {
-                history.tookEffect(entry);
+                history.tookEffect(entry, cluster.log().ingests());
             }
         });
     }

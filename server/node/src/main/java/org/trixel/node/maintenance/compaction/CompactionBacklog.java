@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,9 @@ final class CompactionBacklog {
     private static final class Arrivals {
         private final Stopwatch sinceLast = new Stopwatch();
         private int count;
+
+        /** The serials of batches that a bulk ingest has staged. They are no candidates until it has committed. */
+        private final Set<Long> staged = new HashSet<>();
     }
 
     private final CatalogView catalog;
@@ -74,6 +78,7 @@ final class CompactionBacklog {
         if (groups.size() < MAX_GROUPS) {
             catalog.ingestsAfter(serial, INGESTS_PER_ROUND).forEach(this::note);
         }
+        Map<Long, Boolean> areStaged = new HashMap<>();
         forgetDropped();
         List<Due> due = new ArrayList<>();
         groups.forEach((group, arrivals) -> {
@@ -81,7 +86,10 @@ final class CompactionBacklog {
             long quietMillis = settings.getQuietMillis() * (isNewest ? NEWEST_BUCKET_QUIET_FACTOR : 1);
             boolean isQuiet = arrivals.sinceLast.elapsed().toMillis() >= quietMillis;
             if (isQuiet || arrivals.count >= settings.getMany()) {
-                due.add(new Due(group, isQuiet));
+                arrivals.staged.removeIf(page -> !areStaged.computeIfAbsent(page, this::isStaged));
+                if (arrivals.staged.isEmpty() || arrivals.count >= settings.getMany()) {
+                    due.add(new Due(group, isQuiet && arrivals.staged.isEmpty()));
+                }
             }
         });
         return due;
@@ -121,6 +129,12 @@ final class CompactionBacklog {
         groups.putLast(due.group(), requireNonNull(groups.get(due.group())));
     }
 
+    private boolean isStaged(long page) {
+        return catalog.ingestsAfter(page - 1, 1).stream()
+                .filter(ingest -> ingest.serial() == page)
+                .anyMatch(ingest -> ingest.batches().iterator().next().version() > catalog.version());
+    }
+
     private void forgetDropped() {
         Set<DatasetId> current = catalog.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
         newestBuckets.keySet().retainAll(current);
@@ -135,6 +149,9 @@ final class CompactionBacklog {
                     Arrivals arrivals = groups.computeIfAbsent(group, _ -> new Arrivals());
                     arrivals.sinceLast.restart();
                     arrivals.count++;
+                    if (batch.version() > catalog.version()) {
+                        arrivals.staged.add(batch.serial());
+                    }
                 }
             });
         }
