@@ -90,7 +90,7 @@ final class BulkIngest {
     }
 
     /** An estimate of the heap that reading and sending one part takes. */
-    private static long bytesOfLane(long valuesOfUnit) {
+    public static long bytesOfLane(long valuesOfUnit) {
         return MIN_LANE_BYTES + Math.min(MAX_BAND_BYTES, valuesOfUnit * Double.BYTES);
     }
 
@@ -217,7 +217,11 @@ final class BulkIngest {
     }
 
     /** @param ofThisTry hears how much of the part has been read */
-    private IngestReply.Stored send(DuplexCall<IngestRequest, IngestReply> call, IngestReply.Accepted accepted, int part, ProgressListener ofThisTry) {
+    private IngestReply.Stored send(
+            DuplexCall<IngestRequest, IngestReply> call,
+            IngestReply.Accepted accepted,
+            int part,
+            ProgressListener ofThisTry) {
         double valuesOfPart = Math.max(1, parts.get(part).values());
         long valuesSent = 0;
         for (IngestFiles.Slice slice : parts.get(part).slices()) {

@@ -1,6 +1,5 @@
 package org.trixel.client;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,7 +150,11 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         send(call, accepted, source, part -> reached((file + part) / files.size()));
     }
 
-    static void send(DuplexCall<IngestRequest, IngestReply> call, IngestReply.Accepted accepted, CellSource source, ProgressListener progress) {
+    static void send(
+            DuplexCall<IngestRequest, IngestReply> call,
+            IngestReply.Accepted accepted,
+            CellSource source,
+            ProgressListener progress) {
         SlabEncoder writer = new SlabEncoder(new ProgressReportingSource(source, progress), accepted);
         call.send(IngestRequest.newBuilder().setSource(writer.header()).build());
         writer.forEachSlab(

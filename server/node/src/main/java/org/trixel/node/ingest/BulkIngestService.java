@@ -1,6 +1,5 @@
 package org.trixel.node.ingest;
 
-import org.trixel.protocol.rpc.InterruptibleWaits;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.Witnesses;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.Lanes;
 import org.trixel.protocol.v1.PartsReply;

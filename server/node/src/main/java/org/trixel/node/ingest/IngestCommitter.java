@@ -1,6 +1,5 @@
 package org.trixel.node.ingest;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,9 +75,8 @@ final class IngestCommitter {
                 return write.applyAsLong(sent);
             } catch (TrixelException e) {
                 // The refusal has brought this node's view up to date, which may show further restarts.
-                IngestManifest renewed = e.code() == ErrorCode.STALE_INGEST && tries < MAX_TRIES
-                        ? renewReceipts(manifest.get())
-                        : sent;
+                IngestManifest renewed =
+                        e.code() == ErrorCode.STALE_INGEST && tries < MAX_TRIES ? renewReceipts(manifest.get()) : sent;
                 if (renewed.equals(sent)) {
                     throw e;
                 }

@@ -76,7 +76,7 @@ final class Installation {
     }
 
     /** Some 10 to 20 ms, where reading and writing a unit's row counts as one. */
-    private static int workOfEntry() {
+    public static int workOfEntry() {
         return 3072;
     }
 
