@@ -1,6 +1,7 @@
 package org.trixel.node.rpc;
 
 import static java.util.Map.entry;
+import static java.util.Objects.requireNonNull;
 
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
@@ -44,6 +45,18 @@ final class CallLimits {
     private record Stall(int factor, IdleTimeout rest) {}
 
     private final Map<Callee, Stall> stalls = new ConcurrentHashMap<>();
+
+    /** The most that a call of one of the {@link #LIMITS} may stall. */
+    static Duration longest(MethodDescriptor<?, ?> method) {
+        return requireNonNull(LIMITS.get(method)).multipliedBy(MAX_FACTOR);
+    }
+
+    /** Leaves a call to its usual limit and circuit breaker, if the caller's limit allows for those. */
+    static <Q, R> R call(PeerNetwork network, Member to, MethodDescriptor<Q, R> method, Q request, Duration limit) {
+        return LIMITS.containsKey(method) && limit.compareTo(longest(method)) >= 0
+                ? network.call(to, method, request)
+                : network.call(to, method, request, limit);
+    }
 
     void run(Member to, MethodDescriptor<?, ?> method, Consumer<StallLimit> call) {
         Duration usual = LIMITS.get(method);

@@ -178,7 +178,7 @@ final class FanOut<Q, R> {
     private void askOne(Member node) {
         Optional<R> reply = Optional.empty();
         try {
-            reply = Optional.of(network.call(node, method, request, stallLimit));
+            reply = Optional.of(CallLimits.call(network, node, method, request, stallLimit));
         } catch (TrixelException _) {
             // The asker does without this one.
         } finally {

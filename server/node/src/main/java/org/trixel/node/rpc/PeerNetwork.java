@@ -63,11 +63,19 @@ public interface PeerNetwork {
             BiConsumer<Member, R> replies) {
         for (Member node : nodes) {
             try {
-                replies.accept(node, call(node, method, request, stallLimit));
+                replies.accept(node, CallLimits.call(this, node, method, request, stallLimit));
             } catch (TrixelException _) {
                 TrixelException.throwIfInterrupted();
             }
         }
+    }
+
+    /**
+     * As {@link #askEach}. The replies are in the order of the nodes. For a method that has its {@link CallLimits}, so
+     * that a node which lets it stall does not hold up every round.
+     */
+    default <Q, R> Map<Member, R> askAll(Collection<Member> nodes, MethodDescriptor<Q, R> method, Q request) {
+        return askAll(nodes, method, request, CallLimits.longest(method));
     }
 
     /** As {@link #askEach}. The replies are in the order of the nodes. */

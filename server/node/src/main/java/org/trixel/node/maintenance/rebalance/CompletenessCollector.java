@@ -2,19 +2,16 @@ package org.trixel.node.maintenance.rebalance;
 
 import com.google.common.collect.Maps;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.commands.CompletenessProofs;
 import org.trixel.catalog.v1.ProofSet;
-import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.Witnesses;
-import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompletenessProof;
 import org.trixel.protocol.v1.CompletenessReply;
 import org.trixel.protocol.v1.CompletenessRequest;
@@ -43,21 +40,15 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
 
     /** Asks the nodes in parallel. A node that is suspect or does not answer is left out. */
     public Findings collect(Collection<Member> nodes) {
-        CompletenessRequest request = CompletenessRequest.newBuilder()
-                .setLogIndex(catalog.view().index())
-                .build();
-        Map<Member, CompletenessReply> replies = new ConcurrentHashMap<>();
-        TaskGroup.forEach(nodes, node -> collect(node, request).ifPresent(reply -> replies.put(node, reply)));
+        long index = catalog.view().index();
+        Map<Member, CompletenessReply> replies = ask(nodes, index);
         List<CompletenessProof> proofs = nodes.stream()
                 .map(node -> replies.getOrDefault(node, CompletenessReply.getDefaultInstance()))
                 .filter(CompletenessReply::hasProof)
                 .map(CompletenessReply::getProof)
                 .toList();
         return new Findings(
-                ProofSet.newBuilder()
-                        .setLogIndex(request.getLogIndex())
-                        .addAllProofs(proofs)
-                        .build(),
+                ProofSet.newBuilder().setLogIndex(index).addAllProofs(proofs).build(),
                 new CompletenessProofs(proofs, catalog.view().copyRule()),
                 Maps.filterValues(replies, CompletenessReply::getHasRoom).keySet(),
                 Maps.filterValues(replies, reply -> !reply.getHasRoom()).keySet());
@@ -74,25 +65,16 @@ public record CompletenessCollector(PeerNetwork network, Catalog catalog) {
      * Returns, by name, how many pieces each node still lacks for pending changes. Nodes that cannot tell are left out.
      */
     public Map<String, Long> piecesAwaited(Collection<Member> nodes) {
-        CompletenessRequest request = CompletenessRequest.newBuilder()
-                .setLogIndex(catalog.view().index())
-                .build();
-        Map<String, Long> awaited = new ConcurrentHashMap<>();
-        TaskGroup.forEach(
-                nodes,
-                node -> collect(node, request)
-                        .filter(CompletenessReply::hasProof)
-                        .ifPresent(reply -> awaited.put(node.name(), reply.getPiecesAwaited())));
+        Map<String, Long> awaited = new HashMap<>();
+        Maps.filterValues(ask(nodes, catalog.view().index()), CompletenessReply::hasProof)
+                .forEach((node, reply) -> awaited.put(node.name(), reply.getPiecesAwaited()));
         return awaited;
     }
 
-    private Optional<CompletenessReply> collect(Member node, CompletenessRequest request) {
-        try {
-            return network.isSuspect(node)
-                    ? Optional.empty()
-                    : Optional.of(network.call(node, PeersGrpc.getProveCompletenessMethod(), request));
-        } catch (TrixelException _) {
-            return Optional.empty();
-        }
+    private Map<Member, CompletenessReply> ask(Collection<Member> nodes, long index) {
+        return network.askAll(
+                nodes.stream().filter(node -> !network.isSuspect(node)).toList(),
+                PeersGrpc.getProveCompletenessMethod(),
+                CompletenessRequest.newBuilder().setLogIndex(index).build());
     }
 }

@@ -2,17 +2,13 @@ package org.trixel.node.maintenance.split;
 
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.ModelWire;
-import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.LoadRequest;
 import org.trixel.protocol.v1.NodeLoadReport;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -23,7 +19,6 @@ import org.trixel.protocol.v1.PeersGrpc;
  * it takes a new survey.
  */
 record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
-
     /** One tile's bytes (of one copy) and its scan load at each site, combined from its holders' reports. */
     record TileLoad(Tile tile, long bytes, Map<String, Double> loadBySite) {
         double load() {
@@ -38,17 +33,8 @@ record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
     }
 
     static LoadSurvey take(PeerNetwork network, Collection<Member> members, LoadRequest request) {
-        Map<Member, NodeLoadReport> answers = new ConcurrentHashMap<>();
-        TaskGroup.forEach(members, member -> {
-            try {
-                answers.put(member, network.call(member, PeersGrpc.getReportLoadMethod(), request));
-            } catch (TrixelException _) {
-                // The node is down. The other holders report its tiles.
-            }
-        });
-        Map<Member, NodeLoadReport> inOrder = new LinkedHashMap<>();
-        members.stream().filter(answers::containsKey).forEach(member -> inOrder.put(member, answers.get(member)));
-        return new LoadSurvey(inOrder);
+        // The other holders report the tiles of a node that is down.
+        return new LoadSurvey(network.askAll(members, PeersGrpc.getReportLoadMethod(), request));
     }
 
     /** The tiles that any node named. */
