@@ -1,5 +1,6 @@
 package org.trixel.catalog.raft;
 
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
@@ -8,6 +9,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.raft.workarounds.ConfirmedVotes;
@@ -17,12 +19,34 @@ import org.trixel.protocol.rpc.LocalHealth;
  * The leader's sender of log entries to one voter, with Nagle's algorithm while the leader is starved of processor
  * time: as long as an append is unanswered, later entries wait, and then share one message. A leader's cost is in
  * messages, not entries. Ratis sends each voter two for each write, and more heartbeats the later their answers come,
- * so without this a leader that falls behind stays behind.
+ * so without this a leader that falls behind stays behind. Its thread is woken only when there is something to send.
  */
 final class PacedAppender extends GrpcLogAppender {
     private static final TimeDuration READINESS_POLL = TimeDuration.valueOf(10, TimeUnit.MILLISECONDS);
 
+    /** Ratis's own loses a signal that comes just before the wait, and counts on more to follow. */
+    private static final class LastingSignal extends AwaitForSignal {
+        private final Semaphore signals = new Semaphore(0);
+
+        LastingSignal() {
+            super("appender");
+        }
+
+        @Override
+        public boolean await(long time, TimeUnit unit) throws InterruptedException {
+            boolean isSignalled = signals.tryAcquire(time, unit);
+            signals.drainPermits();
+            return isSignalled;
+        }
+
+        @Override
+        public void signal() {
+            signals.release();
+        }
+    }
+
     private final LocalHealth health;
+    private final AwaitForSignal signal = new LastingSignal();
 
     PacedAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower, LocalHealth health) {
         super(server, state, follower);
@@ -32,6 +56,19 @@ final class PacedAppender extends GrpcLogAppender {
     @Override
     public GrpcServicesImpl getServerRpc() {
         return ConfirmedVotes.transportOf(getServer().getRaftServer());
+    }
+
+    @Override
+    public AwaitForSignal getEventAwaitForSignal() {
+        return signal;
+    }
+
+    /** Ratis calls this for every voter whenever any voter answers: some 300 times for a write. */
+    @Override
+    public void notifyLogAppender() {
+        if (isRunning() && shouldSendAppendEntries()) {
+            super.notifyLogAppender();
+        }
     }
 
     @Override
@@ -52,9 +89,10 @@ final class PacedAppender extends GrpcLogAppender {
     }
 
     private @Nullable AppendEntriesRequestProto nextRequest(long callId, boolean heartbeat) throws RaftLogIOException {
-        if (heartbeat || !holdsBack()) {
-            return super.newAppendEntriesRequest(callId, heartbeat);
+        if (!heartbeat && !holdsBack()) {
+            return super.newAppendEntriesRequest(callId, false);
         }
+        // Ratis would send a voter whose window is full a heartbeat in place of each entry.
         return getHeartbeatWaitTimeMs() <= 0 ? super.newAppendEntriesRequest(callId, true) : null;
     }
 
