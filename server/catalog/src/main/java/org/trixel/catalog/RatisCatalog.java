@@ -19,6 +19,7 @@ import org.trixel.catalog.peer.CatalogService;
 import org.trixel.catalog.peer.CommandWriter;
 import org.trixel.catalog.peer.DistanceProbe;
 import org.trixel.catalog.peer.HeldPieces;
+import org.trixel.catalog.peer.LeaderWatch;
 import org.trixel.catalog.peer.LogLearner;
 import org.trixel.catalog.peer.LongPolls;
 import org.trixel.catalog.peer.NodeIdentity;
@@ -118,6 +119,7 @@ public final class RatisCatalog extends LoggedCatalog {
             catalogThreads.repeat(recovery::watchForSuccessor);
             catalogThreads.repeat(logLearner::step);
             catalogThreads.repeat(polls::step);
+            catalogThreads.repeat(new LeaderWatch(node, peers)::step);
             catalogThreads.repeat(new DistanceProbe(node, peers)::step);
             catalogThreads.repeat(membership::step);
             catalogThreads.repeat(membership::stopRatisOnFailedDisk);

@@ -7,6 +7,7 @@ import static org.trixel.catalog.TestFederation.TIMEOUT;
 import static org.trixel.catalog.TestFederation.await;
 import static org.trixel.catalog.TestFederation.each;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -51,6 +52,31 @@ class StarvedVotersTest {
             leader.append(1, 1, TERM).join();
             await("it would elect another", () -> leader.grantsPreVote(1));
             assertThat(silence.elapsed()).isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+        }
+    }
+
+    /** Their own timers take 3 s or more. A busy machine may make one round as slow, so the quickest of several counts. */
+    @Test
+    void starvedVotersGiveUpADeadLeaderOnASecondOpinion() throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 3)) {
+            nodes.found();
+            Duration quickest = TIMEOUT;
+            for (int round = 0; round < 5 && quickest.toMillis() >= 2500; round++) {
+                each(nodes.names(), nodes::awaitSeated);
+                nodes.names().forEach(name -> starve(nodes.node(name).health, Duration.ofSeconds(1)));
+                // A timer that was set before that has run out by then.
+                Thread.sleep(2000);
+                String leader = nodes.leaderKnownTo("a1");
+                RatisCatalog survivor = nodes.catalog(nodes.allBut(leader).getFirst());
+                survivor.sync(TIMEOUT);
+                Stopwatch silence = new Stopwatch();
+                nodes.stop(leader);
+                await("it has given up its leader", () -> !survivor.leader().equals(leader));
+                quickest = Comparators.min(quickest, silence.elapsed());
+                assertThat(nodes.ingest(nodes.allBut(leader).getFirst(), round)).isEqualTo(round + 1);
+                nodes.start(leader);
+            }
+            assertThat(quickest.toMillis()).isLessThan(2500);
         }
     }
 

@@ -29,7 +29,7 @@ public final class DistanceProbe {
 
     /** To be called in a loop, by one thread. */
     public void step() throws InterruptedException {
-        Thread.sleep(rounds < QUICK_ROUNDS ? FIRST_PAUSE : PAUSE);
+        Thread.sleep(rounds < QUICK_ROUNDS && node.voters().contains(node.self()) ? FIRST_PAUSE : PAUSE);
         if (node.leader().isEmpty()) {
             return;
         }

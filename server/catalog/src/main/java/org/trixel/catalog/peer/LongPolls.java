@@ -19,7 +19,7 @@ public final class LongPolls {
     static final Duration MAX_WAIT = Duration.ofSeconds(1);
 
     /** Raft follows each write with an entry that changes nothing. While writes keep coming, that travels with the next. */
-    private static final Duration BLANK_ENTRY_WAIT = Duration.ofMillis(150);
+    private static final Duration BLANK_ENTRY_WAIT = Duration.ofMillis(200);
 
     /** @param isAhead whether this node is. If it then has no entries, it no longer keeps them. */
     record News(boolean isAhead, List<Entry> entries) {}

@@ -28,7 +28,7 @@ public final class SharedConfirmations {
 
     static final int MAX_BYTES = 64 << 10;
 
-    private static final Duration MAX_TICK = Duration.ofMillis(100);
+    private static final Duration MAX_TICK = Duration.ofMillis(150);
 
     /** Where a commit is quick, as with few voters at one site, so is the tick. */
     private static final int COMMITS_A_TICK = 6;

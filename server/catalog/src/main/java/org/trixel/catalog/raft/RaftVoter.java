@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.raft.workarounds.EarlyElections;
 import org.trixel.catalog.raft.workarounds.EndedThreads;
 import org.trixel.catalog.raft.workarounds.FailedApplier;
 import org.trixel.catalog.raft.workarounds.JointElections;
@@ -349,6 +350,21 @@ public final class RaftVoter implements AutoCloseable {
                         successor,
                         TRANSFER_TIMEOUT_MILLIS))
                 .thenApply(RaftClientReply::isSuccess);
+    }
+
+    /** See {@link EarlyElections#silence}. */
+    public Duration silence() {
+        return EarlyElections.silence(division);
+    }
+
+    /** See {@link EarlyElections#forgetLeader}. */
+    public void forgetLeader(Duration minSilence) {
+        EarlyElections.forgetLeader(division, minSilence);
+    }
+
+    /** See {@link EarlyElections#stand}. */
+    public void stand(Duration minSilence) {
+        EarlyElections.stand(division, minSilence);
     }
 
     /** To be called about once a second. See {@link JointElections#letStand}. */

@@ -69,9 +69,9 @@ class SharedConfirmationsTest {
     @Test
     void onlyAnEntryWithCompanyDelaysTheNext() {
         assertThat(SharedConfirmations.restAfter(Duration.ofMillis(45), false)).isZero();
-        assertThat(SharedConfirmations.restAfter(Duration.ofMillis(45), true)).hasMillis(55);
+        assertThat(SharedConfirmations.restAfter(Duration.ofMillis(45), true)).hasMillis(105);
         assertThat(SharedConfirmations.restAfter(Duration.ofMillis(2), true)).hasMillis(10);
-        assertThat(SharedConfirmations.restAfter(Duration.ofMillis(130), true)).isZero();
+        assertThat(SharedConfirmations.restAfter(Duration.ofMillis(180), true)).isZero();
     }
 
     private static Proposal confirmation(String label) {

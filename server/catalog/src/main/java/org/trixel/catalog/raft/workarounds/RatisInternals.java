@@ -32,7 +32,7 @@ final class RatisInternals {
     }
 
     /** @throws IllegalStateException with whatever the method throws as its cause */
-    static @Nullable Object call(Object owner, String name, Object... arguments) {
+    static @Nullable Object call(Object owner, String name, @Nullable Object... arguments) {
         try {
             Method method = Arrays.stream(owner.getClass().getDeclaredMethods())
                     .filter(declared -> declared.getName().equals(name) && accepts(declared, arguments))
@@ -47,11 +47,12 @@ final class RatisInternals {
         }
     }
 
-    private static boolean accepts(Method method, Object[] arguments) {
+    private static boolean accepts(Method method, @Nullable Object[] arguments) {
         Class<?>[] types = method.getParameterTypes();
         return types.length == arguments.length
                 && IntStream.range(0, types.length)
-                        .allMatch(at -> Primitives.wrap(types[at]).isInstance(arguments[at]));
+                        .allMatch(at -> arguments[at] == null
+                                || Primitives.wrap(types[at]).isInstance(arguments[at]));
     }
 
     private static Field field(Object owner, String name) throws NoSuchFieldException {

@@ -44,6 +44,9 @@
  *   <li>{@link JointElections#letStand}. In a joint configuration Ratis lets neither a retiring voter stand, nor a new
  *       one that was started again. Shown by {@code SeatChangesTest.theLeaderIsLostHalfWayThroughADrain}. Recheck that
  *       a leader stops sending to a retiring voter before it logs the configuration without it.
+ *   <li>{@link EarlyElections}. A follower's election timer cannot be woken. Shown by
+ *       {@code StarvedVotersTest.starvedVotersGiveUpADeadLeaderOnASecondOpinion}. Recheck what {@code FollowerState} does
+ *       when its timer fires, and that a voter without a leader grants pre-votes.
  *   <li>{@link EmptyLogVotes}. A candidate that has committed anything discards the vote of an empty log. Shown by
  *       {@code BootstrapTest.aFirstVoterThatNeverGotAnEntryHelpsToElect}. Recheck {@code LeaderElection.nonEmptyLog}.
  *   <li>{@link EndedThreads}. Ratis stays alive when an error ends its election, its timer, its leader's thread or the
@@ -92,9 +95,9 @@
  * <h2>Workarounds in other packages</h2>
  *
  * <ul>
- *   <li>{@code raft.PacedAppender} overrides five methods of Ratis's {@code GrpcLogAppender}, since a starved leader
+ *   <li>{@code raft.PacedAppender} overrides seven methods of Ratis's {@code GrpcLogAppender}, since a starved leader
  *       sends more messages than it can handle ({@code StarvedVotersTest}). Recheck that Ratis still takes null for
- *       "nothing to send".
+ *       "nothing to send", and notifies the appender after each change that gives it something to send.
  *   <li>{@code raft.RatisStateMachine} declines a snapshot that would end before the log does, since Ratis would move
  *       its writer back but keep the later entries ({@code SnapshotNoticeTest}).
  *   <li>{@code raft.RatisStateMachine} also does not insist on a copy that includes the leader's first entry, which

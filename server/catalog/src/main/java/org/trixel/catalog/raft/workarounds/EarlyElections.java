@@ -1,0 +1,49 @@
+package org.trixel.catalog.raft.workarounds;
+
+import java.time.Duration;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * Does at once what a follower's election timer would do later, which Ratis offers no way to wake. Raft is safe whenever
+ * that timer fires, and a pre-vote still comes first, so a voter that is wrong about its leader deposes nobody.
+ */
+public final class EarlyElections {
+    private EarlyElections() {}
+
+    /** Since a follower last heard from a leader, or granted a vote. Zero in any other role. */
+    public static Duration silence(RaftServer.Division division) {
+        return Duration.ofMillis(division.getInfo()
+                .getRoleInfoProto()
+                .getFollowerInfo()
+                .getLeaderInfo()
+                .getLastRpcElapsedTimeMs());
+    }
+
+    /** From now on it grants pre-votes, until it next hears from a leader. Does nothing if it has heard lately. */
+    public static void forgetLeader(RaftServer.Division division, Duration minSilence) {
+        synchronized (division) {
+            if (hasHeardNothing(division, minSilence)) {
+                RatisInternals.call(
+                        RatisInternals.get(division, "state"), "setLeader", (RaftPeerId) null, "a leader that is gone");
+            }
+        }
+    }
+
+    /** Does nothing if it knows a leader, or has lately granted a vote. */
+    public static void stand(RaftServer.Division division, Duration minSilence) {
+        synchronized (division) {
+            if (hasHeardNothing(division, minSilence) && division.getInfo().getLeaderId() == null) {
+                RatisInternals.call(division, "changeToCandidate", false);
+            }
+        }
+    }
+
+    private static boolean hasHeardNothing(RaftServer.Division division, Duration minSilence) {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING
+                && division.getInfo().isFollower()
+                && JointElections.includes(division.getRaftConf().getCurrentPeers(), division.getId())
+                && silence(division).compareTo(minSilence) >= 0;
+    }
+}
