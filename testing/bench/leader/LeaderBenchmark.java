@@ -1,4 +1,7 @@
 import java.io.IOException;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.stream.Stream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,8 +86,9 @@ public class LeaderBenchmark {
                 .toList();
     }
 
-    private void measure(int rate, int seconds) {
+    private void measure(int rate, int seconds) throws IOException {
         LocalNode leader = leader();
+        Map<Path, Long> threadsBefore = nanosByThread(leader);
         Map<LocalNode, Long> before = nodes.stream().collect(Collectors.toMap(node -> node, this::cpuMillis));
         long start = System.nanoTime();
         List<Double> waits = play(rate, seconds);
@@ -99,7 +103,32 @@ public class LeaderBenchmark {
         if (!waits.isEmpty()) {
             System.out.printf("; leader %.2f ms a job; %s", byRole.get("leader") * elapsed / waits.size(), describe(waits));
         }
-        System.out.println();
+        Map<String, Long> byName = new HashMap<>();
+        for (Map.Entry<Path, Long> thread : nanosByThread(leader).entrySet()) {
+            long nanos = thread.getValue() - threadsBefore.getOrDefault(thread.getKey(), 0L);
+            byName.merge(read(thread.getKey(), "comm").replaceAll("-\\d.*|\\s+$", ""), nanos, Long::sum);
+        }
+        System.out.println(byName.entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(8)
+                .map(name -> "%s %.0f".formatted(name.getKey(), name.getValue() / 1e6 / elapsed))
+                .collect(Collectors.joining(", ", "\n  the leader's threads: ", "")));
+    }
+
+    private static Map<Path, Long> nanosByThread(LocalNode node) throws IOException {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/%d/task".formatted(node.pid())))) {
+            return threads.collect(Collectors.toMap(
+                    thread -> thread, thread -> Long.parseLong(read(thread, "schedstat").split(" ")[0])));
+        }
+    }
+
+    /** A thread that has just ended reads as 0. */
+    private static String read(Path thread, String file) {
+        try {
+            return Files.readString(thread.resolve(file));
+        } catch (IOException _) {
+            return "0";
+        }
     }
 
     /** Returns the seconds that each job took, in order. */

@@ -19,6 +19,7 @@ import org.trixel.model.federation.DiskReserve;
 public final class DiskReporter {
     private static final Logger LOG = LoggerFactory.getLogger(DiskReporter.class);
     private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final Duration SEATLESS_PAUSE = Duration.ofSeconds(2);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
     private final CatalogNodeContext node;
@@ -33,7 +34,7 @@ public final class DiskReporter {
 
     /** To be called in a loop, by one thread. It compares with the state, so a lost or late report is put right. */
     public void step() throws InterruptedException {
-        Thread.sleep(PAUSE);
+        Thread.sleep(node.voter().isPresent() || node.voters().contains(node.self()) ? PAUSE : SEATLESS_PAUSE);
         String seat = node.identity().seat().id();
         Head head = node.replica().head();
         long reserve = DiskReserve.bytesOf(folder.getTotalSpace());

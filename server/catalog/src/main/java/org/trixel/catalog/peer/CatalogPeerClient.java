@@ -35,7 +35,6 @@ import org.trixel.catalog.v1.Standing;
 import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
-import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
@@ -56,13 +55,7 @@ public final class CatalogPeerClient {
     /** With no more members than this, a voter can afford a handshake with each. */
     private static final int MAX_UNCROWDED = 2 * InitialVoters.MAX_SEATS;
 
-    /** How often a waiting node in a crowd tries a contact at random, which costs a handshake. */
-    private static final Duration STRANGER_PERIOD = Duration.ofSeconds(10);
-
-    /** The same, while its own voters are silent. */
-    private static final Duration LONELY_STRANGER_PERIOD = Duration.ofSeconds(2);
-
-    private final IdleTimeout sinceStranger = new IdleTimeout(STRANGER_PERIOD);
+    private final StrangerBackoff strangers = new StrangerBackoff();
     private final CatalogNodeContext node;
     private final Function<Member, Channel> channels;
     private final LocalHealth health;
@@ -167,8 +160,7 @@ public final class CatalogPeerClient {
                 answers.addAll(describe(List.of(voter)).values());
             }
         }
-        if (sinceStranger.waited().compareTo(answers.isEmpty() ? LONELY_STRANGER_PERIOD : STRANGER_PERIOD) > 0) {
-            sinceStranger.progressed();
+        if (strangers.takeTurn(/* isLonely= */ answers.isEmpty())) {
             List<Member> contacts = contacts();
             Member stranger = contacts.get(ThreadLocalRandom.current().nextInt(contacts.size()));
             answers.addAll(describe(Stream.concat(Stream.of(stranger), node.callerAhead().stream())
@@ -176,7 +168,11 @@ public final class CatalogPeerClient {
                             .toList())
                     .values());
         }
-        return answers.stream().anyMatch(isNews);
+        boolean hasNews = answers.stream().anyMatch(isNews);
+        if (hasNews) {
+            strangers.reset();
+        }
+        return hasNews;
     }
 
     /** Asks them all at once, and returns the answers that come within a second, or a few on a starved machine. */
