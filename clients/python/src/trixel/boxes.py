@@ -2,8 +2,10 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 
 def box_shape(shape: Sequence[int], max_elements: int) -> list[int]:
@@ -16,6 +18,15 @@ def boxes(shape: Sequence[int], max_elements: int) -> Iterator[tuple[slice, ...]
     sides = box_shape(shape, max_elements)
     for place in np.ndindex(*(-(-length // side) for length, side in zip(shape, sides, strict=True))):
         yield tuple(slice(index * side, (index + 1) * side) for index, side in zip(place, sides, strict=True))
+
+
+def parts_of(shape: Sequence[int], first: int, entries: Sequence[NDArray[Any]]) -> Iterator[tuple[Any, list[Any]]]:
+    """Cuts a run of groups into boxes, and gives the index of each with its values of each entry."""
+    done = 0
+    for box in hyperslabs(shape, first, len(entries[0])):
+        extent = [edge.stop - edge.start for edge in box]
+        yield box or ..., [values[done : done + math.prod(extent)].reshape(extent) for values in entries]
+        done += math.prod(extent)
 
 
 def hyperslabs(shape: Sequence[int], first: int, count: int) -> Iterator[tuple[slice, ...]]:

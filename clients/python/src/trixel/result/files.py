@@ -4,7 +4,6 @@ import os
 import re
 import tempfile
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
@@ -13,13 +12,13 @@ import numpy as np
 import pandas as pd
 import xarray as xr
 
-from trixel.boxes import box_shape, boxes
+from trixel.boxes import boxes
 from trixel.errors import Error, bad_argument
-from trixel.result.assembly import Assembly
+from trixel.result.assembly import Assembly, Table
 from trixel.result.netcdf import NetcdfTable
+from trixel.result.slabs import SlabTable
 
 _GROUPS_AT_ONCE = 1 << 19
-_COMPRESSING_THREADS = 8
 _ZARR_MARKS = ("zarr.json", ".zgroup")
 # How a formula may begin, with the full-width signs that East Asian spreadsheets take too.
 _FORMULA = re.compile(r"[\t\r\n]|\W*?[-=+@\uff0d\uff1d\uff0b\uff20]")
@@ -27,7 +26,7 @@ _FORMULA = re.compile(r"[\t\r\n]|\W*?[-=+@\uff0d\uff1d\uff0b\uff20]")
 
 @contextmanager
 def result_file(path: Path) -> Iterator[Assembly]:
-    """Blocks go straight into a NetCDF file beside the target, which takes them in any order. The rest are copies."""
+    """Blocks go to their places in a file beside the target, in any order. CSV is a copy of a NetCDF file."""
     if path.suffix not in (".nc", ".zarr", ".csv"):
         raise bad_argument(f"{path} must end in .nc, .zarr or .csv.")
     if not path.parent.is_dir() or not os.access(path.parent, os.W_OK):
@@ -36,11 +35,10 @@ def result_file(path: Path) -> Iterator[Assembly]:
         raise bad_argument(f"{path} is a folder, and no Zarr store, so it is not replaced.")
     try:
         with tempfile.TemporaryDirectory(prefix=".trixel-", dir=path.parent) as scratch:
-            staged, whole = Path(scratch, "result.nc"), Path(scratch, "result" + path.suffix)
-            with closing(NetcdfTable(staged)) as table, Assembly(table, scratch) as assembly:
+            whole = Path(scratch, "result" + path.suffix)
+            with _table_at(whole) as table, Assembly(slabs := SlabTable(table), scratch) as assembly:
                 yield assembly
-                if whole != staged:
-                    (_copy_as_zarr if path.suffix == ".zarr" else _copy_as_csv)(table, whole)
+                slabs.finish()
             if whole.is_dir() and path.exists():
                 path.rename(Path(scratch, "replaced"))
             whole.replace(path)
@@ -49,36 +47,18 @@ def result_file(path: Path) -> Iterator[Assembly]:
         raise Error("IO_FAILURE", f"Cannot write {path}: {error}") from error
 
 
-def _copy_as_zarr(table: NetcdfTable, path: Path) -> None:
-    import zarr  # It takes longer to import than all the rest of this package.
+@contextmanager
+def _table_at(path: Path) -> Iterator[Table]:
+    if path.suffix == ".zarr":
+        # It takes longer to import than all the rest of this package.
+        from trixel.result.zarr_store import ZarrTable
 
-    header = table.header
-    if "zarr.json" in header.entries:
-        raise bad_argument("Zarr keeps the name 'zarr.json' for itself. Rename that entry.")
-    group = zarr.create_group(path, attributes=header.attributes)
-    for name, coordinate in header.coordinates.items():
-        kind = str if coordinate.dtype == object else coordinate.dtype
-        names = [str(dimension) for dimension in coordinate.dims]
-        array = group.create_array(
-            name, shape=coordinate.shape, dtype=kind, dimension_names=names, attributes=coordinate.attrs
-        )
-        array[...] = coordinate.values
-    layout: dict[str, Any] = {
-        "shape": header.shape,
-        "chunks": tuple(box_shape(header.shape, _GROUPS_AT_ONCE)),
-        "dimension_names": list(header.sizes),
-    }
-    arrays = {
-        name: group.create_array(name, dtype=np.float64, fill_value=np.nan, attributes=attributes, **layout)
-        for name, attributes in header.entries.items()
-    }
-
-    def copy(box: tuple[slice, ...]) -> None:
-        for name, values in table.read(box).items():
-            arrays[name][box] = values
-
-    with ThreadPoolExecutor(_COMPRESSING_THREADS) as pool:
-        list(pool.map(copy, boxes(header.shape, _GROUPS_AT_ONCE)))
+        yield ZarrTable(path)
+        return
+    with closing(NetcdfTable(path.with_suffix(".nc"))) as table:
+        yield table
+        if path.suffix == ".csv":
+            _copy_as_csv(table, path)
 
 
 def _copy_as_csv(table: NetcdfTable, path: Path) -> None:

@@ -1,6 +1,5 @@
 """A NetCDF file that takes a result's groups in any order."""
 
-import math
 import threading
 from collections.abc import Sequence
 from pathlib import Path
@@ -10,7 +9,7 @@ import netCDF4
 import numpy as np
 import xarray as xr
 
-from trixel.boxes import hyperslabs
+from trixel.boxes import parts_of
 from trixel.result.header import Header, Values
 
 # The NetCDF library crashes if two threads call it at once, even for different files.
@@ -41,13 +40,10 @@ class NetcdfTable:
         ]
 
     def write(self, first_group: int, entries: Sequence[Values]) -> None:
-        done = 0
-        for box in hyperslabs(self.header.shape, first_group, len(entries[0])):
-            extent = [edge.stop - edge.start for edge in box]
+        for box, parts in parts_of(self.header.shape, first_group, entries):
             with _LIBRARY:
-                for variable, values in zip(self._entries, entries, strict=True):
-                    variable[box or ...] = values[done : done + math.prod(extent)].reshape(extent)
-            done += math.prod(extent)
+                for variable, values in zip(self._entries, parts, strict=True):
+                    variable[box] = values
 
     def read(self, box: tuple[slice, ...]) -> dict[str, Values]:
         with _LIBRARY:

@@ -1,0 +1,63 @@
+"""A Zarr store that takes a result's groups in any order."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import zarr
+import zstandard
+from zarr.codecs import ZstdCodec
+
+from trixel.boxes import box_shape, parts_of
+from trixel.errors import bad_argument
+from trixel.result.header import Header, Values
+from trixel.result.slabs import SLAB_GROUPS
+
+_ZSTD_LEVEL = 1
+
+
+class ZarrTable:
+    """Its chunks are a `SlabTable`'s slabs. Each write must lie in one, and no two in the same at once."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+
+    def begin(self, header: Header) -> None:
+        if "zarr.json" in header.entries:
+            raise bad_argument("Zarr keeps the name 'zarr.json' for itself. Rename that entry.")
+        group = zarr.create_group(self._path, attributes=header.attributes)
+        for name, coordinate in header.coordinates.items():
+            kind = str if coordinate.dtype == object else coordinate.dtype
+            names = [str(dimension) for dimension in coordinate.dims]
+            array = group.create_array(
+                name, shape=coordinate.shape, dtype=kind, dimension_names=names, attributes=coordinate.attrs
+            )
+            array[...] = coordinate.values
+        layout: dict[str, Any] = {
+            "shape": header.shape,
+            "chunks": tuple(box_shape(header.shape, SLAB_GROUPS)),
+            "dimension_names": list(header.sizes),
+            "compressors": ZstdCodec(level=_ZSTD_LEVEL),
+        }
+        self._shape = header.shape
+        self._entries = [
+            group.create_array(name, dtype=np.float64, fill_value=np.nan, attributes=attributes, **layout)
+            for name, attributes in header.entries.items()
+        ]
+
+    def write(self, first_group: int, entries: Sequence[Values]) -> None:
+        for box, parts in parts_of(self._shape, first_group, entries):
+            for array, values in zip(self._entries, parts, strict=True):
+                if values.shape == array.chunks and box is not ...:
+                    self._write_chunk(array, box, values)
+                else:
+                    array[box] = values
+
+    def _write_chunk(self, array: Any, box: tuple[slice, ...], values: Values) -> None:
+        """The library would take as long again. A chunk that is absent has the fill value."""
+        if not np.isnan(values).all():
+            index = tuple(edge.start // side for edge, side in zip(box, array.chunks, strict=True))
+            path = self._path / array.path / array.metadata.encode_chunk_key(index)
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(zstandard.compress(values.astype("<f8", copy=False).data, _ZSTD_LEVEL))
