@@ -50,6 +50,7 @@ import picocli.CommandLine.Parameters;
         sortOptions = false,
         subcommands = {
             TailCommand.class,
+            OverloadCommand.class,
             SkewCommand.class,
             CompactionBenchCommand.class,
             CatalogBenchCommand.class,
