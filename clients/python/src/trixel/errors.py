@@ -2,7 +2,12 @@
 
 
 class Error(Exception):
-    """A request failed. `code` is stable, as in the command's JSON, and `message` says what to do."""
+    """A request failed. `code` is stable, as in the command's JSON, and `message` says what to do.
+
+    If a busy node refused it before it began, `retry_after` is the seconds after which that node expects to have room.
+    """
+
+    retry_after: float | None = None
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(code, message)

@@ -1,15 +1,18 @@
 """Failover over the listed nodes. Every request of the protocol is safe to repeat, at the same node or at another."""
 
+import random
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from collections.abc import Callable, Sequence
+from functools import partial
 from typing import TypeVar
 
 from google.protobuf.message import Message
 
 from trixel.errors import Error, Refused, Unavailable, bad_argument
+from trixel.rpc.budget import RetryBudget
 from trixel.rpc.node import Node, Reply
+from trixel.rpc.search import HEDGE_SECONDS, SAMPLE, hedged_pings, in_order, prompt_answers
 from trixel.rpc.trust import Trust
 
 T = TypeVar("T")
@@ -17,11 +20,17 @@ T = TypeVar("T")
 _NODES_OWN = {"NODE_UNREACHABLE", "OVERLOADED", "STALE_INGEST"}
 # A node that answers, but cannot reach the others, is likely cut off along with its whole site.
 _SITES_OWN = {"CATALOG_UNAVAILABLE", "TOO_FEW_COPIES", "DISK_FULL"}
-_HEDGE_SECONDS = 0.5
+_HURRIED_HEDGE_SECONDS = 0.2
+# Those of about four clients. A lone client keeps to the node that it lists first.
+_CROWDED_CONNECTIONS = 8
+_MAX_ALTERNATIVES, _ALTERNATIVES_ASKED = 6, 2
+_SECONDS_BETWEEN_MOVES = 2
 _PAUSE_SECONDS = 0.2
 _SLOW_FAILURE_SECONDS = 2
 _MIN_TRY_SECONDS, _MAX_TRY_SECONDS = 4, 10
 _FAILBACK_SECONDS = 60
+# Its own, since users seed the module's, and their clients would then all draw alike.
+_random = random.SystemRandom()
 
 
 class IdleTimeout:
@@ -44,7 +53,10 @@ class IdleTimeout:
 
 
 class Federation:
-    """Stays with one node for as long as it answers, and prefers those listed first. Thread-safe."""
+    """Stays with one node for as long as it answers, and prefers those listed first.
+
+    If that node is crowded or overloaded, the least crowded of it and two others of its site is taken. Thread-safe.
+    """
 
     def __init__(self, urls: Sequence[str], token: str, timeout_seconds: float, user: str) -> None:
         self.trust = Trust(token)
@@ -57,6 +69,11 @@ class Federation:
         self._first = 0
         self._avoided_site: str | None = None
         self._is_closed = False
+        self._alternatives: dict[str, list[Node]] = {}
+        self._until_next_move = IdleTimeout(0)
+        self._budget = RetryBudget()
+        for node in self.nodes:
+            node.is_replaced = partial(self._replace_silent, node)
 
     def call(self, method: str, request: Callable[[int], Message], reply: type[Reply]) -> Reply:
         """`request` is made anew for each try, from the milliseconds that the node may wait."""
@@ -66,17 +83,23 @@ class Federation:
     def attempt(self, work: Callable[[Node], T], timeout: IdleTimeout) -> T:
         """Repeats the work at one node after another, for as long as its failures may be that node's own."""
         most_telling: Error | None = None
-        pardons = max(3, len(self.nodes))
+        pardons, refusals = max(3, min(len(self.nodes), SAMPLE)), 0
         while True:
             node, began = None, time.monotonic()
             try:
                 node = self._choose()
                 if most_telling is None:
                     timeout.progressed()
-                return work(node)
+                outcome = work(node)
+                self._budget.succeeded()
+                return outcome
             except Error as error:
                 if error.code not in _NODES_OWN | _SITES_OWN:
                     raise
+                if node and error.retry_after is not None:
+                    self._wait_out(error, node, timeout, error.retry_after if refusals else 0)
+                    most_telling, refusals = error, refusals + 1
+                    continue
                 was_slow = time.monotonic() - began > _SLOW_FAILURE_SECONDS
                 if most_telling is None or _tells_more(error, most_telling, was_slow):
                     most_telling = error
@@ -90,13 +113,49 @@ class Federation:
 
     def is_cut_off(self, node: Node) -> bool:
         """Whether this node cannot reach the catalog, while another can."""
-        others = (ping.result() for ping in _hedged_pings(self.nodes) if not ping.exception())
+        pings = hedged_pings(in_order(self.nodes, 0))
+        others = (ping.result() for ping in pings if ping and not ping.exception())
         return node.ping().pong.lacks_catalog and any(map(_is_sound, others)) and node.ping().pong.lacks_catalog
 
     def close(self) -> None:
         self._is_closed = True
         for node in self.nodes:
             node.close()
+
+    def _wait_out(self, refusal: Error, node: Node, timeout: IdleTimeout, seconds: float) -> None:
+        """Raises the refusal if there is no time or budget to retry. The jitter keeps retries from coming together."""
+        pause = max(_PAUSE_SECONDS, seconds * _random.uniform(1, 1.5))
+        if pause >= timeout.left() or not self._budget.try_retry():
+            raise refusal from None
+        # Under overload every node refuses, so the client moves only now and then, and within its site.
+        with self._choosing:
+            if node is self._current and self._until_next_move.left() <= 0:
+                self._current = min(self._others_beside(node), key=_crowding, default=node)
+                self._until_next_move = IdleTimeout(_SECONDS_BETWEEN_MOVES)
+        time.sleep(pause)
+
+    def _replace_silent(self, node: Node) -> bool:
+        """The silent node is asked first, so it keeps its place if it answers before another does."""
+        with self._choosing:
+            if node is self._current:
+                found = self._best_to_answer(self.nodes.index(node), _HURRIED_HEDGE_SECONDS)
+                self._current, self._chosen_at = self._spread_from(found), time.monotonic()
+            return self._current not in (None, node)
+
+    def _spread_from(self, node: Node) -> Node:
+        is_crowded = _crowding(node) >= _CROWDED_CONNECTIONS
+        return min([node, *self._others_beside(node)], key=_crowding) if is_crowded else node
+
+    def _others_beside(self, node: Node) -> list[Node]:
+        """Asks two nodes that are listed where those of this node's site would be, of a few that are drawn once."""
+        site = node.pong.site
+        if site not in self._alternatives:
+            start = max(0, self.nodes.index(node) - node.pong.place_in_site)
+            near = self.nodes[start : start + node.pong.site_size]
+            self._alternatives[site] = _random.sample(near, min(len(near), _MAX_ALTERNATIVES))
+        others = [other for other in self._alternatives[site] if other is not node]
+        asked = _random.sample(others, min(len(others), _ALTERNATIVES_ASKED))
+        return [other for other in prompt_answers(asked) if _is_sound(other) and other.pong.site == site]
 
     def _leave(self, node: Node | None, error: Error) -> None:
         with self._choosing:
@@ -111,13 +170,17 @@ class Federation:
             if self._current not in (None, self.nodes[0]) and time.monotonic() - self._chosen_at > _FAILBACK_SECONDS:
                 self._current, self._first, self._avoided_site = None, 0, None
             if self._current is None:
-                self._current, self._chosen_at = self._best_to_answer(), time.monotonic()
+                self._current, self._chosen_at = self._spread_from(self._best_to_answer(self._first)), time.monotonic()
             return self._current
 
-    def _best_to_answer(self) -> Node:
+    def _best_to_answer(self, first: int, hedge_seconds: float = HEDGE_SECONDS) -> Node:
         passed_over: list[Node] = []
         failures: list[Error] = []
-        for ping in _hedged_pings(self.nodes[self._first :] + self.nodes[: self._first]):
+        for ping in hedged_pings(in_order(self.nodes, first), hedge_seconds):
+            if ping is None:
+                if passed_over and hedge_seconds < HEDGE_SECONDS:
+                    break
+                continue
             try:
                 node = ping.result()
             except Error as error:
@@ -132,20 +195,8 @@ class Federation:
         raise next((e for e in failures if isinstance(e, Refused)), Unavailable("NODE_UNREACHABLE", message))
 
 
-def _hedged_pings(nodes: list[Node]) -> Iterator[Future[Node]]:
-    """Asks the nodes in order, and ever more at once while they are silent. Gives each ping as it ends."""
-    pool = ThreadPoolExecutor(len(nodes), "trixel-ping")
-    waiting: set[Future[Node]] = set()
-    more = 1
-    try:
-        while nodes or waiting:
-            waiting |= {pool.submit(node.ping) for node in nodes[:more]}
-            nodes = nodes[more:]
-            ended, waiting = wait(waiting, _HEDGE_SECONDS, FIRST_COMPLETED)
-            more = len(ended) or 2 * len(waiting)
-            yield from ended
-    finally:
-        pool.shutdown(wait=False)
+def _crowding(node: Node) -> int:
+    return node.pong.client_connections
 
 
 def _tells_more(latest: Error, earlier: Error, was_slow: bool) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from contextlib import closing
 from typing import Any, Self
 
-from trixel.errors import Unavailable
+from trixel.errors import Error, Unavailable
 from trixel.rpc.failover import Federation, IdleTimeout
 from trixel.rpc.node import Node
 from trixel.rpc.stripes import Stripes
@@ -46,7 +46,7 @@ class Download:
         self._advance = IdleTimeout(federation.timeout_seconds)
         self._signs = IdleTimeout(federation.timeout_seconds)
         self._cut_off_check = IdleTimeout(_CUT_OFF_CHECK_SECONDS)
-        self._tries = 0
+        self._may_have_begun = False
         self._fraction = 0.0
         self._obstacle: Obstacle | None = None
         self._layout: LayoutProto | None = None
@@ -55,8 +55,16 @@ class Download:
         self._lock = threading.Lock()
 
     def run(self) -> Self:
-        self._federation.attempt(self._fetch, self._advance)
+        self._federation.attempt(self._try, self._advance)
         return self
+
+    def _try(self, node: Node) -> None:
+        try:
+            self._fetch(node)
+        except Error as error:
+            # A try that was turned away has sent no bytes that a tally would have to find.
+            self._may_have_begun |= error.retry_after is None or self._chunk_count > 0
+            raise
 
     def _fetch(self, node: Node) -> None:
         def accept(frame: ResultFrame) -> None:
@@ -65,7 +73,6 @@ class Download:
                 request = self._request(node, part=FetchRequest.STRIPE, only=stripe.chunks, omit_layout=True)
                 stripes.open(stripe, request)
 
-        self._tries += 1
         with closing(Stripes(self._federation.trust, self._accept, lambda: self._check_time(node))) as stripes:
             node.stream("Fetch", self._first_request(node), ResultFrame, accept, lambda: self._check(node))
             outcomes = stripes.outcomes()
@@ -90,7 +97,7 @@ class Download:
     def _request_for_rest(self, node: Node, **fields: Any) -> FetchRequest:
         tally = self._tally
         return self._request(
-            node, done_chunks=tally.done_chunks, counts=tally.counts, is_resumed=self._tries > 1, **fields
+            node, done_chunks=tally.done_chunks, counts=tally.counts, is_resumed=self._may_have_begun, **fields
         )
 
     def _request(self, node: Node, **fields: Any) -> FetchRequest:

@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from operator import methodcaller
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -19,6 +20,10 @@ Reply = TypeVar("Reply", bound=Message)
 
 _QUIET_SECONDS = 0.5
 _PING_SECONDS = 4.0
+# A ping that has waited for this long is seldom answered.
+_SILENT_SECONDS = 1.0
+# An older call has work to lose, and waits until its node is known to be lost.
+_YOUNG_SECONDS = 10
 _OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     ("grpc.max_metadata_size", 1 << 16),
@@ -52,6 +57,8 @@ class Node:
         self._host, self._port = _host_and_port(url)
         self.address = f"[{self._host}]:{self._port}" if ":" in self._host else f"{self._host}:{self._port}"
         self.pong = Pong()
+        # Says whether the client has found another node to go on at, now that this one is silent.
+        self.is_replaced: Callable[[], bool] = lambda: False
         self._trust = trust
         self._channels: dict[bool, grpc.Channel] = {}
 
@@ -85,7 +92,7 @@ class Node:
         Another thread runs `check` twice a second while this one waits. An error that it raises ends the call.
         """
         call = self._start(method, request, reply)
-        watch = _Watch(self, call, check)
+        watch = _Watch(self, call, check, may_leave=isinstance(request, Message))
         try:
             watch.start()
             for message in call:
@@ -115,12 +122,14 @@ class Node:
         return start(request, timeout=seconds, metadata=(("authorization", f"Bearer {self._trust.token}"),))
 
     def _error(self, failure: grpc.RpcError) -> Error:
-        code = next(
-            (str(entry.value) for entry in failure.trailing_metadata() or () if entry.key == "trixel-error"), ""
-        )
+        trailers = {entry.key: str(entry.value) for entry in failure.trailing_metadata() or ()}
+        code = trailers.get("trixel-error", "")
         # A node cancels its work only when it stops, which is no reason for its caller to give up.
         if code not in ("", "CANCELLED"):
-            return _ERRORS.get(failure.code(), Error)(code, failure.details() or code)
+            error = _ERRORS.get(failure.code(), Error)(code, failure.details() or code)
+            if millis := trailers.get("trixel-retry-after-millis"):
+                error.retry_after = int(millis) / 1000
+            return error
         if failure.code() == grpc.StatusCode.UNIMPLEMENTED:
             return older_release()
         if failure.code() == grpc.StatusCode.RESOURCE_EXHAUSTED:
@@ -131,9 +140,10 @@ class Node:
 class _Watch(threading.Thread):
     """Cancels a call whose node has stopped answering, or whose check fails."""
 
-    def __init__(self, node: Node, call: grpc.RpcContext, check: Callable[[], None]) -> None:
+    def __init__(self, node: Node, call: grpc.RpcContext, check: Callable[[], None], may_leave: bool) -> None:
         super().__init__(name="trixel-watch", daemon=True)
         self._node, self._call, self._check = node, call, check
+        self._young_until = time.monotonic() + (_YOUNG_SECONDS if may_leave else 0)
         self.has_ended = threading.Event()
         self.waiting_since: float | None = time.monotonic()
         self.error: Error | None = None
@@ -150,8 +160,15 @@ class _Watch(threading.Thread):
             self._call.cancel()
 
     def _ping(self, since: float) -> None:
+        pool = ThreadPoolExecutor(1, "trixel-ping")
+        ping = pool.submit(self._node.ping)
+        pool.shutdown(wait=False)
+        answered, _ = wait([ping], _SILENT_SECONDS * self._node.stretch)
+        may_leave = not answered and self.waiting_since == since and time.monotonic() < self._young_until
+        if may_leave and self._node.is_replaced():
+            raise Unavailable("NODE_UNREACHABLE", f"Node {self._node.address} has stopped answering.")
         try:
-            self._node.ping()
+            ping.result()
         except Error:
             if self.waiting_since == since:
                 raise

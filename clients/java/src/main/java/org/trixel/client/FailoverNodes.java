@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -28,7 +29,8 @@ import org.trixel.protocol.v1.Pong;
 /**
  * Client-side failover; every request of a {@link TrixelClient} goes through here. It tries the request at a node of
  * the {@link NodePool}, looks up each failure's {@link Remedy}, and tries again until the request's one {@link
- * ProgressDeadline} has passed. Every request of the protocol is safe to repeat. Thread-safe.
+ * ProgressDeadline} has passed. Retries after a busy node's refusal wait for as long as that node
+ * says, and draw on the {@link RetryBudget}. Every request of the protocol is safe to repeat. Thread-safe.
  */
 final class FailoverNodes implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
@@ -37,6 +39,7 @@ final class FailoverNodes implements AutoCloseable {
     private static final Duration SLOW_FAILURE = Duration.ofSeconds(2);
 
     private final NodePool pool;
+    private final RetryBudget budget = new RetryBudget(new Stopwatch()::elapsed);
     private final AtomicLong seenVersion = new AtomicLong();
 
     FailoverNodes(List<String> urls, Dialer dialer) {
@@ -125,9 +128,11 @@ final class FailoverNodes implements AutoCloseable {
     void withFailover(ProgressDeadline deadline, Consumer<NodeTry> attempt) {
         boolean isOwed = true;
         Set<Integer> outdated = new HashSet<>();
+        int refusals = 0;
         for (boolean isFirstTry = true; ; isFirstTry = false) {
             Optional<Failure> failure = tryOnce(deadline, attempt, isOwed, isFirstTry, outdated);
             if (failure.isEmpty()) {
+                budget.succeeded();
                 return;
             }
             isOwed = deadline.tryFailed(failure.get().error(), failure.get().culprit())
@@ -135,8 +140,25 @@ final class FailoverNodes implements AutoCloseable {
             if (isOwed ? deadline.isGraceOver() : deadline.isOver()) {
                 throw deadline.error();
             }
-            InterruptibleWaits.sleep(RETRY_PAUSE);
+            TrixelException error = failure.get().error();
+            InterruptibleWaits.sleep(
+                    error.retryAfter().isPresent() ? pauseAfterRefusal(error, refusals++, deadline) : RETRY_PAUSE);
         }
+    }
+
+    /**
+     * Throws the refusal if there is no time or budget to retry. The first retry is soon, since it may be at another node.
+     * Later ones have jitter, so that requests that were refused together do not return together.
+     */
+    private Duration pauseAfterRefusal(TrixelException refusal, int earlierRefusals, ProgressDeadline deadline) {
+        long asked = refusal.retryAfter().orElseThrow().toMillis();
+        Duration pause = earlierRefusals == 0
+                ? RETRY_PAUSE
+                : Duration.ofMillis(asked + ThreadLocalRandom.current().nextLong(asked / 2 + 1));
+        if (deadline.waited().plus(pause).compareTo(deadline.timeout()) >= 0 || !budget.tryRetry()) {
+            throw refusal;
+        }
+        return pause;
     }
 
     /** @param wasUnfair whether the try took long, and yet says nothing of whether the request can be met */
@@ -185,11 +207,16 @@ final class FailoverNodes implements AutoCloseable {
             if (!remedy.isFailover()) {
                 throw e;
             }
-            pool.leave(node, remedy);
+            if (e.retryAfter().isPresent()) {
+                pool.avoidBusy(node);
+            } else {
+                pool.leave(node, remedy);
+            }
             String culprit = remedy == Remedy.REPLACE_NODE
                     ? "node " + node.node()
                     : "site " + node.pong().getSite();
-            return Optional.of(new Failure(e, culprit, isCutOff || (remedy == Remedy.REPLACE_NODE && isSlow(tried))));
+            return Optional.of(new Failure(
+                    e, culprit, isCutOff || nodeTry.wasSilent() || (remedy == Remedy.REPLACE_NODE && isSlow(tried))));
         }
     }
 

@@ -5,28 +5,38 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Pong;
 
 /**
- * The connections to the nodes listed in {@code TRIXEL_URL}, and what is known of their health. It picks a node by
- * hedged pings, preferring those listed first, and stays with it until a request reports that it failed. Thread-safe.
+ * The connections to the nodes listed in {@code TRIXEL_URL}, and what is known of their health. It picks a node by a
+ * {@link NodeSearch}, preferring those listed first, and stays with it until it fails or falls silent. If that node is
+ * crowded or overloaded, the least crowded of it and two others of its site is taken instead, as in the power of two
+ * choices. Those come from a few that are drawn once, so a client never connects to many. Thread-safe.
  */
 final class NodePool implements AutoCloseable {
     /** How long the first choice may take to answer a ping before the next is asked too. */
@@ -40,6 +50,16 @@ final class NodePool implements AutoCloseable {
     /** After an election, some nodes hear of the new leader this much later than others. */
     private static final Duration NEWS_DELAY = Duration.ofMillis(500);
 
+    /** Once a node has fallen silent, the client is warm, and the request is late already. */
+    private static final Duration HURRIED_HEDGE_DELAY = Duration.ofMillis(200);
+
+    /** Those of about four clients. A lone client keeps to the node that it lists first. */
+    private static final int CROWDED_CONNECTIONS = 8;
+
+    private static final int MAX_ALTERNATIVES = 6;
+    private static final int ALTERNATIVES_ASKED = 2;
+    private static final Duration BETWEEN_MOVES = Duration.ofSeconds(2);
+
     /** A node's standing with the catalog. */
     enum Contact {
         IN_CONTACT,
@@ -49,12 +69,12 @@ final class NodePool implements AutoCloseable {
         NO_CATALOG
     }
 
-    sealed interface PingOutcome {}
-
     /** A node, by its place in the list, and its answer to the ping by which it was chosen. */
-    record Choice(int node, NodeConnection connection, Pong pong) implements PingOutcome {}
-
-    private record Failed(Throwable failure) implements PingOutcome {}
+    record Choice(int node, NodeConnection connection, Pong pong) {
+        boolean isSound() {
+            return NodePool.isSound(pong);
+        }
+    }
 
     private final List<URI> urls;
     private final Dialer dialer;
@@ -68,6 +88,10 @@ final class NodePool implements AutoCloseable {
     /** Where the next search begins. */
     private int first;
 
+    /** By site: the places from which an alternative is taken, the next first. */
+    private final Map<String, List<Integer>> alternatives = new HashMap<>();
+
+    private IdleTimeout untilNextMove = new IdleTimeout(Duration.ZERO);
     private String avoidedSite = "";
     private boolean isCold = true;
 
@@ -114,7 +138,11 @@ final class NodePool implements AutoCloseable {
         if (!says(node.connection().ping(), Pong::getLacksCatalog)) {
             return Contact.IN_CONTACT;
         }
-        if (pingAll().stream().noneMatch(ping -> says(ping, NodePool::isSound))) {
+        List<CompletableFuture<Pong>> sample = NodeSearch.order(0, urls.size()).stream()
+                .limit(NodeSearch.SAMPLE)
+                .map(other -> connection(other).ping())
+                .toList();
+        if (sample.stream().noneMatch(ping -> says(ping, NodePool::isSound))) {
             return Contact.NO_CATALOG;
         }
         InterruptibleWaits.sleep(NEWS_DELAY);
@@ -139,17 +167,90 @@ final class NodePool implements AutoCloseable {
                 avoidedSite = "";
             }
             if (chosen == null) {
-                Choice found = firstToAnswer(whenWaiting);
+                Choice found = search(whenWaiting);
                 // A cold client's first handshake is slow by itself. That must not send its work to a far site.
-                chosen = isCold && found.node() != first && isSound(found.pong()) ? firstToAnswer(whenWaiting) : found;
+                found = isCold && found.node() != first && found.isSound() ? search(whenWaiting) : found;
                 isCold = false;
-                first = chosen.node();
-                chosenStretch = chosen.pong().getTimeoutStretch();
-                sinceChosen.restart();
+                return settleAt(spreadFrom(found));
             }
-            return chosen;
+            Choice last = chosen;
+            return last.connection().isSilent() ? settleAt(spreadFrom(searchInAHurry(last, whenWaiting))) : last;
         } finally {
             choosing.unlock();
+        }
+    }
+
+    private Choice settleAt(Choice node) {
+        chosen = node;
+        first = node.node();
+        chosenStretch = node.pong().getTimeoutStretch();
+        sinceChosen.restart();
+        return node;
+    }
+
+    private Choice search(Runnable whenWaiting) {
+        return new NodeSearch(NodeSearch.order(first, urls.size()), this::connection)
+                .run(choice -> !isAvoided(choice), hedgeDelay(), MAX_HEDGE_DELAY, whenWaiting);
+    }
+
+    /** The silent node is asked first, so it keeps its place if it answers before another does. */
+    private Choice searchInAHurry(Choice silent, Runnable whenWaiting) {
+        return new NodeSearch(NodeSearch.order(silent.node(), urls.size()), this::connection)
+                .run(choice -> !isAvoided(choice), HURRIED_HEDGE_DELAY, MIN_HEDGE_DELAY, whenWaiting);
+    }
+
+    private Choice spreadFrom(Choice found) {
+        return found.pong().getClientConnections() < CROWDED_CONNECTIONS
+                ? found
+                : leastCrowdedBeside(found)
+                        .filter(other -> other.pong().getClientConnections()
+                                < found.pong().getClientConnections())
+                        .orElse(found);
+    }
+
+    /** Asks two nodes that are listed where those of this node's site would be, and waits only briefly for them. */
+    private Optional<Choice> leastCrowdedBeside(Choice node) {
+        List<Integer> places = alternatives.computeIfAbsent(node.pong().getSite(), _ -> drawAlternatives(node));
+        List<Integer> asked = places.stream()
+                .filter(place -> place != node.node())
+                .limit(ALTERNATIVES_ASKED)
+                .toList();
+        Collections.rotate(places, -ALTERNATIVES_ASKED);
+        Queue<Choice> answers = new ConcurrentLinkedQueue<>();
+        TaskGroup.tryEach(asked, LocalHealth.stretch(MIN_HEDGE_DELAY, stretch()), place -> {
+            NodeConnection connection = connection(place);
+            answers.add(new Choice(place, connection, InterruptibleWaits.join(connection.ping())));
+        });
+        return answers.stream()
+                .filter(other -> other.isSound()
+                        && other.pong().getSite().equals(node.pong().getSite()))
+                .min(Comparator.comparingInt(other -> other.pong().getClientConnections()));
+    }
+
+    private List<Integer> drawAlternatives(Choice node) {
+        int start = Math.max(0, node.node() - node.pong().getPlaceInSite());
+        List<Integer> places = IntStream.range(
+                        start, Math.min(urls.size(), start + node.pong().getSiteSize()))
+                .boxed()
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(places, ThreadLocalRandom.current());
+        return new ArrayList<>(places.subList(0, Math.min(places.size(), MAX_ALTERNATIVES)));
+    }
+
+    /**
+     * For a node that has turned a request away. Under overload every node does, so the client moves only now and then,
+     * and within its site.
+     */
+    void avoidBusy(Choice node) {
+        if (choosing.tryLock()) {
+            try {
+                if (node.equals(chosen) && untilNextMove.isOver()) {
+                    leastCrowdedBeside(node).ifPresent(this::settleAt);
+                    untilNextMove = new IdleTimeout(BETWEEN_MOVES);
+                }
+            } finally {
+                choosing.unlock();
+            }
         }
     }
 
@@ -169,58 +270,6 @@ final class NodePool implements AutoCloseable {
         }
     }
 
-    /**
-     * Hedged pings: asks the nodes in the order listed, and ever more at once while they are silent or of no use. Prefers
-     * a node that has caught up with the catalog, and is in contact with it, but does not wait long for one if another has
-     * answered.
-     */
-    private Choice firstToAnswer(Runnable whenWaiting) {
-        BlockingQueue<PingOutcome> outcomes = new LinkedBlockingQueue<>();
-        List<PingOutcome> passedOver = new ArrayList<>();
-        int asked = 0;
-        int more = 1;
-        Duration hedgeDelay = hedgeDelay();
-        Stopwatch sinceAsked = new Stopwatch();
-        while (passedOver.size() < urls.size()
-                && !(asked == urls.size()
-                        && sinceAsked.elapsed().compareTo(MAX_HEDGE_DELAY) > 0
-                        && outcomes.isEmpty()
-                        && passedOver.stream().anyMatch(Choice.class::isInstance))) {
-            for (int last = Math.min(urls.size(), asked + more); asked < last; asked++) {
-                int node = (first + asked) % urls.size();
-                NodeConnection connection = connection(node);
-                sinceAsked.restart();
-                var _ = connection
-                        .ping()
-                        .whenComplete((pong, failure) -> outcomes.add(
-                                failure == null ? new Choice(node, connection, pong) : new Failed(failure)));
-            }
-            PingOutcome outcome = InterruptibleWaits.poll(outcomes, hedgeDelay);
-            if (outcome instanceof Choice choice && isSound(choice.pong()) && !isAvoided(choice)) {
-                return choice;
-            } else if (outcome == null) {
-                whenWaiting.run();
-                more = 2 * asked;
-            } else {
-                passedOver.add(outcome);
-                more = outcome instanceof Choice choice
-                                && choice.pong().getLacksCatalog()
-                                && choice.pong().getReady()
-                        ? 2
-                        : 1;
-            }
-        }
-        return passedOver.stream()
-                .filter(Choice.class::isInstance)
-                .map(Choice.class::cast)
-                .min(Comparator.comparing((Choice choice) -> !isSound(choice.pong()))
-                        .thenComparing(choice -> !choice.pong().getReady())
-                        .thenComparingInt(choice -> Math.floorMod(choice.node() - first, urls.size())))
-                .orElseThrow(() -> noneAnswered(passedOver.stream()
-                        .map(outcome -> ((Failed) outcome).failure())
-                        .toList()));
-    }
-
     private boolean isAvoided(Choice choice) {
         return !avoidedSite.isEmpty() && choice.pong().getSite().equals(avoidedSite);
     }
@@ -235,19 +284,6 @@ final class NodePool implements AutoCloseable {
         return Comparators.min(
                 MAX_HEDGE_DELAY,
                 Comparators.max(MIN_HEDGE_DELAY, loading.elapsed().multipliedBy(2)));
-    }
-
-    private TrixelException noneAnswered(List<Throwable> failures) {
-        for (Throwable failure : failures) {
-            if (failure instanceof TrixelException e && e.code().isRefusal()) {
-                return e;
-            }
-        }
-        return new TrixelException(
-                ErrorCode.NODE_UNREACHABLE,
-                "None of the %d nodes in TRIXEL_URL answers. %s Check that the federation is running, and can be reached from here.",
-                urls.size(),
-                failures.getFirst().getMessage());
     }
 
     private NodeConnection connection(int node) {

@@ -20,15 +20,21 @@ final class NodeTry implements AutoCloseable {
 
     private static final Duration MAX_WAIT = Duration.ofSeconds(10);
 
+    /** An older call has work to lose, and waits until its node is known to be lost. */
+    private static final Duration YOUNG = Duration.ofSeconds(10);
+
+    private final NodePool pool;
     private final NodePool.Choice node;
     private final ProgressDeadline deadline;
     private final boolean isOwed;
     private final CutOffWatch watch;
     private final Stopwatch age = new Stopwatch();
     private boolean wasCutOff;
+    private boolean wasSilent;
 
     /** @param isOwed whether the request has had no fair try yet, so that this one may go on into the grace */
     NodeTry(NodePool pool, NodePool.Choice node, ProgressDeadline deadline, boolean isOwed) {
+        this.pool = pool;
         this.node = node;
         this.deadline = deadline;
         this.isOwed = isOwed;
@@ -60,6 +66,7 @@ final class NodeTry implements AutoCloseable {
     <Q, R> void call(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         Runnable check = () -> {
             deadline.check();
+            leaveIfSilent();
             leaveIfCutOff(watch.look(deadline.idle()), Duration.ZERO);
         };
         node.connection().stream(
@@ -97,6 +104,21 @@ final class NodeTry implements AutoCloseable {
 
     boolean wasCutOff() {
         return wasCutOff;
+    }
+
+    boolean wasSilent() {
+        return wasSilent;
+    }
+
+    /** Seconds before the node's ping would fail, but only for another node that answers. */
+    private void leaveIfSilent() {
+        if (node.connection().isSilent()
+                && age.elapsed().compareTo(YOUNG) < 0
+                && pool.choose(deadline::check).node() != node.node()) {
+            wasSilent = true;
+            throw new TrixelException(
+                    ErrorCode.NODE_UNREACHABLE, "The node that took the request has stopped answering.");
+        }
     }
 
     private void checkContact(Duration patience) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultSink;
@@ -48,7 +49,7 @@ final class ResultDownload {
     private Optional<ChunkSet> only = Optional.empty();
     private int chunkCount;
     private boolean hasStripes;
-    private int tries;
+    private boolean mayHaveBegun;
     private int resumptions;
     private Optional<SubmitRequest> unconfirmed = Optional.empty();
 
@@ -78,7 +79,15 @@ final class ResultDownload {
 
     JobReport from(FailoverNodes nodes) {
         ProgressDeadline deadline = nodes.deadline(timeout, progress);
-        nodes.withFailover(deadline, node -> fetch(nodes, node, deadline));
+        nodes.withFailover(deadline, node -> {
+            try {
+                fetch(nodes, node, deadline);
+            } catch (TrixelException e) {
+                // A try that was turned away has sent no bytes that a tally would have to find.
+                mayHaveBegun |= e.retryAfter().isEmpty() || hasStripes;
+                throw e;
+            }
+        });
         sink.finish();
         Usage total = usage.toBuilder()
                 .setRetriedTasks(usage.getRetriedTasks() + resumptions)
@@ -94,7 +103,7 @@ final class ResultDownload {
     }
 
     private void fetch(FailoverNodes nodes, NodeTry node, ProgressDeadline deadline) {
-        boolean isResumed = tries++ > 0;
+        boolean isResumed = mayHaveBegun;
         FetchRequest.Part first = only.isPresent() ? FetchRequest.Part.WHOLE : FetchRequest.Part.FIRST;
         try (ResultStripes stripes = new ResultStripes(nodes, timeout)) {
             node.call(ClientsGrpc.getFetchMethod(), request(first, isResumed, node.waitMillis()), frame -> {

@@ -22,6 +22,9 @@ final class ScriptedChannel extends Dialer.CloseableChannel {
     /** The answer to a message of a stream that gets none. */
     static final Object NO_REPLY = new Object();
 
+    /** The answer of a frozen node. */
+    static final Object NEVER = new Object();
+
     private final Function<Object, Object> answers;
 
     ScriptedChannel(Function<Object, Object> answers) {
@@ -60,6 +63,9 @@ final class ScriptedChannel extends Dialer.CloseableChannel {
             Listener<R> caller = requireNonNull(listener, "The call has not started");
             try {
                 Object answer = answers.apply(request);
+                if (answer.equals(NEVER)) {
+                    return;
+                }
                 if (answer instanceof NoEnd(Object reply)) {
                     caller.onMessage((R) reply);
                     return;

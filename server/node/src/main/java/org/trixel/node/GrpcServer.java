@@ -79,6 +79,7 @@ public final class GrpcServer implements AutoCloseable {
                         .find(name)
                         .filter(peer -> !peer.site().equals(self.site()))
                         .isPresent());
+        routes.countClientsBy(connections::clientCount);
         server = connections
                 .install(NettyServerBuilder.forAddress(
                         new InetSocketAddress(address, self.port()), TlsContexts.forServer(credentials)))

@@ -1,6 +1,8 @@
 package org.trixel.model.error;
 
 import com.google.errorprone.annotations.FormatMethod;
+import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TrixelException extends RuntimeException {
     private final ErrorCode code;
+    private @Nullable Duration retryAfter;
 
     @FormatMethod
     public TrixelException(ErrorCode code, String format, @Nullable Object... arguments) {
@@ -32,6 +35,17 @@ public final class TrixelException extends RuntimeException {
     public TrixelException causedBy(Throwable cause) {
         initCause(cause);
         return this;
+    }
+
+    /** Marks a refusal by a busy node that has begun nothing of the request. */
+    public TrixelException retryAfter(Duration time) {
+        retryAfter = time;
+        return this;
+    }
+
+    /** When a busy node that refused the request expects to have room. */
+    public Optional<Duration> retryAfter() {
+        return Optional.ofNullable(retryAfter);
     }
 
     public ErrorCode code() {

@@ -60,6 +60,10 @@ public final class ConnectionLimit {
                 : Integer.MAX_VALUE;
     }
 
+    public synchronized int size() {
+        return oldestFirst.size();
+    }
+
     public void add(Evictable connection) {
         Evictable victim;
         synchronized (this) {

@@ -51,6 +51,7 @@ public final class NodeConnection implements AutoCloseable {
     private volatile long lastHeardNanos = System.nanoTime() - PING_DEADLINE.toNanos();
     private @Nullable CompletableFuture<Pong> ping;
     private long pingedNanos;
+    private volatile double calleesStretch = 1;
 
     /** @param onSuspicion told when the node is slow to answer a ping, before it is given up on */
     public NodeConnection(String node, String host, int port, Dialer dialer, Runnable onSuspicion) {
@@ -145,7 +146,9 @@ public final class NodeConnection implements AutoCloseable {
         long since = Math.max(pingedNanos, lastHeardNanos);
         return ping != null
                 && !ping.isDone()
-                && System.nanoTime() - since > health.stretch(SILENT_AFTER).toNanos();
+                && System.nanoTime() - since
+                        > LocalHealth.stretch(SILENT_AFTER, Math.max(health.factor(), calleesStretch))
+                                .toNanos();
     }
 
     /** Always sends a new ping, so that its answer takes a whole round trip. */
@@ -160,7 +163,11 @@ public final class NodeConnection implements AutoCloseable {
         try {
             StreamingCall<Empty, Pong> call = new StreamingCall<>(
                     pings, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), REPLIES_AHEAD, StallLimit.none());
-            exchange(call, answer::complete, () -> {
+            Consumer<Pong> heard = pong -> {
+                calleesStretch = pong.getTimeoutStretch();
+                answer.complete(pong);
+            };
+            exchange(call, heard, () -> {
                 giveUpIfOverdue(roundTrip.elapsed());
                 onSuspicion.run();
             });

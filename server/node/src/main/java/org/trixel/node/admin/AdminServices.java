@@ -5,12 +5,14 @@ import static org.trixel.node.auth.AccessRole.OPERATOR;
 import static org.trixel.node.auth.AccessRole.PEER;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Variable;
+import org.trixel.model.federation.Member;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.maintenance.MaintenanceServices;
 import org.trixel.node.maintenance.rebalance.CompletenessCollector;
@@ -57,7 +59,8 @@ public final class AdminServices {
     public void route(RpcRoutes routes) {
         StatusService status =
                 new StatusService(network, catalog, maintenance.repair(), maintenance.pieceFetcher(), data.pieces());
-        routes.unary(ClientsGrpc.getPingMethod(), CLIENT, _ -> pong()).limitedAs(RequestClass.PING);
+        routes.unary(ClientsGrpc.getPingMethod(), CLIENT, _ -> pong(routes.clientConnections()))
+                .limitedAs(RequestClass.PING);
         routes.unary(ClientsGrpc.getStatusMethod(), CLIENT, _ -> status.status())
                 .limitedAs(RequestClass.SURVEY);
         routes.unary(PeersGrpc.getHealthMethod(), PEER, status::health);
@@ -79,7 +82,8 @@ public final class AdminServices {
         new UpgradeService(catalog).route(routes);
     }
 
-    private Pong pong() {
+    private Pong pong(int clientConnections) {
+        List<Member> site = catalog.view().federation().membersAt(network.self().site());
         return Pong.newBuilder()
                 .setReady(catalog.isReady())
                 .setLacksCatalog(!catalog.knowsLeader())
@@ -88,6 +92,9 @@ public final class AdminServices {
                 .setIndex(catalog.view().index())
                 .setLagNanos(network.lag().toNanos())
                 .setTimeoutStretch((float) network.health().factor())
+                .setClientConnections(clientConnections)
+                .setSiteSize(site.size())
+                .setPlaceInSite(Math.max(0, site.indexOf(network.self())))
                 .setLargeJobsWaiting(cpu.largeJobsWaiting())
                 .build();
     }

@@ -2,15 +2,22 @@ package org.trixel.node.rpc;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.trixel.protocol.UsageCounters;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.v1.LedgerRow;
 import org.trixel.protocol.v1.Traffic;
 import org.trixel.protocol.v1.TrafficReport;
@@ -21,6 +28,11 @@ import org.trixel.protocol.v1.Usage;
  * other nodes' rows. Only a row's writer changes it, so to hear a row twice, or late, does no harm. Thread-safe.
  */
 final class JobAccount {
+    /** A job with more broken calls than this is so wide that a tally of its site costs it little. */
+    private static final int MAX_NAMED = 32;
+
+    static final Usage GAP = Usage.newBuilder().setHasGaps(true).build();
+
     /** A node that has restarted, or has forgotten the job, begins a new row beside its old one. */
     private final long writer = UUID.randomUUID().getLeastSignificantBits();
 
@@ -30,8 +42,22 @@ final class JobAccount {
     /** The rows that came straight from writers at other sites. This node reports them in case those die. */
     private final Set<Long> witnessed = new HashSet<>();
 
-    /** Held while a tally is taken for the limit. */
+    /** The callees of this node's calls that are under way, or were broken off. */
+    private final Multiset<String> unfinished = LinkedHashMultiset.create();
+
+    /** Held while this node, as a sender, checks the job against its limit. */
+    final Semaphore checking = new Semaphore(1);
+
+    /** Held while this node, as the bookkeeper, takes a tally. */
     final Semaphore tallying = new Semaphore(1);
+
+    IdleTimeout lastTally = new IdleTimeout(Duration.ZERO);
+    volatile long talliesBegun;
+
+    private boolean hasUnnamedGap;
+
+    /** What the bookkeeper last said that the others had sent between sites. */
+    private long leastOfOthers;
 
     private Usage sent = Usage.getDefaultInstance();
     private long revision;
@@ -45,6 +71,43 @@ final class JobAccount {
     synchronized void add(Usage usage) {
         sent = UsageCounters.sum(sent, usage);
         revision++;
+    }
+
+    synchronized void calling(String callee) {
+        unfinished.add(callee);
+    }
+
+    synchronized void finished(String callee) {
+        unfinished.remove(callee);
+    }
+
+    /** Notes that rows may be missing, but only those of the unfinished calls. */
+    void noteBrokenCall() {
+        add(GAP);
+    }
+
+    /** Notes that rows of any node may be missing. */
+    synchronized void noteGap() {
+        hasUnnamedGap = true;
+        add(GAP);
+    }
+
+    /** The nodes to ask for the rows that are missing, unless some row has gaps that it does not name. */
+    synchronized Optional<List<String>> unheard() {
+        List<LedgerRow> gapped =
+                allRows().stream().filter(row -> row.getSent().getHasGaps()).toList();
+        return gapped.stream().allMatch(LedgerRow::getNamesItsGaps)
+                ? Optional.of(gapped.stream()
+                        .flatMap(row -> row.getUnfinishedList().stream())
+                        .distinct()
+                        .sorted()
+                        .toList())
+                : Optional.empty();
+    }
+
+    /** @param total of all nodes, when this one's row was as given */
+    synchronized void hearTotal(long total, LedgerRow own) {
+        leastOfOthers = total - crossSiteBytes(own.getSent());
     }
 
     /** Records a message to another site, unless {@code check} refuses the new total. Returns a mark for a tally. */
@@ -97,16 +160,27 @@ final class JobAccount {
     }
 
     synchronized LedgerRow ownRow() {
-        return LedgerRow.newBuilder()
-                .setWriter(writer)
-                .setRevision(revision)
-                .setSent(sent)
-                .build();
+        LedgerRow.Builder row =
+                LedgerRow.newBuilder().setWriter(writer).setRevision(revision).setSent(sent);
+        if (sent.getHasGaps() && !hasUnnamedGap && unfinished.elementSet().size() <= MAX_NAMED) {
+            row.addAllUnfinished(unfinished.elementSet()).setNamesItsGaps(true);
+        }
+        return row.build();
     }
 
-    synchronized TrafficReport report() {
+    private List<LedgerRow> allRows() {
+        return Stream.concat(Stream.of(ownRow()), others.values().stream().map(JobAccount::parse))
+                .toList();
+    }
+
+    synchronized TrafficReport report(boolean withAllRows) {
+        if (withAllRows && !unfinished.isEmpty()) {
+            // The asker's call has been broken off, so these are about to be.
+            noteBrokenCall();
+        }
         TrafficReport.Builder report = TrafficReport.newBuilder().setSent(sent).addRows(ownRow());
-        witnessed.forEach(other -> report.addRows(parse(requireNonNull(others.get(other)))));
+        (withAllRows ? others.keySet() : witnessed)
+                .forEach(other -> report.addRows(parse(requireNonNull(others.get(other)))));
         return report.build();
     }
 
@@ -117,7 +191,7 @@ final class JobAccount {
 
     /** Of all rows. */
     synchronized long crossSiteBytes() {
-        return crossSiteBytes(sent) + crossSiteBytesOfOthers;
+        return crossSiteBytes(sent) + Math.max(crossSiteBytesOfOthers, leastOfOthers);
     }
 
     private static LedgerRow parse(byte[] row) {

@@ -36,8 +36,6 @@ public final class JobTrafficCounter {
     /** gRPC's prefix to each message. TLS and TCP add a little more, which is not counted. */
     private static final int FRAMING_BYTES = 5;
 
-    private static final Usage GAP = Usage.newBuilder().setHasGaps(true).build();
-
     /** Takes back the rest of the reply that this thread is sending. */
     private static final ScopedValue<LongConsumer> ON_UNSENT = ScopedValue.newInstance();
 
@@ -114,6 +112,7 @@ public final class JobTrafficCounter {
 
     private <Q> void call(Member to, MethodDescriptor<Q, JobFrame> method, Q request, Consumer<JobFrame> replies) {
         tellOfFirstCrossing();
+        account.get().calling(to.name());
         notingGaps(() -> network.stream(to, method, request, frame -> {
             hear(frame);
             if (frame.getLedgerCount() == 0) {
@@ -129,6 +128,7 @@ public final class JobTrafficCounter {
                 replies.accept(frame);
             }
         }));
+        account.get().finished(to.name());
     }
 
     /** Takes on the rows of a reply, even one that was stored long ago. */
@@ -154,7 +154,8 @@ public final class JobTrafficCounter {
         Consumer<JobFrame.Builder> out = new OneAtATime<>(frame -> {
             Traffic traffic = classify(frame.clearUsage().clearLedger());
             count(caller, traffic);
-            JobFrame reply = frame.addAllLedger(takeRows()).setUsage(GAP).build();
+            JobFrame reply =
+                    frame.addAllLedger(takeRows()).setUsage(JobAccount.GAP).build();
             ScopedValue.where(ON_UNSENT, bytes -> refund(traffic, bytes))
                     .run(() -> notingGaps(() -> replies.accept(reply)));
         });
@@ -174,12 +175,13 @@ public final class JobTrafficCounter {
 
     /** A call that answered for less than it was asked may have sent more after its last reply. */
     public void countRetry() {
-        account.get().add(GAP.toBuilder().setRetriedTasks(1).build());
+        account.get().add(Usage.newBuilder().setRetriedTasks(1).build());
+        noteGap();
     }
 
     /** Notes that some of the job's rows may never come back with a reply. */
     public void noteGap() {
-        account.get().add(GAP);
+        account.get().noteGap();
     }
 
     /** What the job has cost, as far as this node has heard. */
@@ -190,6 +192,11 @@ public final class JobTrafficCounter {
     /** Those of the {@link #total}. */
     public long crossSiteBytes() {
         return account.get().crossSiteBytes();
+    }
+
+    /** Asks the callees of the job's broken calls for their rows. Returns false if some rows may still be missing. */
+    public boolean closeNamedGaps() {
+        return network.jobTraffic().closeNamedGaps(job);
     }
 
     /** Asks every node for its rows. */
@@ -210,7 +217,7 @@ public final class JobTrafficCounter {
         try {
             call.run();
         } catch (RuntimeException e) {
-            noteGap();
+            account.get().noteBrokenCall();
             throw e;
         }
     }

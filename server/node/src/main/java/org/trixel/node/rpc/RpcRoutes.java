@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.AccessRole;
@@ -24,6 +25,8 @@ import org.trixel.node.rpc.admission.RequestClass;
 public final class RpcRoutes {
     /** By the method's full name. */
     private final Map<String, Registered> routes = new ConcurrentHashMap<>();
+
+    private volatile IntSupplier clientConnections = () -> 0;
 
     /** Answers one request. It runs on its own thread, which is interrupted if the caller goes away. */
     public interface Handler<Q, R> {
@@ -90,6 +93,15 @@ public final class RpcRoutes {
     /** Registers only the role of a method that has a gRPC listener of its own, as the catalog's methods do. */
     public void external(MethodDescriptor<?, ?> method, AccessRole role) {
         routes.put(method.getFullMethodName(), new External(new Route<>(role)));
+    }
+
+    /** For the server, which is built after the handlers. */
+    public void countClientsBy(IntSupplier connections) {
+        clientConnections = connections;
+    }
+
+    public int clientConnections() {
+        return clientConnections.getAsInt();
     }
 
     /** @throws IllegalStateException if the method has not been registered */

@@ -19,7 +19,7 @@ import org.trixel.protocol.rpc.Stopwatch;
 public final class FairSemaphore {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-    private final int capacity;
+    private int capacity;
     private final Multiset<String> held = HashMultiset.create();
     private final List<Ticket> waiting = new ArrayList<>();
     private final Stopwatch sinceEntry = new Stopwatch();
@@ -29,8 +29,23 @@ public final class FairSemaphore {
         this.capacity = capacity;
     }
 
-    public int capacity() {
+    public synchronized int capacity() {
         return capacity;
+    }
+
+    /** Those that have entered stay. */
+    synchronized void resize(int units) {
+        capacity = units;
+        admit();
+    }
+
+    /** About how many would enter before this user's next: their own, and as many and one more of each other user's. */
+    synchronized int waitingAheadOf(String user) {
+        Multiset<String> users = HashMultiset.create();
+        waiting.forEach(ticket -> users.add(ticket.user));
+        return users.entrySet().stream()
+                .mapToInt(each -> Math.min(each.getCount(), users.count(user) + 1))
+                .sum();
     }
 
     public synchronized int waiting() {

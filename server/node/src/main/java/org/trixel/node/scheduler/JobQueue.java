@@ -106,7 +106,7 @@ public final class JobQueue {
 
     private static void checkRoom(FairSemaphore line, String user) {
         if (isFull(line, user)) {
-            throw overloaded(line, user);
+            throw overloaded(line, user).retryAfter(STANDSTILL);
         }
     }
 

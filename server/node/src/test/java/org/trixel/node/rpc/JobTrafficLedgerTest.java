@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,7 @@ class JobTrafficLedgerTest {
     private static final long LIMIT = 100 * REPLY_BYTES;
 
     private final Map<Member, Node> alive = new ConcurrentHashMap<>();
+    private final List<Member> reportsAsked = new CopyOnWriteArrayList<>();
     private final Node a1 = new Node(A1);
     private final Node a2 = new Node(A2);
     private final Node b1 = new Node(B1);
@@ -90,6 +92,9 @@ class JobTrafficLedgerTest {
 
         @Override
         public <Q, R> void stream(Member to, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+            if (method.equals(PeersGrpc.getReportTrafficMethod())) {
+                reportsAsked.add(to);
+            }
             Node callee = alive.get(to);
             if (callee == null) {
                 throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "gone");
@@ -192,6 +197,52 @@ class JobTrafficLedgerTest {
         }));
         a1.scanAt(A2, _ -> {});
         assertThat(a1.known().getHasGaps()).isTrue();
+    }
+
+    @Test
+    void aCancelledJobAsksOnlyTheNodesThatItHasCalled() {
+        a2.routes.stream(
+                PeersGrpc.getMergeMethod(),
+                PEER,
+                (_, _, _) -> a2.scanAt(B1, _ -> {
+                    throw new TrixelException(ErrorCode.CANCELLED, "broken off");
+                }));
+        JobTrafficCounter coordinator = new JobTrafficCounter(a1, JOB);
+        assertThatThrownBy(
+                () -> coordinator.ask(A2, PeersGrpc.getMergeMethod(), MergeRequest.getDefaultInstance(), _ -> {}));
+
+        assertThat(coordinator.closeNamedGaps()).isTrue();
+        assertThat(reportsAsked).containsExactly(A2, B1);
+        assertThat(coordinator.total().getCrossSite().getPartial()).isBetween(10_000L, 10_020L);
+        alive.remove(A2);
+        assertThat(coordinator.closeNamedGaps()).isFalse();
+    }
+
+    @Test
+    void aJobFarFromItsLimitIsTalliedOnce() {
+        for (int call = 0; call < 30; call++) {
+            b1.reply(JOB, A1, _ -> {});
+        }
+        // Ten entries with the bookkeeper, and its one tally.
+        assertThat(reportsAsked).hasSize(10 + 3);
+    }
+
+    @Test
+    void theLimitHoldsWhenItsBookkeeperRestartsOrDies() {
+        AtomicLong crossed = new AtomicLong();
+        assertThatThrownBy(() -> {
+                    for (int call = 0; call < 1000; call++) {
+                        if (call == 20) {
+                            var _ = new Node(A2);
+                        } else if (call == 40) {
+                            alive.remove(A2);
+                        }
+                        List.of(b1, b2).get(call % 2).reply(JOB, A1, _ -> crossed.addAndGet(REPLY_BYTES));
+                    }
+                })
+                .hasMessageContaining("between sites");
+        assertThat(reportsAsked.getFirst()).isEqualTo(A2);
+        assertThat(crossed.get()).isBetween(LIMIT * 9 / 10, LIMIT * 11 / 10);
     }
 
     @Test

@@ -66,7 +66,7 @@ public final class CoordinatorRole implements AutoCloseable {
                         guard.guard(
                                 SubmitRequest::getText,
                                 _ -> CrashGuard.MAX_CRASH_AGE,
-                                (_, request, replies) -> replies.accept(admission.explain(request))))
+                                (_, request, replies) -> replies.accept(coordinator.explain(request))))
                 .limitedAs(RequestClass.JOB)
                 .checkedBy(JobRequests::check);
         routes.stream(

@@ -12,7 +12,6 @@ import org.trixel.catalog.view.CatalogView;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.node.query.plan.JobPlan;
@@ -22,11 +21,13 @@ import org.trixel.node.rpc.OneAtATime;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.rpc.Witnesses;
+import org.trixel.node.scheduler.JobGate;
 import org.trixel.node.scheduler.JobQueue;
 import org.trixel.node.scheduler.WatchedWork;
 import org.trixel.node.scheduler.memory.MemoryPool;
 import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.Confirmation;
+import org.trixel.protocol.v1.Explanation;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SubmitRequest;
@@ -37,10 +38,11 @@ import org.trixel.protocol.v1.Usage;
  * calls. For {@code run}, one {@code Fetch} call does all of this:
  *
  * <ol>
+ *   <li>The job passes the {@link JobGate}, which refuses it at once if the federation is overloaded.
  *   <li>{@link JobAdmission} has the {@link JobPlanner} check the job's text. If the {@link JobQueue} is full, the job
  *       is refused now, before it costs the catalog anything.
  *   <li>{@code JobAdmission} records the job in the catalog, which fixes its snapshot. Meanwhile
- *       {@link SpeculativeStart} begins steps 3 to 5 at the snapshot that it expects.
+ *       {@link SpeculativeStart} begins steps 4 to 6 at the snapshot that it expects.
  *   <li>The planner derives the {@link JobPlan} for that snapshot, whose estimate must be within the {@link JobLimits}.
  *   <li>The job waits for its turn in the queue. A {@link ChunkDispatcher} then hands the chunks of the result to
  *       the mergers that the {@link MergerPlacement} lists, a few at a time.
@@ -70,6 +72,7 @@ public final class JobCoordinator {
     private final CatalogView catalog;
     private final JobAdmission admission;
     private final JobQueue queue;
+    private final JobGate gate;
     private final ChunkStreams streams;
 
     public JobCoordinator(
@@ -85,13 +88,17 @@ public final class JobCoordinator {
         this.catalog = catalog;
         this.admission = admission;
         this.queue = queue;
+        gate = new JobGate(Runtime.getRuntime().availableProcessors(), network.health());
         streams = new ChunkStreams(network, catalog, limits, leases, queue, siteOffload, relays);
     }
 
     /** Confirms a job and returns its snapshot. A detached job is then computed ahead, in the background. */
     public Confirmation submit(SubmitRequest request) {
-        JobPlan plan = new Witnesses(network, catalog)
-                .confirm(Duration.ofMillis(request.getTimeoutMillis()), () -> admission.confirm(request, _ -> {}));
+        JobPlan plan;
+        try (var _ = gate.enter(request.getUser())) {
+            plan = new Witnesses(network, catalog)
+                    .confirm(Duration.ofMillis(request.getTimeoutMillis()), () -> admission.confirm(request, _ -> {}));
+        }
         LOG.debug("Job {} reads version {}", request.getId(), plan.snapshot());
         if (plan.record().getDetached()) {
             Thread.startVirtualThread(() -> computeAhead(plan));
@@ -101,6 +108,12 @@ public final class JobCoordinator {
                 .setSnapshot(plan.snapshot())
                 .setSnapshotId(plan.snapshotId())
                 .build();
+    }
+
+    public Explanation explain(SubmitRequest request) {
+        try (var _ = gate.enter(request.getUser())) {
+            return admission.explain(request);
+        }
     }
 
     private void computeAhead(JobPlan plan) {
@@ -166,21 +179,36 @@ public final class JobCoordinator {
     public void fetch(FetchRequest request, Consumer<ResultFrame> client) {
         Consumer<ResultFrame> replies = new OneAtATime<>(client);
         try (ProgressSigns signs = new ProgressSigns(
-                admission::planningSteps,
+                () -> admission.planningSteps() + gate.steps(),
                 progress -> replies.accept(
                         ResultFrame.newBuilder().setProgress(progress).build()))) {
-            fetch(request, replies, signs);
+            if (!request.hasSubmission()) {
+                fetch(request, replies, signs, () -> {});
+                return;
+            }
+            try (JobGate.Pass pass = gate.enter(request.getSubmission().getUser())) {
+                Consumer<ResultFrame> watched = frame -> {
+                    // From then on it goes at its client's pace, or waits for what no other job keeps from it.
+                    if (frame.hasBlock() || frame.getProgress().hasObstacle()) {
+                        pass.close();
+                    }
+                    replies.accept(frame);
+                };
+                fetch(request, watched, signs, pass::close);
+            }
         }
     }
 
-    private void fetch(FetchRequest request, Consumer<ResultFrame> replies, ProgressSigns signs) {
+    /** @param ifLarge runs once the job is known to be large */
+    private void fetch(FetchRequest request, Consumer<ResultFrame> replies, ProgressSigns signs, Runnable ifLarge) {
         Duration wait = Duration.ofMillis(request.getCatalogTimeoutMillis());
         JobTrafficCounter traffic = new JobTrafficCounter(
                 network, request.hasSubmission() ? request.getSubmission().getId() : request.getJob());
         if (request.getPart() == FetchRequest.Part.STRIPE && !request.hasSubmission()) {
             admission.awaitConfirmed(new JobId(request.getJob()), STRIPE_WAIT);
         }
-        try (SpeculativeStart early = new SpeculativeStart(replies)) {
+        try (FinalTally tally = new FinalTally(request, traffic);
+                SpeculativeStart early = new SpeculativeStart(replies)) {
             Consumer<JobPlanner.Checked> begin = guess -> {
                 refuseIfFull(guess);
                 if (!guess.record().getDetached()
@@ -197,6 +225,9 @@ public final class JobCoordinator {
                     var _ = admission.holdFetch(
                             plan,
                             request.getDoneChunksCount() + request.getOnly().getIndicesCount())) {
+                if (!ChunkStreams.shareOf(plan).isSmall()) {
+                    ifLarge.run();
+                }
                 if (!request.getOmitLayout()) {
                     sendLayout(plan, request, withPositions(plan, request, traffic, replies), replies);
                 }
@@ -211,6 +242,8 @@ public final class JobCoordinator {
                         delivery.run();
                     }
                 }
+                tally.take(network.isAtThisSite(
+                        catalog.federation().member(plan.record().getHome())));
                 sendTotal(plan, request, traffic, replies);
             }
         }
@@ -248,17 +281,8 @@ public final class JobCoordinator {
         replies.accept(frame.build());
     }
 
-    /** A result may be fetched in thousands of calls that name chunks, and those must not each cost a tally. */
     private void sendTotal(
             JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
-        boolean lacksRows = request.getPart() == FetchRequest.Part.LAST
-                || (!request.hasOnly() && traffic.total().getHasGaps());
-        Member home = catalog.federation().member(plan.record().getHome());
-        if (request.getIsResumed() || (lacksRows && !network.isAtThisSite(home))) {
-            traffic.tally();
-        } else if (lacksRows) {
-            traffic.tallyFromThisSite();
-        }
         streams.limitsOnDelivery(plan, request).checkCrossSite(traffic.crossSiteBytes());
         Usage total = traffic.total();
         replies.accept(ResultFrame.newBuilder()

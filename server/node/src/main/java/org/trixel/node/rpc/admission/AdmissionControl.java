@@ -7,6 +7,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import java.time.Duration;
 import java.util.Optional;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -63,11 +64,12 @@ public final class AdmissionControl implements ServerInterceptor {
     private synchronized Reservation enter(InboundConnection connection) {
         if (clientCalls.size() >= limits.maxCalls() || clientCalls.count(connection) >= limits.maxCalls() * 3 / 4) {
             throw new TrixelException(
-                    ErrorCode.OVERLOADED,
-                    "The node is serving %,d calls, %,d of them yours, and takes no more. Make fewer at once, or try"
-                            + " another node.",
-                    clientCalls.size(),
-                    clientCalls.count(connection));
+                            ErrorCode.OVERLOADED,
+                            "The node is serving %,d calls, %,d of them yours, and takes no more. Make fewer at once, or try"
+                                    + " another node.",
+                            clientCalls.size(),
+                            clientCalls.count(connection))
+                    .retryAfter(Duration.ofSeconds(1));
         }
         clientCalls.add(connection);
         return () -> leave(connection);

@@ -130,6 +130,10 @@ public final class InboundConnections extends ServerTransportFilter implements A
         return transport.toBuilder().set(CONNECTION, connection).build();
     }
 
+    public int clientCount() {
+        return clients.size();
+    }
+
     void identifiedAsPeer(InboundConnection connection) {
         anonymous.remove(connection);
     }
