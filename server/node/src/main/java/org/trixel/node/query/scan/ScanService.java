@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
@@ -29,6 +30,7 @@ import org.trixel.compute.task.TooManyGroups;
 import org.trixel.disk.DiskWaits;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
@@ -47,6 +49,7 @@ import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
 import org.trixel.node.scheduler.CpuScheduler;
+import org.trixel.node.scheduler.DiskTurns;
 import org.trixel.node.scheduler.JobShare;
 import org.trixel.node.scheduler.ScanParallelism;
 import org.trixel.node.scheduler.memory.MemoryBudget;
@@ -96,6 +99,7 @@ public final class ScanService {
     private final MemoryBudget memory;
     private final ScanListMemory lists;
     private final ScanParallelism scanParallelism;
+    private final DiskTurns diskTurns;
     private final RecentDiskReads recentDiskReads = new RecentDiskReads();
 
     public ScanService(
@@ -121,6 +125,7 @@ public final class ScanService {
         this.load = load;
         this.memory = memory;
         this.lists = lists;
+        diskTurns = new DiskTurns(cpu.cores());
         // Between two tiles a lane needs no core. With some to spare, a core finds its next tile waiting.
         scanParallelism = new ScanParallelism(cpu.cores() + cpu.cores() / 3);
     }
@@ -163,6 +168,10 @@ public final class ScanService {
         private final List<Tile> tiles;
         private final boolean isByTrixel;
         private final int minEarlyGroups;
+
+        /** Whether a tile's input is all on this node, as a rule. */
+        private final boolean loadsAlone;
+
         private final TileQueue queue;
         private final TileReadAhead readAhead;
 
@@ -183,6 +192,10 @@ public final class ScanService {
             .new OfScan(plan, chunk, share, traffic, isProbe ? Optional.empty() : Optional.of(caller.site()));
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
             minEarlyGroups = plan.hasFewChunks() ? MIN_EARLY_GROUPS : MIN_EARLY_GROUPS_OF_MANY_CHUNKS;
+            loadsAlone = plan.inputs().isEmpty()
+                    && plan.job().joins().stream()
+                            .allMatch(join -> !(join.match() instanceof Match.InTrixel)
+                                    && join.dataset().halo().covers(plan.reach(join)));
             isByTrixel = ChunkScan.reusesLayouts(plan.job());
             queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
             readAhead = new TileReadAhead(chunk, item -> new TileInputLoader(plan, tiles.get(item), pieces));
@@ -273,7 +286,7 @@ public final class ScanService {
             private void scanTile(int item) {
                 Tile tile = tiles.get(item);
                 TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
-                loader.attempt(() -> fetched(tile, loader)).ifPresent(input -> {
+                loader.attempt(() -> inTurn(() -> fetched(tile, loader))).ifPresent(input -> {
                     covered.add(item);
                     if (isProbe) {
                         send(new Partial(new byte[0], 0));
@@ -286,6 +299,10 @@ public final class ScanService {
                                             () -> YieldPoint.alsoDuring(() -> add(input), preemption::check))))
                             .ifPresentOrElse(partial -> partial.ifPresent(this::send), this::startAfresh);
                 });
+            }
+
+            private TileInput inTurn(Supplier<TileInput> loading) {
+                return loadsAlone ? diskTurns.during(share, loading) : loading.get();
             }
 
             /** Waits for the disk here, while other scans have the core. */
