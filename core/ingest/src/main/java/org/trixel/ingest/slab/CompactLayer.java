@@ -9,7 +9,7 @@ import org.trixel.piece.codec.value.WholeNumbers;
 import org.trixel.protocol.v1.Slab;
 
 /**
- * A {@link Slab.CompactLayer} that has been checked, and gives its float32 from front to back. Anything wrong with it is
+ * A {@link Slab.CompactLayer} that has been checked, and gives its float32. Anything wrong with it is
  * reported as an {@link IllegalArgumentException}. Not thread-safe.
  */
 final class CompactLayer {
@@ -56,11 +56,16 @@ final class CompactLayer {
         bytes = new byte[codeBytes == Byte.BYTES ? Math.min(RUN, count) : 0];
     }
 
-    /** Moves the next cells into a band, from its cell {@code at} on. */
-    void moveTo(float[] band, int at, int cells) {
+    /** Copies cells into a band, from its cell {@code at} on. It is quickest from front to back. */
+    void copy(int firstCell, float[] band, int at, int cells) {
         if (words.length == 0) {
+            nextNumber = firstCell;
             takeNumbers(band, at, cells);
             return;
+        }
+        if (firstCell != nextCell) {
+            nextCell = firstCell;
+            nextNumber = countNumbers(0, firstCell);
         }
         float[] run = new float[Math.min(RUN, cells)];
         for (int first = 0; first < cells; first += RUN) {
@@ -69,10 +74,7 @@ final class CompactLayer {
     }
 
     private void scatter(float[] run, float[] band, int at, int cells) {
-        int count = 0;
-        for (int first = 0; first < cells; first += Long.SIZE) {
-            count += Long.bitCount(bitsFrom(nextCell + first, cells - first));
-        }
+        int count = countNumbers(nextCell, cells);
         takeNumbers(run, 0, count);
         Arrays.fill(band, at, at + cells, background);
         for (int first = 0, next = 0; next < count; first += Long.SIZE) {
@@ -81,6 +83,14 @@ final class CompactLayer {
             }
         }
         nextCell += cells;
+    }
+
+    private int countNumbers(int firstCell, int cells) {
+        int count = 0;
+        for (int first = 0; first < cells; first += Long.SIZE) {
+            count += Long.bitCount(bitsFrom(firstCell + first, cells - first));
+        }
+        return count;
     }
 
     /** The bits of the next 64 cells, or of fewer. */

@@ -69,24 +69,40 @@ final class DecodedSlab {
                 .toList();
     }
 
-    /** Moves the next cells into a band, from its cell {@code at} on. */
-    void moveTo(List<LayerValues> values, CellPositions positions, int at, int cells) {
+    void checkHasTypesOf(List<LayerValues> band) {
         for (int index = 0; index < layers.size(); index++) {
-            Layer layer = layers.get(index);
-            LayerValues band = values.get(index);
             checkArgument(
-                    band.packing().equals(layer.packing())
-                            && (band instanceof LayerValues.Doubles) == layer.isFloat64(),
+                    band.get(index).packing().equals(layers.get(index).packing())
+                            && (band.get(index) instanceof LayerValues.Doubles)
+                                    == layers.get(index).isFloat64(),
                     "the type or packing of layer %s changes within a unit",
                     index);
-            switch (band) {
-                case LayerValues.Floats floats
-                when layer.compact() != null -> layer.compact().moveTo(floats.stored(), at, cells);
-                case LayerValues.Floats floats ->
-                    layer.numbers().asFloatBuffer().get(next, floats.stored(), at, cells);
-                case LayerValues.Doubles doubles ->
-                    layer.numbers().asDoubleBuffer().get(next, doubles.stored(), at, cells);
-            }
+        }
+    }
+
+    /** Passes over the next cells, and returns the first of them. */
+    int skip(int cells) {
+        next += cells;
+        return next - cells;
+    }
+
+    /** Copies any cells of a layer, from {@code first} on, into values of its type, from their cell {@code at} on. */
+    void copy(int index, int first, LayerValues into, int at, int cells) {
+        Layer layer = layers.get(index);
+        switch (into) {
+            case LayerValues.Floats floats
+            when layer.compact() != null -> layer.compact().copy(first, floats.stored(), at, cells);
+            case LayerValues.Floats floats -> layer.numbers().asFloatBuffer().get(first, floats.stored(), at, cells);
+            case LayerValues.Doubles doubles ->
+                layer.numbers().asDoubleBuffer().get(first, doubles.stored(), at, cells);
+        }
+    }
+
+    /** Moves the next cells into a band, from its cell {@code at} on. */
+    void moveTo(List<LayerValues> values, CellPositions positions, int at, int cells) {
+        checkHasTypesOf(values);
+        for (int index = 0; index < layers.size(); index++) {
+            copy(index, next, values.get(index), at, cells);
         }
         if (latitudes.hasRemaining()) {
             latitudes.asIntBuffer().get(next, positions.latitudes(), at, cells);

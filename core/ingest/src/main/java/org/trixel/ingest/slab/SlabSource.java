@@ -4,16 +4,15 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.FloatArrayPool;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
-import org.trixel.model.cells.Packing;
 import org.trixel.model.cells.PositionDigest;
 import org.trixel.model.dataset.Experiment;
 import org.trixel.model.dataset.Geometry;
@@ -36,6 +35,9 @@ import org.trixel.protocol.v1.SlabSourceProto;
 public final class SlabSource implements StreamedSource {
     private static final int MAX_NAME_LENGTH = 200;
 
+    /** A longer array would not stay in the processor's cache. */
+    private static final int MAX_SPARE_CELLS = 256 << 10;
+
     private final String name;
     private final int rows;
     private final int columns;
@@ -48,10 +50,16 @@ public final class SlabSource implements StreamedSource {
     private @Nullable DecodedSlab slab;
     private long cellsTaken;
     private @Nullable SpooledBand spooled;
+    private List<LayerValues> spooledTypes = List.of();
     private int bandFirstRow;
     private int bandRows;
     private int bandColumns;
-    private final List<LayerValues> bandValues = new ArrayList<>();
+    private final FloatArrayPool spares = new FloatArrayPool();
+
+    /** Without cells, if the band is {@link #held}. */
+    private List<LayerValues> bandValues = List.of();
+
+    private @Nullable HeldSlabs held;
     private CellPositions bandPositions = noPositions();
     private PositionDigest digest = new PositionDigest();
 
@@ -81,17 +89,20 @@ public final class SlabSource implements StreamedSource {
         bandFirstRow = firstRow;
         bandRows = rowCount;
         bandColumns = columnCount;
+        // Lets go of the last band before the next is allocated.
+        held = null;
+        bandValues = List.of();
+        bandPositions = noPositions();
         try {
             if (rowCount == 1 || columnCount == columns) {
                 checkIsNext(unit, firstRow, firstColumn);
-                allocate(nextSlab().types(), Math.multiplyExact(rowCount, columnCount));
-                fill(rowCount * columnCount);
+                takeBand(Math.multiplyExact(rowCount, columnCount));
             } else {
                 if (firstColumn == 0) {
                     checkIsNext(unit, firstRow, 0);
                     spoolBand();
                 }
-                allocate(bandValues, rowCount * columnCount);
+                allocate(spooledTypes, rowCount * columnCount);
                 requireNonNull(spooled).read(rowCount, firstColumn, columnCount, bandValues);
             }
             SourceCheck.checkPositions(bandPositions);
@@ -108,41 +119,56 @@ public final class SlabSource implements StreamedSource {
         checkState(((long) unit * rows + row) * columns + column == cellsTaken, "Bands must be fetched in order");
     }
 
+    private void takeBand(int cells) {
+        List<LayerValues> types = nextSlab().types();
+        if (!(schema.geometry() instanceof RectilinearGrid)) {
+            allocate(types, cells);
+            fill(0, cells);
+            return;
+        }
+        limits.checkFits(cells, bytesOfACell(types), false);
+        bandValues = types;
+        HeldSlabs band = new HeldSlabs();
+        while (band.cells() < cells && band.isWorthKeeping()) {
+            DecodedSlab from = nextSlab();
+            from.checkHasTypesOf(types);
+            int taken = Math.min(from.remaining(), cells - band.cells());
+            band.add(from, taken);
+            cellsTaken += taken;
+        }
+        if (band.cells() == cells) {
+            held = band;
+            return;
+        }
+        allocate(types, cells);
+        for (int layer = 0; layer < types.size(); layer++) {
+            band.copy(layer, 0, band.cells(), bandValues.get(layer));
+        }
+        fill(band.cells(), cells);
+    }
+
     private void spoolBand() {
         close();
-        allocate(nextSlab().types(), bandColumns);
+        spooledTypes = nextSlab().types();
+        allocate(spooledTypes, bandColumns);
         spooled = new SpooledBand(limits.scratch(), columns, bandColumns, bytesOfACell(bandValues));
         for (int row = 0; row < bandRows; row++) {
             for (int column = 0; column < columns; column += bandColumns) {
                 int cells = Math.min(bandColumns, columns - column);
-                fill(cells);
+                fill(0, cells);
                 spooled.append(bandValues, cells);
             }
         }
     }
 
-    /** Keeps those arrays of the last band that fit, which are likely still in the processor's cache. */
     private void allocate(List<LayerValues> types, int cells) {
         boolean hasPositions = !(schema.geometry() instanceof RectilinearGrid);
         limits.checkFits(cells, bytesOfACell(types), hasPositions);
-        if (bandValues.isEmpty()) {
-            bandValues.addAll(types);
-        }
-        for (int layer = 0; layer < types.size(); layer++) {
-            LayerValues last = bandValues.get(layer);
-            Packing packing = types.get(layer).packing();
-            bandValues.set(
-                    layer,
-                    switch (types.get(layer)) {
-                        case LayerValues.Floats _ ->
-                            new LayerValues.Floats(
-                                    last instanceof LayerValues.Floats spare && spare.length() == cells
-                                            ? spare.stored()
-                                            : new float[cells],
-                                    packing);
-                        case LayerValues.Doubles _ -> new LayerValues.Doubles(new double[cells], packing);
-                    });
-        }
+        bandValues = types.stream()
+                .<LayerValues>map(type -> type instanceof LayerValues.Floats
+                        ? new LayerValues.Floats(new float[cells], type.packing())
+                        : new LayerValues.Doubles(new double[cells], type.packing()))
+                .toList();
         int placed = hasPositions ? cells : 0;
         int timed = schema.geometry() instanceof Geometry.Swath ? cells : 0;
         bandPositions = new CellPositions(new int[placed], new int[placed], new long[timed]);
@@ -152,8 +178,8 @@ public final class SlabSource implements StreamedSource {
         return layers.stream().mapToInt(SlabArrays::bytesOfOne).sum();
     }
 
-    private void fill(int cells) {
-        for (int filled = 0; filled < cells; ) {
+    private void fill(int first, int cells) {
+        for (int filled = first; filled < cells; ) {
             DecodedSlab from = nextSlab();
             int taken = Math.min(from.remaining(), cells - filled);
             from.moveTo(bandValues, bandPositions, filled, taken);
@@ -188,6 +214,14 @@ public final class SlabSource implements StreamedSource {
     @Override
     public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
         LayerValues band = bandValues.get(layer);
+        if (held != null) {
+            int cells = rowCount * bandColumns;
+            LayerValues values = band instanceof LayerValues.Floats
+                    ? new LayerValues.Floats(spares.obtain(cells), band.packing())
+                    : new LayerValues.Doubles(new double[cells], band.packing());
+            held.copy(layer, (firstRow - bandFirstRow) * bandColumns, cells, values);
+            return values;
+        }
         if (rowCount == bandRows) {
             return band;
         }
@@ -199,6 +233,18 @@ public final class SlabSource implements StreamedSource {
             case LayerValues.Doubles doubles ->
                 new LayerValues.Doubles(Arrays.copyOfRange(doubles.stored(), from, to), band.packing());
         };
+    }
+
+    @Override
+    public void recycle(LayerValues values) {
+        if (held != null && values.length() <= MAX_SPARE_CELLS) {
+            spares.recycle(values);
+        }
+    }
+
+    @Override
+    public int chunkRows(int layer) {
+        return held != null ? 1 : rows;
     }
 
     @Override

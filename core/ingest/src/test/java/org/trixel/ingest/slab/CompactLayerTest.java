@@ -48,7 +48,11 @@ class CompactLayerTest {
                 Arrays.fill(band, from, band.length, 0.125f);
                 for (int at = from, count; at < band.length; at += count) {
                     count = 1 + random.nextInt(band.length - at);
-                    received.moveTo(band, at, count);
+                    received.copy(at - from, band, at, count);
+                    if (random.nextInt(4) == 0) {
+                        int again = random.nextInt(from, band.length);
+                        received.copy(again - from, band, again, 1);
+                    }
                 }
                 assertThat(Arrays.mismatch(band, values)).as("round %d", round).isEqualTo(-1);
             }
@@ -83,7 +87,7 @@ class CompactLayerTest {
             } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
                 continue;
             }
-            received.moveTo(new float[values.length], 0, values.length);
+            received.copy(0, new float[values.length], 0, values.length);
         }
     }
 

@@ -55,6 +55,9 @@ class WideRowsTest {
     private static final long ROW_BYTES = 16 << 10;
     private static final List<IngestUnit> STEPS = List.of(IngestUnit.Step.at(0), IngestUnit.Step.at(1000));
 
+    private static final IngestReply.Accepted NODE =
+            IngestReply.Accepted.newBuilder().setTakesCompactLayers(true).build();
+
     @TempDir
     private Path folder;
 
@@ -91,6 +94,38 @@ class WideRowsTest {
         assertHasSameCells(points(new Geometry.CurvilinearGrid(3, 2000, digest.finish()), STEPS, positions(false)));
     }
 
+    @Test
+    void slabsOfAFewCellsGiveTheSameCells() {
+        CellSource grid = grid(40, 200);
+        CellSource flat = new ArraySource("memory", grid.schema(), STEPS, 40 * 200, 1, values(2, 40 * 200), null);
+        Random random = new Random(1);
+        Queue<Slab> slabs = new ArrayDeque<>();
+        for (int unit = 0; unit < STEPS.size(); unit++) {
+            for (int first = 0, cells; first < flat.rows(); first += cells) {
+                cells = Math.min(flat.rows() - first, 1 + random.nextInt(300));
+                List<LayerValues> layers = new ArrayList<>();
+                for (int layer = 0; layer < LAYERS; layer++) {
+                    layers.add(flat.read(unit, layer, first, cells));
+                }
+                new SlabEncoder(
+                                new ArraySource(
+                                        "memory", grid.schema(), STEPS.subList(0, 1), 1, cells, List.of(layers), null),
+                                NODE)
+                        .forEachSlab(slabs::add);
+            }
+        }
+        Limits limits = new Limits(1 << 20, 0);
+        Cut streamed = cut(new SlabSource(new SlabEncoder(grid, NODE).header(), limits, slabs::remove), limits);
+        assertThat(streamed.cells().equals(cutPlain(grid).cells())).isTrue();
+    }
+
+    @Test
+    void soDoesABandOfManySlabsAndStrips() {
+        CellSource grid = grid(100, 1500);
+        assertThat(cutStreamed(grid, 64 << 20, 0).cells().equals(cutPlain(grid).cells()))
+                .isTrue();
+    }
+
     private void assertHasSameCells(CellSource source) {
         Set<Stored> expected = cutPlain(source).cells();
         assertThat(expected).hasSizeGreaterThanOrEqualTo(6000);
@@ -102,9 +137,7 @@ class WideRowsTest {
     }
 
     private Cut cutStreamed(CellSource source, long bandBytes, long scratchBytes) {
-        SlabEncoder encoder = new SlabEncoder(
-                source,
-                IngestReply.Accepted.newBuilder().setTakesCompactLayers(true).build());
+        SlabEncoder encoder = new SlabEncoder(source, NODE);
         Queue<Slab> slabs = new ArrayDeque<>();
         encoder.forEachSlab(slabs::add);
         Limits limits = new Limits(bandBytes, scratchBytes);

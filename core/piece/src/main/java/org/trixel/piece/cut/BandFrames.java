@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.LayerValues;
+import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.Patch;
 import org.trixel.piece.codec.value.FrameEncoder;
 
@@ -72,6 +73,7 @@ final class BandFrames {
     }
 
     private void encodeStrip(RowStrip strip, LayerValues values, int layer, List<? extends PatchSelection> selections) {
+        YieldPoint.offer();
         ParallelLoop tasks = new ParallelLoop(values.length() > MAX_UNSHARED_STRIP ? values.length() : 0);
         for (int first = strip.firstSelection(); first < strip.endSelection(); first += SELECTIONS_PER_TASK) {
             int from = first;

@@ -24,6 +24,11 @@ final class GridCutter implements UnitCutter {
     /** Says which trixels get the cells of a band. */
     interface Selector {
         List<PatchSelection> select(CellSource source, BandPart part, UnaryOperator<PatchSelection> charge);
+
+        /** Equal for selectors that give the same selections whatever the source; empty if they depend on it. */
+        default Optional<Object> identity() {
+            return Optional.empty();
+        }
     }
 
     private final Selector selector;
@@ -31,10 +36,7 @@ final class GridCutter implements UnitCutter {
     private final CutBudget budget;
     private final StagingArea staging;
 
-    /** @param cells of one step, without the halos' copies */
-    private record Layout(List<PatchSelection> selections, List<PatchGroup> groups, long cells) {}
-
-    private final Map<BandPart, Layout> cachedLayouts = new HashMap<>();
+    private final Map<BandPart, BandLayout> cachedLayouts = new HashMap<>();
     private final Set<BandPart> halved = new HashSet<>();
     private long cachedBytes;
 
@@ -68,7 +70,7 @@ final class GridCutter implements UnitCutter {
     }
 
     private long stage(CellSource source, int unit, PatchSteps.Entry entry, Set<TimeRange> buckets, BandPart part) {
-        Optional<Layout> found = halved.contains(part) ? Optional.empty() : layoutOf(source, part);
+        Optional<BandLayout> found = halved.contains(part) ? Optional.empty() : layoutOf(source, part);
         if (found.isEmpty()) {
             halved.add(part);
             List<BandPart> halves =
@@ -77,7 +79,7 @@ final class GridCutter implements UnitCutter {
                     .mapToLong(half -> stage(source, unit, entry, buckets, half))
                     .sum();
         }
-        Layout layout = found.get();
+        BandLayout layout = found.get();
         BandFrames frames =
                 budget.cutterLimits().compute(() -> new BandFrames(source, unit, part, layout.selections()));
         // A streamed step may have other positions than its grid, which shows only at the step's end.
@@ -87,36 +89,32 @@ final class GridCutter implements UnitCutter {
     }
 
     /** Steps visit the bands in a cycle, so evicting old maps for new ones would never give a hit. */
-    private Optional<Layout> layoutOf(CellSource source, BandPart part) {
-        Layout known = cachedLayouts.get(part);
+    private Optional<BandLayout> layoutOf(CellSource source, BandPart part) {
+        BandLayout known = cachedLayouts.get(part);
         if (known != null) {
             return Optional.of(known);
         }
-        Optional<Layout> made = BandAllowance.within(budget, charge -> layoutOf(selector.select(source, part, charge)));
+        Optional<BandLayout> made = BandAllowance.within(budget, charge -> layoutOf(source, part, charge));
         made.ifPresent(layout -> {
-            long bytes = layout.selections().stream()
-                    .mapToLong(PatchSelection::heapBytes)
-                    .sum();
-            if (cachedBytes + bytes <= budget.batchBytes()) {
+            if (cachedBytes + layout.heapBytes() <= budget.batchBytes()) {
                 cachedLayouts.put(part, layout);
-                cachedBytes += bytes;
+                cachedBytes += layout.heapBytes();
             }
         });
         return made;
     }
 
-    private Layout layoutOf(List<PatchSelection> selections) {
-        List<PatchGroup> groups = PatchGroup.covering(
-                selections,
-                IntStream.range(0, selections.size()),
-                index -> selections.get(index).isInside(),
-                budget.layers());
-        return new Layout(
-                selections,
-                groups,
-                groups.stream()
-                        .filter(PatchGroup::isInside)
-                        .mapToLong(PatchGroup::cells)
-                        .sum());
+    private BandLayout layoutOf(CellSource source, BandPart part, UnaryOperator<PatchSelection> charge) {
+        Optional<Object> key = selector.identity().map(grid -> List.of(grid, part, budget.layers()));
+        BandLayout layout = key.map(BandLayout.SHARED::getIfPresent).orElse(null);
+        if (layout != null) {
+            for (PatchSelection selection : layout.selections()) {
+                var _ = charge.apply(selection);
+            }
+            return layout;
+        }
+        BandLayout made = BandLayout.of(selector.select(source, part, charge), budget.layers());
+        key.ifPresent(known -> BandLayout.SHARED.put(known, made));
+        return made;
     }
 }

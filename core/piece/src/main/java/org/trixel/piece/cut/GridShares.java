@@ -44,8 +44,12 @@ final class GridShares {
     GridShares(RectilinearGrid grid, HaloRule rule) {
         this.grid = grid;
         this.extents = GridExtents.of(grid);
-        this.gridToken = GRID_TOKENS.computeIfAbsent(extents, _ -> new Object());
+        this.gridToken = tokenOf(extents);
         this.rule = rule;
+    }
+
+    static Object tokenOf(GridExtents extents) {
+        return GRID_TOKENS.computeIfAbsent(extents, _ -> new Object());
     }
 
     /** Holds the extents of the patch's cells. */

@@ -3,11 +3,13 @@ package org.trixel.piece.cut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.HtmLocator;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
@@ -19,7 +21,7 @@ import org.trixel.piece.GridShape;
  * trixel whole, and a block that many are near is halved. In the other blocks, {@link GridEdgeFilter} settles most
  * cells, and leaves few for the exact rules.
  */
-final class GridTrixelMapper {
+final class GridTrixelMapper implements GridCutter.Selector {
     /** Asking about a block costs as much as asking about a few cells. */
     private static final int MIN_BLOCK_CELLS = 2;
 
@@ -36,6 +38,16 @@ final class GridTrixelMapper {
         this.extents = GridExtents.of(grid);
         this.rule = rule;
         this.level = level;
+    }
+
+    @Override
+    public List<PatchSelection> select(CellSource source, BandPart part, UnaryOperator<PatchSelection> charge) {
+        return select(part, charge);
+    }
+
+    @Override
+    public Optional<Object> identity() {
+        return Optional.of(List.of(GridShares.tokenOf(extents), rule.halo().millimetres(), level));
     }
 
     /** In the order of their rows. Each is passed through {@code charge} as it is made. No patch may straddle the part's sides. */

@@ -94,10 +94,8 @@ public final class PieceCutter implements AutoCloseable {
         Function<IngestUnit.Step, Set<TimeRange>> bucketsOf =
                 step -> dataset.schema().isTimeless() ? Set.of(TimeRange.ALWAYS) : rule.bucketsOf(step, tiling);
         return switch (dataset.schema().geometry()) {
-            case RectilinearGrid grid -> {
-                GridTrixelMapper map = new GridTrixelMapper(grid, rule, tiling.level());
-                yield new GridCutter((_, part, charge) -> map.select(part, charge), bucketsOf, budget, staging);
-            }
+            case RectilinearGrid grid ->
+                new GridCutter(new GridTrixelMapper(grid, rule, tiling.level()), bucketsOf, budget, staging);
             case Geometry.CurvilinearGrid _ -> new GridCutter(points::select, bucketsOf, budget, staging);
             case Geometry.Swath _ -> new SwathCutter(points, tiling, budget, staging);
         };

@@ -3,6 +3,7 @@ package org.trixel.piece.cut;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.EncodedPatch;
 import org.trixel.piece.PatchShape;
 import org.trixel.piece.PatchSteps;
@@ -49,6 +50,7 @@ record StagedPatches(
 
     /** Reads the frames, and joins those of each patch and layer into a block. */
     List<EncodedPatch> encode(int layers, PieceFormat format) {
+        YieldPoint.offer();
         List<List<byte[]>> byStep =
                 frames.stream().map(step -> step.read(index)).toList();
         List<byte[]> points = positions == null ? List.of() : positions.read(index);
