@@ -15,11 +15,11 @@ from pathlib import Path
 from . import check, exact, others, report
 from .data import Data, say
 from .jobs import JOBS
-from .system import bulk, latency, scans
+from .system import bulk, latency, load_cost, scans
 from .system.federation import federation
 from .timing import Method, idlest_cpus
 
-PARTS = ("trixel", *others.PARTS, "ack", "bulk", "series")
+PARTS = ("trixel", *others.PARTS, "ack", "bulk", "cost", "series")
 PACKAGES = ("xarray", "dask", "flox", "zarr", "numcodecs", "numba", "numpy", "duckdb", "pyspark")
 
 
@@ -83,6 +83,8 @@ def measure(options):
     if "bulk" in options.only:
         with federation(method, options.output, bulk.SMALL_NODES) as started:
             figures["bulk"] = bulk.load(started, data)
+    if "cost" in options.only:
+        figures["cost"] = load_cost.measure(method, options.output, data)
     if "series" in options.only:
         with federation(method, options.output, shape) as started:
             figures["series"] = latency.series(started, options.seed)

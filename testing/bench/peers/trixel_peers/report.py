@@ -4,7 +4,7 @@ from .jobs import JOBS, MAIN
 
 
 def describe(figures):
-    sections = (_setting, _headlines, _generality, _ingest, _acknowledgements, _bulk, _series)
+    sections = (_setting, _headlines, _generality, _ingest, _acknowledgements, _bulk, _cost, _series)
     return "\n\n".join(text for section in sections if (text := section(figures)))
 
 
@@ -68,6 +68,26 @@ def _bulk(figures):
         for name, load in figures.get("bulk", {}).items()
     ]
     return _table(["bulk load", "s", "client's core-s", "Mbit/s", "each node's ms a stored MB"], rows)
+
+
+def _cost(figures: dict) -> str:
+    rows = []
+    for name, load in figures.get("cost", {}).items():
+        nodes = load["node_seconds"]
+        total = load["client_seconds"] + sum(nodes)
+        spent = (load["client_seconds"], sum(nodes), load["xarray_seconds"])
+        rows.append(
+            [
+                name,
+                f"{load['seconds']:.1f}",
+                *(f"{1e9 * seconds / load['cells']:.1f}" for seconds in spent),
+                f"{total / load['xarray_seconds']:.1f}x",
+                f"{max(nodes) * len(nodes) / sum(nodes):.2f}x",
+                f"{load['later_seconds'] / total:.0%}",
+            ]
+        )
+    header = ["six copies", "s", "client ns/cell", "nodes", "xarray", "over xarray", "busiest node", "afterwards"]
+    return _table(header, rows)
 
 
 def _series(figures):
