@@ -14,7 +14,7 @@ DAY_MILLIS = 86_400_000
 
 @pytest.fixture(scope="module")
 def cluster_options():
-    return {"sites": 1, "nodes_per_site": 1, "processors": 2, "heap": "1g"}
+    return {"sites": 1, "nodes_per_site": 1, "processors": 2, "heap": "1g", "no_compaction": True}
 
 
 def test_one_day_of_many_long_tracks_can_be_read(mirror, tmp_path):

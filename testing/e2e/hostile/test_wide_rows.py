@@ -1,9 +1,10 @@
-"""A default node takes a grid whose rows, with their levels and halo, are larger than its memory for them."""
+"""A default node takes a grid whose rows, with their levels and halo, outgrow its memory, and files of any length."""
 
 import numpy as np
 import pytest
 
 from harness.files import Stored, write_grid
+from harness.known import only_number, total_of
 
 QUARTER_DEGREES = np.arange(1440) / 4
 
@@ -54,3 +55,16 @@ def test_a_row_may_be_larger_than_the_memory_for_a_band(mirror, tmp_path, assert
     mirror.load("deeper", double)
     check_neighbours(mirror, "deeper", 1500, 0)
     assert_healthy()
+
+
+def test_a_file_may_have_more_steps_than_one_stream_takes(mirror, tmp_path):
+    hours = np.arange(120_000) / 60
+    values = np.float32(np.arange(4 * len(hours)).reshape(-1, 2, 2))
+    axis = np.array([40.0, 40.1])
+    path = write_grid(tmp_path / "minutes.nc", axis, axis, hours, {"v": values})
+    mirror.cluster.call("dataset", "create", "minutes", like=path).succeeded()
+    mirror.cluster.call("ingest", "minutes", path).succeeded()
+
+    job = mirror.write(total_of("minutes") | {"time": ["2016-01-01", "2017-01-01"]})
+    mirror.cluster.call("run", job, "-o", tmp_path / "out.csv").succeeded()
+    assert only_number(tmp_path / "out.csv") == values.sum(dtype=np.float64)
