@@ -44,24 +44,9 @@ final class CellClasses {
             }
             Arrays.fill(firstPlaces, row, end, row * GridPatch.COLUMNS);
             tallestBand = Math.max(tallestBand, end - row);
-            long changes = grain == Grain.CELL ? -1 : changes(placement, row);
+            long changes = grain == Grain.CELL ? -1 : placement.runStarts()[row];
             classStarts[row] = columns & (changes | ~(columns << 1));
         }
-    }
-
-    /** The columns at which the groups change. */
-    private static long changes(GridGrouping placement, int row) {
-        if (placement.runStarts() != 0) {
-            return placement.runStarts();
-        }
-        long changes = 0;
-        int first = row * GridPatch.COLUMNS;
-        for (int[] sheet : placement.localGroups().sheets()) {
-            for (int column = 1; column < GridPatch.COLUMNS; column++) {
-                changes |= (long) (-(sheet[first + column] ^ sheet[first + column - 1]) >>> 31) << column;
-            }
-        }
-        return changes;
     }
 
     /** The row after the last of the band that starts at a row. */

@@ -20,9 +20,9 @@ import org.trixel.piece.GridPatch;
  * @param inChunk a row bitmap
  * @param localGroups by place
  * @param bandStarts a bit for each row whose local groups may differ from those of the row before
- * @param runStarts likewise for the columns, or 0 if that is not known
+ * @param runStarts for each row, likewise for the columns
  */
-record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, long runStarts) {
+record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, long[] runStarts) {
 
     static GridGrouping of(Chunk chunk, PatchFootprint footprint, RectangleAxes axes) {
         RectangleAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
@@ -33,7 +33,8 @@ record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, lon
             case SpaceGroups.Whole _ -> byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), 1);
             case SpaceGroups.CurvilinearCells _, Regridding _ ->
                 throw new IllegalArgumentException("GridScanner declines these groups");
-            case SpaceGroups.Trixels _, SpaceGroups.Regions _ ->
+            case SpaceGroups.Regions regions -> byRegion(regions, footprint.rows(), rows, columns);
+            case SpaceGroups.Trixels _ ->
                 cellByCell(chunk, footprint.rows(), rows.latitudes(), columns.longitudes());
         };
     }
@@ -65,7 +66,25 @@ record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, lon
                 inChunk[row] = rows[row] & columns;
             }
         }
-        return new GridGrouping(inChunk, new LocalGroups(List.of(lattice.sheet()), groups), bandStarts, runStarts);
+        long[] startsByRow = new long[GridPatch.ROWS];
+        Arrays.fill(startsByRow, runStarts);
+        return new GridGrouping(inChunk, new LocalGroups(List.of(lattice.sheet()), groups), bandStarts, startsByRow);
+    }
+
+    /** A cell in no region still belongs to the chunk, which counts it as scanned. */
+    private static GridGrouping byRegion(
+            SpaceGroups.Regions regions, long[] cells, RectangleAxes.Rows rows, RectangleAxes.Columns columns) {
+        long inside = 0;
+        for (int column = 0; column < GridPatch.COLUMNS; column++) {
+            inside |= columns.groups().indexes()[column] == RectangleAxes.OUTSIDE ? 0 : 1L << column;
+        }
+        long[] inChunk = new long[GridPatch.ROWS];
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            inChunk[row] = rows.groups().indexes()[row] == RectangleAxes.OUTSIDE ? 0 : cells[row] & inside;
+        }
+        RegionSheets sheets = new RegionSheets(regions, inChunk);
+        regions.index().rasterise(rows.latitudes(), columns.longitudes(), sheets);
+        return new GridGrouping(inChunk, sheets.localGroups(), sheets.bandStarts(), sheets.changes());
     }
 
     private static GridGrouping cellByCell(Chunk chunk, long[] rows, int[] latitudes, int[] longitudes) {
@@ -81,14 +100,18 @@ record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, lon
         for (int cell : placement.cells()) {
             inChunk[places[cell] / GridPatch.COLUMNS] |= 1L << places[cell];
         }
+        long[] changes = new long[GridPatch.ROWS];
         List<int[]> sheets = new ArrayList<>();
         for (int[] sheet : byCell.sheets()) {
             int[] byPlace = new int[GridPatch.MAX_CELLS];
             for (int cell = 0; cell < count; cell++) {
                 byPlace[places[cell]] = sheet[cell];
             }
+            for (int place = 1; place < byPlace.length; place++) {
+                changes[place / GridPatch.COLUMNS] |= (long) (-(byPlace[place] ^ byPlace[place - 1]) >>> 31) << place;
+            }
             sheets.add(byPlace);
         }
-        return new GridGrouping(inChunk, new LocalGroups(sheets, byCell.groups()), -1, 0);
+        return new GridGrouping(inChunk, new LocalGroups(sheets, byCell.groups()), -1, changes);
     }
 }

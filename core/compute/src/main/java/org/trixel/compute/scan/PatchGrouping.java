@@ -157,16 +157,18 @@ public final class PatchGrouping {
             YieldPoint.offer();
             regions.forEachAt(centres.latitudes()[cell], centres.longitudes()[cell], region -> {
                 if (depths[cell] == placement.sheets.size()) {
-                    MemoryAccount.current()
-                            .raiseTo(
-                                    MemoryUse.OVERLAPS,
-                                    BYTES_PER_SHEET * (depths[cell] + 1) + BYTES_PER_REGION * regions.end());
+                    chargeSheets(regions, depths[cell] + 1);
                     placement.sheets.add(new int[centres.count()]);
                 }
                 placement.sheets.get(depths[cell]++)[cell] = placement.groups.add(region);
             });
         }
         return placement;
+    }
+
+    /** Called before a patch gets one more sheet. */
+    public static void chargeSheets(SpaceGroups.Regions regions, int sheets) {
+        MemoryAccount.current().raiseTo(MemoryUse.OVERLAPS, BYTES_PER_SHEET * sheets + BYTES_PER_REGION * regions.end());
     }
 
     /** The cells that lie in the chunk, ascending. */

@@ -70,6 +70,42 @@ final class Polygon {
         return inside;
     }
 
+    /** False only if it has no position from one longitude up to another, both included, once those are turned. */
+    boolean mayMeet(int fromLongitude, int toLongitude, int turn) {
+        return toLongitude + turn >= west && fromLongitude + turn < east;
+    }
+
+    /**
+     * As {@link #contains} for a row of up to 64 positions, by scan conversion: each edge that crosses the row turns over
+     * the bits of all the positions west of it.
+     *
+     * @param longitudes ascending from index {@code from} up to {@code to}; each is taken with the turn added
+     */
+    long columnsInside(int strip, int latitude, int[] longitudes, int from, int to, int turn) {
+        long inside = 0;
+        for (int edge : byLatitude.candidatesAt(strip)) {
+            int at = 4 * edge;
+            if (strip >= edges[at] && strip < edges[at + 2]) {
+                long rise = (long) latitude - edges[at];
+                long crossing =
+                        edges[at + 1] + Math.ceilDiv(rise * (edges[at + 3] - edges[at + 1]), edges[at + 2] - edges[at]);
+                int end = firstNotBelow(longitudes, from, to, crossing - turn);
+                inside ^= end == from ? 0 : -1L >>> from - end << from;
+            }
+        }
+        return inside;
+    }
+
+    private static int firstNotBelow(int[] longitudes, int from, int to, long limit) {
+        if (limit <= longitudes[from] || limit > longitudes[to - 1]) {
+            return limit <= longitudes[from] ? from : to;
+        }
+        for (int left = to - from; left > 1; left -= left / 2) {
+            from += (int) (longitudes[from + left / 2] - limit >> 63) & left / 2;
+        }
+        return from + 1;
+    }
+
     /** An edge has its southern end but not its northern, and does not pass east of a position that lies on it. */
     private boolean passesEastOf(int at, int strip, int latitude, long longitude) {
         int fromLatitude = edges[at];

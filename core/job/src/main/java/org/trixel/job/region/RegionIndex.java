@@ -1,5 +1,9 @@
 package org.trixel.job.region;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import com.google.common.primitives.Ints;
+import org.trixel.model.work.YieldPoint;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -58,6 +62,79 @@ public final class RegionIndex {
                 region.accept(found);
             }
         }
+    }
+
+    /** Takes a region's positions in a rectangle: a word for each row, with a bit for each column. */
+    public interface Raster {
+        /** The array is used again afterwards. */
+        void accept(int region, long[] rows);
+    }
+
+    /**
+     * As {@link #forEachAt} for all the positions where some latitudes cross up to 64 longitudes, at a cost for each row
+     * rather than for each position. It gives each region that holds any of them, once, in ascending order.
+     */
+    public void rasterise(int[] latitudes, int[] longitudes, Raster raster) {
+        long[] rows = new long[latitudes.length];
+        long any = 0;
+        BitSet candidates = candidatesIn(latitudes, longitudes);
+        for (int next = candidates.nextSetBit(0); next >= 0; ) {
+            YieldPoint.offer();
+            Polygon polygon = polygons.get(next);
+            for (int from = 0, to; from < longitudes.length; from = to) {
+                to = endOfRise(longitudes, from);
+                any |= fill(polygon, latitudes, longitudes, from, to, rows);
+            }
+            next = candidates.nextSetBit(next + 1);
+            if (any != 0 && (next < 0 || polygons.get(next).region() != polygon.region())) {
+                raster.accept(polygon.region(), rows);
+                Arrays.fill(rows, 0);
+                any = 0;
+            }
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Neighbouring rows mostly have the very same list.
+    private BitSet candidatesIn(int[] latitudes, int[] longitudes) {
+        int west = Ints.min(longitudes);
+        int east = Ints.max(longitudes);
+        BitSet candidates = new BitSet();
+        int[] seen = null;
+        for (int latitude : latitudes) {
+            int[] listed = byLatitude.candidatesAt(Math.min(latitude, lastStrip));
+            for (int i = 0; listed != seen && i < listed.length; i++) {
+                Polygon polygon = polygons.get(listed[i]);
+                if (polygon.mayMeet(west, east, 0)
+                        || polygon.mayMeet(west, east, FULL_TURN)
+                        || polygon.mayMeet(west, east, -FULL_TURN)) {
+                    candidates.set(listed[i]);
+                }
+            }
+            seen = listed;
+        }
+        return candidates;
+    }
+
+    private static int endOfRise(int[] longitudes, int from) {
+        int to = from + 1;
+        while (to < longitudes.length && longitudes[to] >= longitudes[to - 1]) {
+            to++;
+        }
+        return to;
+    }
+
+    /** Adds a polygon's positions in some ascending columns to the rows, and returns the columns that have any. */
+    private long fill(Polygon polygon, int[] latitudes, int[] longitudes, int from, int to, long[] rows) {
+        long any = 0;
+        for (int turn = -FULL_TURN; turn <= FULL_TURN; turn += FULL_TURN) {
+            boolean mayMeet = polygon.mayMeet(longitudes[from], longitudes[to - 1], turn);
+            for (int row = 0; mayMeet && row < rows.length; row++) {
+                int strip = Math.min(latitudes[row], lastStrip);
+                rows[row] |= polygon.columnsInside(strip, latitudes[row], longitudes, from, to, turn);
+                any |= rows[row];
+            }
+        }
+        return any;
     }
 
     /** Files draw shapes across the antimeridian with longitudes beyond 180 degrees. */

@@ -89,7 +89,7 @@ public final class ScanBenchmark {
             .put("dense formula", new Task("dense", CLEAR, DAILY, "mean(%s)".formatted(FORMULA)))
             .put("dense hourly", new Task("dense", CLEAR, "degrees: 1, time: hour", WARMTH))
             .put("dense difference", new Task("dense", "1", DAILY, "mean(dense.air - surface.air)"))
-            .put("each cell", new Task("rain", CLEAR, "degrees: 0.1, time: month", MEAN))
+            .put("each cell", new Task("rain", CLEAR, "degrees: 0.1", MEAN))
             .put("coarse dense masked", new Task("temperature", CLEAR, DAILY, "mean(temperature.air)"))
             .put("finer partner", new Task("temperature", "rain.rate > 0", DAILY, "mean(rain.rate)"))
             .put("quantile", new Task("rain", CLEAR, DAILY, "quantile(rain.rate, 0.95)"))
