@@ -46,7 +46,7 @@ class DenseTotalsTest {
     @EnumSource
     void theyGiveTheNaiveAnswer(Kind kind) {
         Random random = new Random(kind.ordinal());
-        Map<String, Archive> archives = Map.of("d", series(kind, random));
+        Map<String, Archive> archives = Map.of("d", series("d", kind, random));
         Store store = new Store(archives, new Tiling(0, 96 * Calendar.HOUR_MILLIS), random);
         for (String rest : List.of(
                 "compute: {s: sum(d.a), n: count(d.a)}",
@@ -61,7 +61,28 @@ class DenseTotalsTest {
         }
     }
 
-    private static Archive series(Kind kind, Random random) {
+    /** Some of these additions round, and must be left to the general path. */
+    @ParameterizedTest
+    @EnumSource
+    void soDoSumsAndDifferences(Kind kind) {
+        Random random = new Random(kind.ordinal());
+        Kind other = Kind.values()[(kind.ordinal() + 2) % Kind.values().length];
+        Map<String, Archive> archives = Map.of("d", series("d", kind, random), "e", series("e", other, random));
+        Store store = new Store(archives, new Tiling(0, 96 * Calendar.HOUR_MILLIS), random);
+        for (String rest : List.of(
+                "compute: {s: sum(d.a - e.a), t: sum(e.b - d.a), n: count(d.a + e.a), u: sum(d.a - 273.15)}",
+                "where: d.b and e.b < 2\ngroup: {degrees: 1}\ncompute: {s: sum(d.a + e.a), t: sum(1000.1 - d.a)}",
+                "where: d.a > -2 and d.b and d.a <= 300\ngroup: {degrees: 2, time: day}\ncompute: {m: mean(d.a)}")) {
+            Job job = RandomJobs.bind(
+                    "from: d\njoin: {e: {match: cell, within: 30m}}\ntime: [2020-02-28, 2020-03-03]\n" + rest, archives);
+            assertThat(ShuffledRun.run(job, store, random, ChunkScan::new)
+                            .firstDifferenceFrom(NaiveEngine.run(job, archives)))
+                    .as(rest)
+                    .isEmpty();
+        }
+    }
+
+    private static Archive series(String name, Kind kind, Random random) {
         RectilinearGrid grid = new RectilinearGrid(
                 IntStream.range(0, ROWS).map(row -> 20_050_000 + 100_000 * row).toArray(),
                 IntStream.range(0, COLUMNS)
@@ -87,7 +108,7 @@ class DenseTotalsTest {
                     times,
                     List.of(values(kind, step), mask)));
         }
-        Dataset dataset = RandomArchives.dataset("d", grid, Schema.Timing.INSTANTS);
+        Dataset dataset = RandomArchives.dataset(name, grid, Schema.Timing.INSTANTS);
         return new Archive(dataset, fields);
     }
 

@@ -42,6 +42,15 @@ record CellLink(ColumnSegment segment, PartnerRows rows, int block, int firstRow
         }
     }
 
+    /** Whether each cell's partner has the same place in the block as the cell has in its rectangle. */
+    boolean keepsPlaces() {
+        boolean keeps = !isOutside() && segment.used() == segment.columns();
+        for (int row = firstRow; keeps && row < endRow; row++) {
+            keeps = rows.inBlock(row) == row;
+        }
+        return keeps;
+    }
+
     boolean hasAny(long[] cells) {
         for (int row = firstRow; row < endRow; row++) {
             if ((cells[row] & segment.columns()) != 0) {

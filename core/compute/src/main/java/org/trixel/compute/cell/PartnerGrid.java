@@ -1,5 +1,7 @@
 package org.trixel.compute.cell;
 
+import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.value.FrameReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -154,6 +156,8 @@ public final class PartnerGrid {
     private final double[][] nearbyValues;
     private final long[] some = new long[GridPatch.ROWS];
     private final double[] decoded = new double[Patch.MAX_CELLS];
+    private final BlockBuffer alignedBuffer = new BlockBuffer();
+    private @Nullable OpenLayer aligned;
     private @Nullable CellPicker picker;
 
     public PartnerGrid(Job job, Join join, TileInput input) {
@@ -264,6 +268,27 @@ public final class PartnerGrid {
             }
         }
         return picker.block();
+    }
+
+    /**
+     * The frame of the one patch of a block that has all of some cells, or null. It is valid until the next call. Such a
+     * patch serves one driving patch, so it is read into a buffer that stays in the processor's cache, and is not kept.
+     */
+    @Nullable
+    FrameReader frameWith(long[] cells, int block, int step, int layer) {
+        for (Part part = partsOf(block)[step]; part != null; part = part.next) {
+            Source source = part.source;
+            RowBitmaps.subtract(cells, source.rows, NO_CELLS, some, 0);
+            if (RowBitmaps.isEmpty(some)) {
+                if (aligned == null || aligned.source != source.number || aligned.layer != layer) {
+                    int before = alignedBuffer.capacity();
+                    aligned = new OpenLayer(source.number, layer, source.patch.layer(layer, alignedBuffer));
+                    MemoryAccount.current().add(MemoryUse.PARTNERS, alignedBuffer.capacity() - before);
+                }
+                return aligned.values.frame(step - part.firstStep);
+            }
+        }
+        return null;
     }
 
     /** Offers the block's patches in turn, for as long as cells are wanted. Returns false if one could not be taken. */

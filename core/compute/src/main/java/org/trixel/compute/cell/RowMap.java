@@ -1,5 +1,6 @@
 package org.trixel.compute.cell;
 
+import org.trixel.piece.codec.value.FrameReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class RowMap {
     private final PartnerColumns columns;
     private final long[] driving;
     private final CellLink[] links;
+    private final boolean isAligned;
     /** By link, the row bitmap of the partners of all its cells. */
     private final long[] @Nullable [] partners;
 
@@ -43,6 +45,7 @@ public final class RowMap {
         }
         links = found.toArray(new CellLink[0]);
         partners = new long[links.length][];
+        isAligned = links.length == 1 && links[0].keepsPlaces();
     }
 
     private void link(ColumnSegment segment, List<CellLink> found) {
@@ -106,6 +109,13 @@ public final class RowMap {
             partners[link] = links[link].partnersOf(driving);
         }
         return partners[link];
+    }
+
+    /** The partner's frame, if it holds the partners of all the cells, each at that cell's own place. Otherwise null. */
+    public @Nullable FrameReader alignedFrame(PartnerGrid partner, int step, int layer) {
+        return isAligned && step != PartnerGrid.NO_STEP
+                ? partner.frameWith(driving, links[0].block(), step, layer)
+                : null;
     }
 
     /** Writes the partners' values for the cells of a row bitmap, in order and from index {@code at} on. */

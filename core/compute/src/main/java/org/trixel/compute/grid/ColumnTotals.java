@@ -1,115 +1,153 @@
 package org.trixel.compute.grid;
 
+import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.Optional;
 import java.util.Set;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.state.Moments;
-import org.trixel.job.expression.Expression;
+import org.trixel.job.Job;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 import org.trixel.piece.codec.value.FrameReader;
-import org.trixel.piece.codec.value.OctetAdder;
 
 /**
- * A fast path for the count and sum of a driver's stored layer, as in {@code mean(rain.rate)}, which takes a run of steps
- * at a time. Cells are counted from bitmaps. Values are added as plain doubles, one for each column of a band of
- * {@link CellClasses}, and groups are looked up only at the end.
+ * A fast path for the count and sum of a {@link LinearSum}, as in {@code mean(rain.rate)} or {@code mean(a.t - b.t)}, which
+ * takes a run of steps at a time. Cells are counted from bitmaps. Each term's values are added as plain doubles, one for
+ * each column of a band of {@link CellClasses}, and groups are looked up only at the end.
  *
- * <p>Nothing rounds: each frame says what power of two divides its values and how large they can be, and the
- * {@link ColumnSums} are drained before one could need more bits than a double has. Values with many digits, such as
- * those with a scale and an offset, are split in two.
+ * <p>Nothing rounds: the {@link TermSums} are drained before one could need more bits than a double has, and a step is
+ * declined unless its frames' bounds prove that the expression itself is exact.
  */
 final class ColumnTotals {
     private static final Set<Moments.Part> SUPPORTED_PARTS = EnumSet.of(Moments.Part.SUM);
-    /** A value is split unless a column could take it at this many steps. */
-    private static final int STEPS_TO_FIT = 8;
-    /** A split value's high part is a multiple of this share of the power of two below the frame's bound. */
-    private static final double HIGH_QUANTUM = 0x1p-34;
-    /** Adding this many quanta rounds a value to a whole number of them. */
-    private static final double SPLITTER = 0x1.8p52;
-    /** Keeps all of that well within the range of doubles. */
-    private static final double MAX_VALUE = 0x1p900;
-
-    /** With fewer steps in a period, sums by rank cost more to fold than they save. */
+    /** With fewer steps in a run, sums by rank cost more to fold than they save. */
     private static final int MIN_STEPS_TO_DEFER = 3;
+    /** Any whole number of quanta below this is a double. */
+    private static final double MAX_QUANTA = 0x1p53;
 
-    private final Expression.Value value;
+    private static final long[] NO_CELLS = new long[GridPatch.ROWS];
+
+    private final LinearSum sum;
+    private final double constantQuantum;
     private final Moments state;
     private final GroupRouter router;
     private final ClassCounts counts = new ClassCounts();
-    private final ColumnSums highs = new ColumnSums();
-    private final ColumnSums lows = new ColumnSums();
-    private final OctetAdder adder;
-    private final double[] bounds = new double[2];
-    private final double[] totals = new double[GridPatch.MAX_CELLS];
+    private final TermSums[] terms;
+    private final FrameReader[] frames;
+    private final long[] present = new long[GridPatch.ROWS];
+    private final double[] totals = new double[RowBitmaps.LIST_LENGTH];
     private final int[] places = new int[RowBitmaps.LIST_LENGTH];
     private final long[] times = new long[RowBitmaps.LIST_LENGTH];
 
-    /** @param range of the values that it takes, which must be all unless the state has sums */
-    ColumnTotals(ScanState.Target target, ValueRange range, GroupRouter router) {
-        MemoryAccount.current().add(MemoryUse.FORMULAS, GridCollector.SCRATCH_BYTES);
+    /** @param range of the values that it takes, which must be all unless it sums one value as it is */
+    ColumnTotals(LinearSum sum, Moments state, ValueRange range, GroupRouter router) {
+        MemoryAccount.current().add(MemoryUse.FORMULAS, GridCollector.SCRATCH_BYTES / 2);
+        this.sum = sum;
+        this.state = state;
         this.router = router;
-        value = (Expression.Value) target.argument();
-        state = (Moments) target.state();
-        adder = new OctetAdder(range.least(), range.limit(), highs.sums, lows.sums, counts.bitmaps());
+        constantQuantum = FrameReader.lowestBit(sum.constant());
+        terms = sum.terms().stream()
+                .map(term -> new TermSums(term, range, counts.bitmaps()))
+                .toArray(TermSums[]::new);
+        frames = new FrameReader[terms.length];
     }
 
-    static boolean supports(ScanState.Target target) {
-        return target.argument() instanceof Expression.Value value
-                && value.join() == Expression.Value.DRIVER
-                && target.state() instanceof Moments moments
-                && moments.needsOnly(SUPPORTED_PARTS);
+    /** Empty unless these totals can serve a target. */
+    static Optional<LinearSum> sumOf(ScanState.Target target, Job job) {
+        return target.state() instanceof Moments moments && moments.needsOnly(SUPPORTED_PARTS)
+                ? LinearSum.of(target.argument(), job)
+                : Optional.empty();
     }
 
     /**
-     * Takes a run of steps that read the same layer, and returns a bit for each that it leaves to the caller.
+     * Takes a run of steps that read the same layers, and returns a bit for each that it leaves to the caller.
      *
      * @param kept a row bitmap for each step of the patch
      */
     int add(GridStep at, int from, int to, long[] kept) {
         CellClasses classes = at.layout().classes(CellClasses.Grain.GROUP);
-        Layer layer = at.driver(value).layer();
+        boolean mayDefer = to - from >= MIN_STEPS_TO_DEFER;
+        Layer only = sum.isOneValue() ? at.driver(terms[0].term.value()).layer() : null;
         int declined = 0;
         for (int step = from; step < to; step++) {
-            FrameReader frame = layer.frame(step);
-            if (frame == null || !add(classes, frame, kept, step * GridPatch.ROWS, to - from >= MIN_STEPS_TO_DEFER)) {
+            if (only == null ? addTerms(at, step, classes, kept, mayDefer) : addValue(only, step, classes, kept, mayDefer)) {
+                counts.addNext();
+            } else {
                 declined |= 1 << step;
+            }
+            if (counts.isFull()) {
+                drain(classes);
             }
         }
         return declined;
     }
 
-    private boolean add(CellClasses classes, FrameReader frame, long[] kept, int from, boolean mayDefer) {
-        if (adder.select(frame, kept, from, counts.nextStart()) && state.needsSums()) {
-            double finest = frame.quantum(bounds);
-            double largest = -bounds[0] > bounds[1] ? -bounds[0] : bounds[1];
-            int rows = classes.tallestBand();
-            boolean isWhole = ColumnSums.areExact(finest, largest * (rows * STEPS_TO_FIT));
-            double coarse = isWhole ? finest : Math.ulp(largest) * (HIGH_QUANTUM / Math.ulp(1.0));
-            double highReach = (largest + coarse) * rows;
-            double lowReach = isWhole ? 0 : coarse * rows;
-            if (!(largest < MAX_VALUE && finest > 0 && ColumnSums.areExact(finest, lowReach))) {
+    private boolean addValue(Layer layer, int step, CellClasses classes, long[] kept, boolean mayDefer) {
+        FrameReader frame = layer.frame(step);
+        if (frame == null) {
+            return false;
+        }
+        TermSums only = terms[0];
+        if (only.adder.select(frame, kept, step * GridPatch.ROWS, counts.nextStart()) && state.needsSums()) {
+            if (!only.examine(frame, classes.tallestBand())) {
                 return false;
             }
-            if (!highs.hasRoomFor(coarse, highReach) || !isWhole && !lows.hasRoomFor(finest, lowReach)) {
+            if (!only.hasRoom()) {
                 drain(classes);
-                adder.select(frame, kept, from, counts.nextStart());
+                only.adder.select(frame, kept, step * GridPatch.ROWS, counts.nextStart());
             }
-            highs.reserve(coarse, highReach);
-            if (!isWhole) {
-                lows.reserve(finest, lowReach);
-            }
-            adder.add(frame, bounds, classes.firstPlaces(), isWhole ? 0 : SPLITTER * coarse, mayDefer);
-        }
-        counts.addNext();
-        if (counts.isFull()) {
-            drain(classes);
+            only.add(frame, classes, mayDefer);
         }
         return true;
+    }
+
+    private boolean addTerms(GridStep at, int step, CellClasses classes, long[] kept, boolean mayDefer) {
+        at.moveTo(step);
+        RowBitmaps.select(at.section(), kept, step * GridPatch.ROWS, present);
+        boolean hasRoom = true;
+        for (int i = 0; i < terms.length; i++) {
+            FrameReader frame = at.frame(terms[i].term.value());
+            if (frame == null || !terms[i].examine(frame, classes.tallestBand())) {
+                return false;
+            }
+            RowBitmaps.subtract(present, frame.missing(), NO_CELLS, present, 0);
+            hasRoom &= terms[i].hasRoom();
+            frames[i] = frame;
+        }
+        if (!isExact()) {
+            return false;
+        }
+        if (!hasRoom) {
+            drain(classes);
+        }
+        for (int i = 0; i < terms.length; i++) {
+            if (terms[i].adder.select(frames[i], present, 0, counts.nextStart()) && state.needsSums()) {
+                terms[i].add(frames[i], classes, mayDefer);
+            }
+        }
+        return true;
+    }
+
+    /** Whether the expression's addition is exact for any values of the frames that were last examined, and for zeros. */
+    private boolean isExact() {
+        double least = sum.constant();
+        double greatest = least;
+        double quantum = constantQuantum;
+        for (TermSums each : terms) {
+            double first = each.term.sign() * each.bounds[0];
+            double second = each.term.sign() * each.bounds[1];
+            least += Math.min(0, Math.min(first, second));
+            greatest += Math.max(0, Math.max(first, second));
+            // No double has digits below the last place of a smaller one.
+            double smallest = Math.max(each.bounds[0], -each.bounds[1]);
+            quantum = Math.min(quantum, smallest > 0 ? Math.max(each.quantum, Math.ulp(smallest)) : each.quantum);
+        }
+        return Math.max(-least, greatest) < quantum * MAX_QUANTA;
     }
 
     /** Called before the layout or the period changes. */
@@ -117,33 +155,53 @@ final class ColumnTotals {
         if (!counts.isEmpty()) {
             drain(layout.classes(CellClasses.Grain.GROUP));
         }
+        Arrays.fill(frames, null);
     }
 
     private void drain(CellClasses classes) {
-        adder.fold(classes.firstPlaces());
         int count = counts.drain(classes, places, times);
-        router.withGroupIndexes(places, count, groupIndexes -> state.addCounts(groupIndexes, times, count));
-        drainClasses(highs, classes, count);
-        drainClasses(lows, classes, count);
-        drainColumns(highs);
-        drainColumns(lows);
+        router.withGroupIndexes(places, count, groupIndexes -> addCounts(groupIndexes, count));
+        for (TermSums each : terms) {
+            each.adder.fold(classes.firstPlaces());
+            drainClasses(each.highs, each.term.sign(), classes, count);
+            drainClasses(each.lows, each.term.sign(), classes, count);
+        }
+        for (TermSums each : terms) {
+            drainColumns(each.highs, each.term.sign());
+            drainColumns(each.lows, each.term.sign());
+        }
+    }
+
+    private void addCounts(int[] groupIndexes, int count) {
+        if (sum.constant() == 0) {
+            state.addCounts(groupIndexes, times, count);
+            return;
+        }
+        for (int i = 0; i < count; i++) {
+            if (groupIndexes[i] != Moments.NO_GROUP) {
+                state.addRepeated(groupIndexes[i], sum.constant(), times[i]);
+            }
+        }
     }
 
     /** Only a class that has counted cells can have a sum. */
-    private void drainClasses(ColumnSums sums, CellClasses classes, int count) {
+    private void drainClasses(ColumnSums sums, double sign, CellClasses classes, int count) {
         if (!sums.isEmpty() && sums.addUpExactly()) {
             sums.drainClasses(classes, places, count, totals);
-            addTotals(count);
+            addTotals(sign, count);
         }
     }
 
-    private void drainColumns(ColumnSums sums) {
+    private void drainColumns(ColumnSums sums, double sign) {
         if (!sums.isEmpty()) {
-            addTotals(sums.drainColumns(places, totals));
+            addTotals(sign, sums.drainColumns(places, totals));
         }
     }
 
-    private void addTotals(int count) {
+    private void addTotals(double sign, int count) {
+        for (int i = 0; sign < 0 && i < count; i++) {
+            totals[i] = -totals[i];
+        }
         router.withGroupIndexes(places, count, groupIndexes -> state.addSums(groupIndexes, totals, count));
     }
 }

@@ -1,5 +1,6 @@
 package org.trixel.compute.grid;
 
+import org.trixel.piece.codec.value.FrameReader;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +99,18 @@ final class GridStep {
             frames[frame] = new DriverFrame(ranks, decoded);
         }
         return frames[frame].at(patch, visit.layerOf(value), step);
+    }
+
+    /**
+     * A value's frame at this step, with the places of the driver's. Null if it has none such. A partner's is valid only
+     * until the next of that join is asked for.
+     */
+    @Nullable
+    FrameReader frame(Expression.Value value) {
+        int join = value.join();
+        return join == Expression.Value.DRIVER
+                ? driver(value).layer().frame(step)
+                : layout.rowMap(join).alignedFrame(partners.get(join), partnerSteps[join], visit.layerOf(value));
     }
 
     /** The value, at this step and visit, of an expression that is the same for all cells. */

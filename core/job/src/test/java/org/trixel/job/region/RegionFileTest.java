@@ -1,5 +1,8 @@
 package org.trixel.job.region;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,6 +45,43 @@ class RegionFileTest {
         assertThat(at(FILE, 5e6, 6e6)).containsExactly(0);
         assertThat(at(FILE, 1e6, 3e6)).containsExactly(0);
         assertThat(at(FILE, 1e6, 3e6 - 1)).containsExactly(0, 1);
+    }
+
+    @Property(tries = 200)
+    void aRasterHasTheRegionsOfEachOfItsPositions(@ForAll long seed) {
+        Random random = new Random(seed);
+        // Corners and positions share a coarse lattice, so that many positions lie on edges.
+        String features = Stream.generate(() -> Stream.of(tangledRing(random), tangledRing(random))
+                        .collect(Collectors.joining("],[", "{\"type\": \"MultiPolygon\", \"coordinates\": [[", "]]}")))
+                .map("{\"type\": \"Feature\", \"geometry\": %s}"::formatted)
+                .limit(4)
+                .collect(Collectors.joining(","));
+        RegionFile file = read("{\"type\": \"FeatureCollection\", \"features\": [%s]}".formatted(features));
+        int step = 500_000 - random.nextInt(2);
+        int[] latitudes = IntStream.range(0, 32).map(row -> 90_000_000 - (31 - row) * step).toArray();
+        int[] longitudes = IntStream.range(0, random.nextInt(1, 65))
+                .map(column -> Math.floorMod(345_000_000 + column * step, 360_000_000) - 180_000_000)
+                .toArray();
+        long[][] found = new long[4][latitudes.length];
+        long[][] expected = new long[4][latitudes.length];
+
+        file.index().rasterise(latitudes, longitudes, (region, rows) -> found[region] = rows.clone());
+
+        for (int row = 0; row < latitudes.length; row++) {
+            for (int column = 0; column < longitudes.length; column++) {
+                for (int region : at(file, latitudes[row], longitudes[column])) {
+                    expected[region][row] |= 1L << column;
+                }
+            }
+        }
+        assertThat(found).isDeepEqualTo(expected);
+    }
+
+    private static String tangledRing(Random random) {
+        int west = random.nextBoolean() ? 168 : -192;
+        return Stream.generate(() -> "[%d, %d]".formatted(west + random.nextInt(25), 90 - random.nextInt(14)))
+                .limit(random.nextInt(3, 9))
+                .collect(Collectors.joining(",", "[", "]"));
     }
 
     @Test

@@ -49,10 +49,10 @@ final class HeldResult implements ResultSink {
             case ResultAxis.Time time -> time.starts().length;
             case ResultAxis.Latitude latitude -> latitude.degrees().length;
             case ResultAxis.Longitude longitude -> longitude.degrees().length;
+            case ResultAxis.Regions regions -> regions.names().size();
             case ResultAxis.Cycle _,
                     ResultAxis.Curvilinear _,
                     ResultAxis.Values _,
-                    ResultAxis.Regions _,
                     ResultAxis.Trixels _ ->
                 throw new IllegalArgumentException("No job of this benchmark groups by " + axis);
         };

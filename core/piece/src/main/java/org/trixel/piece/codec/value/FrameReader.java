@@ -172,7 +172,7 @@ public final class FrameReader {
     }
 
     /** The largest power of two that divides a number. Any divides zero, so that gives a very large one. */
-    private static double lowestBit(double number) {
+    public static double lowestBit(double number) {
         long bits = Double.doubleToRawLongBits(number) | 1L << Double.PRECISION - 1;
         return number == 0 ? LARGE_POWER_OF_TWO : Math.ulp(number) * Long.lowestOneBit(bits);
     }
