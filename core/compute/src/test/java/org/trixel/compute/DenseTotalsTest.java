@@ -74,7 +74,8 @@ class DenseTotalsTest {
                 "where: d.b and e.b < 2\ngroup: {degrees: 1}\ncompute: {s: sum(d.a + e.a), t: sum(1000.1 - d.a)}",
                 "where: d.a > -2 and d.b and d.a <= 300\ngroup: {degrees: 2, time: day}\ncompute: {m: mean(d.a)}")) {
             Job job = RandomJobs.bind(
-                    "from: d\njoin: {e: {match: cell, within: 30m}}\ntime: [2020-02-28, 2020-03-03]\n" + rest, archives);
+                    "from: d\njoin: {e: {match: cell, within: 30m}}\ntime: [2020-02-28, 2020-03-03]\n" + rest,
+                    archives);
             assertThat(ShuffledRun.run(job, store, random, ChunkScan::new)
                             .firstDifferenceFrom(NaiveEngine.run(job, archives)))
                     .as(rest)

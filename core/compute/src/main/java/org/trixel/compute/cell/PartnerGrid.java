@@ -1,7 +1,5 @@
 package org.trixel.compute.cell;
 
-import org.trixel.piece.codec.BlockBuffer;
-import org.trixel.piece.codec.value.FrameReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +20,8 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
+import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.value.FrameReader;
 
 /**
  * Indexes and caches one tile's patches of a rectilinear partner, for the {@code cell} match. {@link CellMatcher} and

@@ -1,6 +1,5 @@
 package org.trixel.compute.cell;
 
-import org.trixel.piece.codec.value.FrameReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.LayerCondition;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.codec.bitmap.CellMask;
+import org.trixel.piece.codec.value.FrameReader;
 
 /**
  * The {@code cell} match between two rectilinear grids, 64 cells at a time, for {@code GridScanner}. Rows map to rows

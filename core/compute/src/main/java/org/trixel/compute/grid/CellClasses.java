@@ -33,6 +33,7 @@ final class CellClasses {
 
     private final int[] firstPlaces = new int[GridPatch.ROWS];
     private int tallestBand;
+    private int widestClass = 1;
 
     CellClasses(GridGrouping placement, Grain grain) {
         bandStarts = grain == Grain.GROUP ? placement.bandStarts() : -1;
@@ -46,6 +47,11 @@ final class CellClasses {
             tallestBand = Math.max(tallestBand, end - row);
             long changes = grain == Grain.CELL ? -1 : placement.runStarts()[row];
             classStarts[row] = columns & (changes | ~(columns << 1));
+            int width = 1;
+            for (long rest = columns & ~classStarts[row]; rest != 0; rest &= rest << 1) {
+                width++;
+            }
+            widestClass = Math.max(widestClass, width);
         }
     }
 
@@ -57,6 +63,11 @@ final class CellClasses {
     /** The number of rows in the tallest band. */
     int tallestBand() {
         return tallestBand;
+    }
+
+    /** The most columns with cells that any class has. */
+    int widestClass() {
+        return widestClass;
     }
 
     /** For each row, the first place of its band. */

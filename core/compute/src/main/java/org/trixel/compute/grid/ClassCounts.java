@@ -12,23 +12,32 @@ import org.trixel.piece.GridPatch;
 final class ClassCounts {
     private static final int MAX_BITMAPS = GridPatch.MAX_STEPS;
 
+    private static final long LOWEST_BITS = 0x0101010101010101L;
+    /** The counts that are kept by cell have this many digits. */
+    private static final int DIGITS = 8;
+
     private final long[] bitmaps = new long[MAX_BITMAPS * GridPatch.ROWS];
-    private final long[] cellDigits = new long[RowBitmaps.DIGITS * GridPatch.ROWS];
+    private final long[] cellDigits = new long[DIGITS * GridPatch.ROWS];
+    private final long[] moreDigits = new long[RowBitmaps.DIGITS * GridPatch.ROWS];
     private final long[] carries = new long[2 * GridPatch.ROWS];
     private final long[] digits = new long[Integer.SIZE];
+    /** How many bitmaps wait, and how many more are in the cells' digits. */
     private int size;
 
+    private int added;
+
     boolean isEmpty() {
-        return size == 0;
+        return size + added == 0;
     }
 
     boolean isFull() {
-        return size == MAX_BITMAPS;
+        return added + size == (1 << DIGITS) - 1;
     }
 
     /** Its cells must all lie in the chunk. */
     void add(long[] cells) {
-        System.arraycopy(cells, 0, bitmaps, size++ * GridPatch.ROWS, GridPatch.ROWS);
+        System.arraycopy(cells, 0, bitmaps, nextStart(), GridPatch.ROWS);
+        addNext();
     }
 
     /** A caller may write a bitmap here itself, from {@link #nextStart} on, and then {@link #addNext}. */
@@ -41,27 +50,52 @@ final class ClassCounts {
     }
 
     void addNext() {
-        size++;
+        if (++size == MAX_BITMAPS) {
+            addWaiting();
+        }
+    }
+
+    private void addWaiting() {
+        int padded = size + 3 & -4;
+        Arrays.fill(bitmaps, size * GridPatch.ROWS, padded * GridPatch.ROWS, 0);
+        RowBitmaps.addUp(bitmaps, padded, added == 0 ? cellDigits : moreDigits);
+        if (added == 0) {
+            Arrays.fill(cellDigits, moreDigits.length, cellDigits.length, 0);
+        }
+        for (int row = 0; added > 0 && row < GridPatch.ROWS; row++) {
+            long carry = 0;
+            for (int at = row; at < cellDigits.length; at += GridPatch.ROWS) {
+                long odd = cellDigits[at] ^ (at < moreDigits.length ? moreDigits[at] : 0);
+                long next = cellDigits[at] & ~odd | carry & odd;
+                cellDigits[at] = odd ^ carry;
+                carry = next;
+            }
+        }
+        added += size;
+        size = 0;
     }
 
     /** Adds those of some cells that are in neither of two other bitmaps. */
     void addAllBut(long[] cells, long[] first, long[] second) {
-        RowBitmaps.subtract(cells, first, second, bitmaps, size++ * GridPatch.ROWS);
+        RowBitmaps.subtract(cells, first, second, bitmaps, nextStart());
+        addNext();
     }
 
     /** Lists a place and the count of each class that has any cells, returns how many those are, and starts again. */
     int drain(CellClasses classes, int[] places, long[] counts) {
-        int levels = Integer.SIZE - Integer.numberOfLeadingZeros(size);
-        if (size > 1) {
-            int padded = size + 3 & -4;
-            Arrays.fill(bitmaps, size * GridPatch.ROWS, padded * GridPatch.ROWS, 0);
-            RowBitmaps.addUp(bitmaps, padded, cellDigits);
+        int levels = Integer.SIZE - Integer.numberOfLeadingZeros(size + added);
+        if (levels > 1 && size > 0) {
+            addWaiting();
         }
         int listed = 0;
         for (int row = 0, end; row < GridPatch.ROWS; row = end) {
             end = classes.endOfBand(row);
             long starts = classes.startsIn(row);
-            int digitCount = starts == 0 ? 0 : addRows(size > 1 ? cellDigits : bitmaps, levels, row, end);
+            int digitCount = starts == 0 ? 0 : addRows(levels > 1 ? cellDigits : bitmaps, levels, row, end);
+            if (digitCount <= Byte.SIZE && Long.bitCount(starts) > Long.SIZE / 4 && classes.widestClass() == 1) {
+                listed = listColumns(row, digitCount, places, counts, listed);
+                continue;
+            }
             for (; starts != 0; starts &= starts - 1) {
                 long count = count(Long.lowestOneBit(starts & starts - 1) - Long.lowestOneBit(starts), digitCount);
                 places[listed] = row * GridPatch.COLUMNS + Long.numberOfTrailingZeros(starts);
@@ -70,6 +104,24 @@ final class ClassCounts {
             }
         }
         size = 0;
+        added = 0;
+        return listed;
+    }
+
+    /** For classes of one column each. Depositing the digits in bytes gives eight counts at once. */
+    private int listColumns(int row, int digitCount, int[] places, long[] counts, int listed) {
+        for (int first = 0; first < GridPatch.COLUMNS; first += Byte.SIZE) {
+            long eight = 0;
+            for (int digit = 0; digit < digitCount; digit++) {
+                eight |= Long.expand(digits[digit] >>> first, LOWEST_BITS << digit);
+            }
+            for (int column = 0; column < Byte.SIZE; column++) {
+                long count = eight >>> column * Byte.SIZE & 0xFF;
+                places[listed] = row * GridPatch.COLUMNS + first + column;
+                counts[listed] = count;
+                listed += (int) (-count >>> 63);
+            }
+        }
         return listed;
     }
 

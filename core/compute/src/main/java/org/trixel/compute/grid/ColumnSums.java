@@ -36,14 +36,19 @@ final class ColumnSums {
         return reach == 0;
     }
 
-    /** Whether any columns of a row may be added to each other. */
-    boolean addUpExactly() {
-        return areExact(quantum, reach * GridPatch.COLUMNS);
+    /** Whether so many columns may be added to each other. */
+    boolean addUpExactly(int columns) {
+        return areExact(quantum, reach * columns);
     }
 
     /** Writes the total of each listed class, which must be all that have terms, and starts again. */
     void drainClasses(CellClasses classes, int[] places, int count, double[] totals) {
-        for (int i = 0; i < count; i++) {
+        boolean areColumns = classes.widestClass() == 1;
+        for (int i = 0; areColumns && i < count; i++) {
+            totals[i] = sums[places[i]];
+            sums[places[i]] = 0;
+        }
+        for (int i = 0; !areColumns && i < count; i++) {
             double total = 0;
             for (int place = places[i], end = classes.endOfClass(place); place < end; place++) {
                 total += sums[place];

@@ -75,7 +75,9 @@ final class ColumnTotals {
         Layer only = sum.isOneValue() ? at.driver(terms[0].term.value()).layer() : null;
         int declined = 0;
         for (int step = from; step < to; step++) {
-            if (only == null ? addTerms(at, step, classes, kept, mayDefer) : addValue(only, step, classes, kept, mayDefer)) {
+            if (only == null
+                    ? addTerms(at, step, classes, kept, mayDefer)
+                    : addValue(only, step, classes, kept, mayDefer)) {
                 counts.addNext();
             } else {
                 declined |= 1 << step;
@@ -186,7 +188,7 @@ final class ColumnTotals {
 
     /** Only a class that has counted cells can have a sum. */
     private void drainClasses(ColumnSums sums, double sign, CellClasses classes, int count) {
-        if (!sums.isEmpty() && sums.addUpExactly()) {
+        if (!sums.isEmpty() && sums.addUpExactly(classes.widestClass())) {
             sums.drainClasses(classes, places, count, totals);
             addTotals(sign, count);
         }

@@ -34,8 +34,7 @@ record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, lon
             case SpaceGroups.CurvilinearCells _, Regridding _ ->
                 throw new IllegalArgumentException("GridScanner declines these groups");
             case SpaceGroups.Regions regions -> byRegion(regions, footprint.rows(), rows, columns);
-            case SpaceGroups.Trixels _ ->
-                cellByCell(chunk, footprint.rows(), rows.latitudes(), columns.longitudes());
+            case SpaceGroups.Trixels _ -> cellByCell(chunk, footprint.rows(), rows.latitudes(), columns.longitudes());
         };
     }
 

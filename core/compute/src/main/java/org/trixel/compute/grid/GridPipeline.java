@@ -29,14 +29,16 @@ final class GridPipeline {
     private final long[] keptBySteps;
 
     GridPipeline(Job job, ScanState state, GroupRouter router) {
-        List<ScanState.Target> stored =
-                state.targets().stream().filter(each -> ColumnTotals.sumOf(each, job).isPresent()).toList();
+        List<ScanState.Target> stored = state.targets().stream()
+                .filter(each -> ColumnTotals.sumOf(each, job).isPresent())
+                .toList();
         List<ScanState.Target> others = state.targets().stream()
                 .filter(each -> ColumnTotals.sumOf(each, job).isEmpty())
                 .toList();
         collectors = GridCollector.of(others, state.pairTargets(), router).toArray(GridCollector[]::new);
         boolean isOneSum = collectors.length == 0
-                && stored.size() == 1 && stored.getFirst().argument() instanceof Expression.Value
+                && stored.size() == 1
+                && stored.getFirst().argument() instanceof Expression.Value
                 && ((Moments) stored.getFirst().state()).needsSums();
         List<Expression> tested = new ArrayList<>();
         List<Expression> rest = new ArrayList<>();
@@ -53,7 +55,8 @@ final class GridPipeline {
         ValueRange range = ranges.stream().reduce(ValueRange.ALL, ValueRange::intersection);
         summed = stored.stream()
                 .map(target -> new Summed(
-                        new ColumnTotals(ColumnTotals.sumOf(target, job).orElseThrow(), (Moments) target.state(), range, router),
+                        new ColumnTotals(
+                                ColumnTotals.sumOf(target, job).orElseThrow(), (Moments) target.state(), range, router),
                         GridCollector.of(List.of(target), List.of(), router).getFirst()))
                 .toArray(Summed[]::new);
         keptBySteps = new long[summed.length == 0 ? 0 : GridPatch.MAX_STEPS * GridPatch.ROWS];

@@ -1,6 +1,5 @@
 package org.trixel.compute.grid;
 
-import org.trixel.piece.codec.value.FrameReader;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +12,7 @@ import org.trixel.compute.state.CellCounts;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.piece.Patch;
+import org.trixel.piece.codec.value.FrameReader;
 
 /**
  * The cursor of a {@link GridScanner}: the current step of the current driving patch, and the matching step of each

@@ -14,7 +14,8 @@ import org.trixel.piece.GridPatch;
 final class RegionSheets implements RegionIndex.Raster {
     private final SpaceGroups.Regions regions;
     private final long[] cells;
-    private final ImmutableLongArray.Builder groups = ImmutableLongArray.builder().add(PatchGrouping.OUTSIDE);
+    private final ImmutableLongArray.Builder groups =
+            ImmutableLongArray.builder().add(PatchGrouping.OUTSIDE);
     private final List<int[]> sheets = new ArrayList<>();
     /** For each sheet, the row bitmap of the places that have a group there. */
     private final List<long[]> filled = new ArrayList<>();

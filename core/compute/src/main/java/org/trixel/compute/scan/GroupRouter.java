@@ -177,8 +177,12 @@ public final class GroupRouter {
     }
 
     private void findGroupIndexes(int[] sheet, int[] cells, int count) {
-        if (count >= localGroups.groups().length && !state.chunk().isSparse()) {
-            findAllGroupIndexes();
+        // A loop that calls nothing is much quicker, which is worth some empty groups where indexes cannot run out.
+        if (!knowsAllIndexes
+                && 4 * count >= localGroups.groups().length
+                && !state.chunk().isSparse()) {
+            state.findGroupIndexes(localGroups.groups(), keyOffset, indexOfLocalGroup);
+            knowsAllIndexes = true;
         }
         int[] found = groupIndexes;
         if (knowsAllIndexes) {
@@ -191,14 +195,6 @@ public final class GroupRouter {
                 found[i] = groupIndexOf(sheet[cells[i]]);
             }
         }
-    }
-
-    /** A loop that calls nothing is twice as fast, which is worth a few empty groups where indexes cannot run out. */
-    private void findAllGroupIndexes() {
-        for (int localGroup = 1; !knowsAllIndexes && localGroup < localGroups.groups().length; localGroup++) {
-            groupIndexOf(localGroup);
-        }
-        knowsAllIndexes = true;
     }
 
     private int groupIndexOf(int localGroup) {

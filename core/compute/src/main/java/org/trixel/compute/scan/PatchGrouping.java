@@ -168,7 +168,8 @@ public final class PatchGrouping {
 
     /** Called before a patch gets one more sheet. */
     public static void chargeSheets(SpaceGroups.Regions regions, int sheets) {
-        MemoryAccount.current().raiseTo(MemoryUse.OVERLAPS, BYTES_PER_SHEET * sheets + BYTES_PER_REGION * regions.end());
+        MemoryAccount.current()
+                .raiseTo(MemoryUse.OVERLAPS, BYTES_PER_SHEET * sheets + BYTES_PER_REGION * regions.end());
     }
 
     /** The cells that lie in the chunk, ascending. */

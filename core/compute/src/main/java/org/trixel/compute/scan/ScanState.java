@@ -126,6 +126,19 @@ public final class ScanState {
         return quantileQuery.isFirst() ? groups.add(key) : groups.find(key);
     }
 
+    /** As {@link #groupIndexOf} for each of the {@link LocalGroups#groups} but the first, plus an offset. */
+    void findGroupIndexes(long[] spaceGroups, long offset, int[] groupIndexes) {
+        if (quantileQuery.isFirst()) {
+            groups.addAll(spaceGroups, 1, offset, groupIndexes);
+            return;
+        }
+        for (int i = 1; i < spaceGroups.length; i++) {
+            groupIndexes[i] = spaceGroups[i] == PatchGrouping.OUTSIDE
+                    ? GroupState.NO_GROUP
+                    : groups.find(spaceGroups[i] + offset);
+        }
+    }
+
     /** Each makes all group indexes void. */
     long drains() {
         return drains;

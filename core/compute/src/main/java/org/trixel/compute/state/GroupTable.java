@@ -50,15 +50,27 @@ public final class GroupTable {
     public int add(long key) {
         int groupIndex = keys.add(key);
         if (groupIndex >= capacity) {
-            int max = maxGroups(chunk);
-            if (groupIndex >= max) {
-                throw new TooManyGroups(max);
-            }
-            capacity = Math.min(Math.max(64, 2 * capacity), max);
-            MemoryAccount.current().raiseTo(MemoryUse.GROUPS, bytesPerGroup * capacity);
-            grow.accept(capacity);
+            makeRoom();
         }
         return groupIndex;
+    }
+
+    /** As {@link #add} for each key from an index on, plus an offset. A negative key gets {@link GroupState#NO_GROUP}. */
+    public void addAll(long[] more, int from, long offset, int[] groupIndexes) {
+        keys.addAll(more, from, offset, groupIndexes);
+        if (keys.size() > capacity) {
+            makeRoom();
+        }
+    }
+
+    private void makeRoom() {
+        int max = maxGroups(chunk);
+        if (keys.size() > max) {
+            throw new TooManyGroups(max);
+        }
+        capacity = Math.min(Math.max(Math.max(64, keys.size()), 2 * capacity), max);
+        MemoryAccount.current().raiseTo(MemoryUse.GROUPS, bytesPerGroup * capacity);
+        grow.accept(capacity);
     }
 
     /** The group's index, or {@link GroupState#NO_GROUP}. */

@@ -15,6 +15,16 @@ sealed interface KeyNumbers permits LongIndex, PagedIndex {
     /** The key's number, which is new if the key is. */
     int add(long key);
 
+    /**
+     * Writes the number of each key from an index on, plus an offset, as {@link #add} would. A negative key gets
+     * {@link LongIndex#ABSENT}.
+     */
+    default void addAll(long[] keys, int from, long offset, int[] numbers) {
+        for (int i = from; i < keys.length; i++) {
+            numbers[i] = keys[i] < 0 ? LongIndex.ABSENT : add(keys[i] + offset);
+        }
+    }
+
     /** Forgets the keys, and keeps their room. */
     void clear();
 

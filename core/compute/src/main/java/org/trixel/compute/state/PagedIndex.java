@@ -52,6 +52,35 @@ final class PagedIndex implements KeyNumbers {
         return numbers[place] - 1;
     }
 
+    @Override
+    public void addAll(long[] more, int from, long offset, int[] found) {
+        if (size + more.length > keys.length) {
+            keys = Arrays.copyOf(keys, Math.max(size + more.length, 2 * keys.length));
+        }
+        int[] listed = keys;
+        int count = size;
+        int page = -1;
+        int start = 0;
+        for (int i = from; i < more.length; i++) {
+            int number = 0;
+            if (more[i] >= 0) {
+                int key = (int) (more[i] + offset);
+                if (key >> PAGE_BITS != page) {
+                    page = key >> PAGE_BITS;
+                    start = pageStarts[page] == 0 ? newPage(page) : pageStarts[page];
+                }
+                // No branch, since a patch's groups are known and new in no order.
+                int place = start + (key & PAGE - 1);
+                int isNew = numbers[place] - 1 >> 31;
+                listed[count] = key;
+                count -= isNew;
+                number = numbers[place] |= count & isNew;
+            }
+            found[i] = number - 1;
+        }
+        size = count;
+    }
+
     private int newPage(int page) {
         if (numbersEnd == numbers.length) {
             numbers = Arrays.copyOf(numbers, 2 * numbersEnd);

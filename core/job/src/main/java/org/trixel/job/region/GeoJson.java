@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ record GeoJson(
     private static final JsonFactory JSON = JsonFactory.builder()
             // Otherwise the factory keeps the keys of every file that it has read.
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(64)
                     .maxStringLength(MAX_STRING_LENGTH)

@@ -1,7 +1,7 @@
 package org.trixel.job.region;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 
@@ -22,11 +22,13 @@ final class LatitudeIndex {
 
     /** Range {@code i} includes {@code souths[i]} and excludes {@code norths[i]}. */
     LatitudeIndex(int[] souths, int[] norths) {
-        origin = Arrays.stream(souths).min().orElse(0);
-        int height = Arrays.stream(norths).max().orElse(0) - origin;
-        long totalLength = IntStream.range(0, souths.length)
-                .mapToLong(i -> norths[i] - souths[i])
-                .sum();
+        origin = souths.length == 0 ? 0 : Ints.min(souths);
+        int height = souths.length == 0 ? 0 : Ints.max(norths) - origin;
+        long totalLength = 0;
+        for (int range = 0; range < souths.length; range++) {
+            totalLength += norths[range] - souths[range];
+        }
+        long listings = 0;
         long width = Math.max(height, totalLength / LISTINGS_PER_RANGE) / Math.max(1, souths.length);
         shift = Long.SIZE - Long.numberOfLeadingZeros(width);
 
@@ -34,11 +36,10 @@ final class LatitudeIndex {
         for (int range = 0; range < souths.length; range++) {
             for (int band = bandOf(souths[range]); band <= bandOf(norths[range] - 1); band++) {
                 counts[band]++;
+                listings++;
             }
         }
-        bytesHeld = 64
-                + 24L * counts.length
-                + Integer.BYTES * Arrays.stream(counts).asLongStream().sum();
+        bytesHeld = 64 + 24L * counts.length + Integer.BYTES * listings;
         MemoryAccount.current().add(MemoryUse.REGIONS, bytesHeld);
         bands = new int[counts.length][];
         Arrays.setAll(bands, band -> counts[band] == 0 ? NONE : new int[counts[band]]);

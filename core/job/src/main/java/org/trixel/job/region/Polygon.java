@@ -1,5 +1,6 @@
 package org.trixel.job.region;
 
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.trixel.model.work.MemoryAccount;
@@ -31,11 +32,15 @@ final class Polygon {
         MemoryAccount.current().raiseTo(MemoryUse.PARSING, edgeBytes(4 * numbers));
         YieldPoint.offer();
         this.edges = slopingEdges(rings);
-        this.byLatitude = new LatitudeIndex(every(0, 4).toArray(), every(2, 4).toArray());
-        this.south = every(0, 4).min().orElse(0);
-        this.north = every(2, 4).max().orElse(0);
-        this.west = every(1, 2).min().orElse(0);
-        this.east = every(1, 2).max().orElse(0);
+        int[] souths = every(0, 4);
+        int[] norths = every(2, 4);
+        int[] longitudes = every(1, 2);
+        boolean isFlat = edges.length == 0;
+        this.byLatitude = new LatitudeIndex(souths, norths);
+        this.south = isFlat ? 0 : Ints.min(souths);
+        this.north = isFlat ? 0 : Ints.max(norths);
+        this.west = isFlat ? 0 : Ints.min(longitudes);
+        this.east = isFlat ? 0 : Ints.max(longitudes);
     }
 
     long bytesHeld() {
@@ -58,6 +63,14 @@ final class Polygon {
         return north;
     }
 
+    int west() {
+        return west;
+    }
+
+    int east() {
+        return east;
+    }
+
     /** @param strip the southern edge of the strip, a microdegree high, to which the position is counted */
     boolean contains(int strip, int latitude, int longitude) {
         if (longitude < west || longitude >= east) {
@@ -68,11 +81,6 @@ final class Polygon {
             inside ^= passesEastOf(4 * edge, strip, latitude, longitude);
         }
         return inside;
-    }
-
-    /** False only if it has no position from one longitude up to another, both included, once those are turned. */
-    boolean mayMeet(int fromLongitude, int toLongitude, int turn) {
-        return toLongitude + turn >= west && fromLongitude + turn < east;
     }
 
     /**
@@ -118,8 +126,12 @@ final class Polygon {
                         < ((long) latitude - fromLatitude) * (toLongitude - fromLongitude);
     }
 
-    private IntStream every(int first, int stride) {
-        return IntStream.range(0, edges.length / stride).map(i -> edges[first + i * stride]);
+    private int[] every(int first, int stride) {
+        int[] numbers = new int[edges.length / stride];
+        for (int i = 0; i < numbers.length; i++) {
+            numbers[i] = edges[first + i * stride];
+        }
+        return numbers;
     }
 
     private static int[] slopingEdges(List<int[]> rings) {

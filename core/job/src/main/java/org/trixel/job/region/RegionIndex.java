@@ -1,11 +1,11 @@
 package org.trixel.job.region;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.BitSet;
-import com.google.common.primitives.Ints;
-import org.trixel.model.work.YieldPoint;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.trixel.model.work.YieldPoint;
 
 /**
  * Point-in-polygon search: finds the regions that hold a position, exactly, in whole microdegrees. It casts a ray: a
@@ -17,6 +17,10 @@ public final class RegionIndex {
 
     private final List<Polygon> polygons;
     private final LatitudeIndex byLatitude;
+    /** By polygon. A raster looks at many, and these lie together in memory. */
+    private final int[] wests;
+
+    private final int[] easts;
     private final long bytesHeld;
 
     /** A position counts to the strip, a microdegree high, that begins at its latitude, but to none beyond this one. */
@@ -33,7 +37,10 @@ public final class RegionIndex {
         this.byLatitude = new LatitudeIndex(
                 polygons.stream().mapToInt(Polygon::south).toArray(),
                 polygons.stream().mapToInt(Polygon::north).toArray());
+        wests = polygons.stream().mapToInt(Polygon::west).toArray();
+        easts = polygons.stream().mapToInt(Polygon::east).toArray();
         bytesHeld = byLatitude.bytesHeld()
+                + 2L * Integer.BYTES * wests.length
                 + polygons.stream().mapToLong(Polygon::bytesHeld).sum();
     }
 
@@ -83,7 +90,7 @@ public final class RegionIndex {
             Polygon polygon = polygons.get(next);
             for (int from = 0, to; from < longitudes.length; from = to) {
                 to = endOfRise(longitudes, from);
-                any |= fill(polygon, latitudes, longitudes, from, to, rows);
+                any |= fill(next, latitudes, longitudes, from, to, rows);
             }
             next = candidates.nextSetBit(next + 1);
             if (any != 0 && (next < 0 || polygons.get(next).region() != polygon.region())) {
@@ -103,16 +110,20 @@ public final class RegionIndex {
         for (int latitude : latitudes) {
             int[] listed = byLatitude.candidatesAt(Math.min(latitude, lastStrip));
             for (int i = 0; listed != seen && i < listed.length; i++) {
-                Polygon polygon = polygons.get(listed[i]);
-                if (polygon.mayMeet(west, east, 0)
-                        || polygon.mayMeet(west, east, FULL_TURN)
-                        || polygon.mayMeet(west, east, -FULL_TURN)) {
+                if (mayMeet(listed[i], west, east, 0)
+                        || mayMeet(listed[i], west, east, FULL_TURN)
+                        || mayMeet(listed[i], west, east, -FULL_TURN)) {
                     candidates.set(listed[i]);
                 }
             }
             seen = listed;
         }
         return candidates;
+    }
+
+    /** False only if a polygon has no position from one longitude to another, once a turn is added to those. */
+    private boolean mayMeet(int polygon, int west, int east, int turn) {
+        return east + turn >= wests[polygon] && west + turn < easts[polygon];
     }
 
     private static int endOfRise(int[] longitudes, int from) {
@@ -124,13 +135,13 @@ public final class RegionIndex {
     }
 
     /** Adds a polygon's positions in some ascending columns to the rows, and returns the columns that have any. */
-    private long fill(Polygon polygon, int[] latitudes, int[] longitudes, int from, int to, long[] rows) {
+    private long fill(int polygon, int[] latitudes, int[] longitudes, int from, int to, long[] rows) {
         long any = 0;
         for (int turn = -FULL_TURN; turn <= FULL_TURN; turn += FULL_TURN) {
-            boolean mayMeet = polygon.mayMeet(longitudes[from], longitudes[to - 1], turn);
+            boolean mayMeet = mayMeet(polygon, longitudes[from], longitudes[to - 1], turn);
             for (int row = 0; mayMeet && row < rows.length; row++) {
                 int strip = Math.min(latitudes[row], lastStrip);
-                rows[row] |= polygon.columnsInside(strip, latitudes[row], longitudes, from, to, turn);
+                rows[row] |= polygons.get(polygon).columnsInside(strip, latitudes[row], longitudes, from, to, turn);
                 any |= rows[row];
             }
         }

@@ -1,8 +1,5 @@
 package org.trixel.job.region;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -58,7 +58,9 @@ class RegionFileTest {
                 .collect(Collectors.joining(","));
         RegionFile file = read("{\"type\": \"FeatureCollection\", \"features\": [%s]}".formatted(features));
         int step = 500_000 - random.nextInt(2);
-        int[] latitudes = IntStream.range(0, 32).map(row -> 90_000_000 - (31 - row) * step).toArray();
+        int[] latitudes = IntStream.range(0, 32)
+                .map(row -> 90_000_000 - (31 - row) * step)
+                .toArray();
         int[] longitudes = IntStream.range(0, random.nextInt(1, 65))
                 .map(column -> Math.floorMod(345_000_000 + column * step, 360_000_000) - 180_000_000)
                 .toArray();
