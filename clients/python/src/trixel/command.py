@@ -47,7 +47,7 @@ def flags(options: Mapping[str, Any]) -> list[str]:
             words += [f"{flag}={key}={each}" for key, each in value.items()]
         elif isinstance(value, list | tuple):
             words.append(f"{flag}={','.join(map(str, value))}")
-        elif name in ("halo_time", "accumulation", "timeout") and isinstance(value, Duration):
+        elif name in ("halo_time", "accumulation", "timeout", "commit_every") and isinstance(value, Duration):
             words.append(f"{flag}={times.duration_text(times.duration_millis(value))}")
         else:
             words.append(f"{flag}={value}")

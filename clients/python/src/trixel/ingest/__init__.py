@@ -15,7 +15,7 @@ from trixel.ingest import in_memory
 Data: TypeAlias = xr.Dataset | str | os.PathLike[str] | Iterable[str | os.PathLike[str]]
 
 _ONLY_FOR_CREATE = {"like", "variables", "halo_km", "halo_time", "force", "reading", "restart"}
-_ONLY_FOR_INGEST = {"replace"}
+_ONLY_FOR_INGEST = {"replace", "incremental", "commit_every", "keep_last"}
 
 
 def store(

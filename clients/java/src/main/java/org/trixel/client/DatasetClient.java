@@ -2,7 +2,9 @@ package org.trixel.client;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -120,6 +122,33 @@ final class DatasetClient {
 
     DatasetInfo dataset(String name) {
         return DatasetInfo.of(describeOne(name, /* mayBeStale= */ false).getDatasets(0));
+    }
+
+    DatasetLayout layout(String name) {
+        DatasetList list = describeOne(name, /* mayBeStale= */ false);
+        return new DatasetLayout(
+                DatasetInfo.of(list.getDatasets(0)).dataset(), list.getBucketMillis(), list.getVersion());
+    }
+
+    Map<Long, String> unitOrigins(String name) {
+        Map<Long, String> origins = new HashMap<>();
+        DescribeRequest.Builder request = requestFor(name).setOriginsFrom(Long.MIN_VALUE);
+        while (true) {
+            var page = describe(request).getDatasets(0).getOrigins();
+            page.getOriginsList()
+                    .forEach(
+                            origin -> origin.getUnitsList().forEach(unit -> origins.put(unit, origin.getSnapshotId())));
+            if (!page.hasNext()) {
+                return origins;
+            }
+            request.setOriginsFrom(page.getNext());
+        }
+    }
+
+    Optional<String> snapshotId(String dataset, long version) {
+        return Optional.of(
+                        describe(requestFor(dataset).setNamedVersion(version)).getVersionName())
+                .filter(name -> !name.isEmpty());
     }
 
     DatasetList describeOne(String dataset, boolean mayBeStale) {

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -181,6 +182,23 @@ public final class TrixelClient implements AutoCloseable {
 
     public DatasetInfo dataset(String name) {
         return datasets.dataset(name);
+    }
+
+    public DatasetLayout layout(String dataset) {
+        return datasets.layout(dataset);
+    }
+
+    /**
+     * For each of a dataset's steps or granules, by its {@code IngestUnit.key}, the full name of the version that wrote
+     * it. Empty if the node that answers is of an earlier release.
+     */
+    public Map<Long, String> unitOrigins(String dataset) {
+        return datasets.unitOrigins(dataset);
+    }
+
+    /** The full name of a version that an ingest into this dataset made. Empty likewise. */
+    public Optional<String> snapshotId(String dataset, long version) {
+        return datasets.snapshotId(dataset, version);
     }
 
     /**

@@ -1,11 +1,15 @@
 package org.trixel.formats.read;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayFile;
+import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
@@ -52,9 +56,9 @@ public final class FileReaders {
     /**
      * Opens a file by its dataset's reading, and by any entries that the user gives for this file alone.
      *
-     * @param outOfRange is told, after each read, how many values so far lay outside their valid range
+     * @param outOfRange is told the index of a unit, and how many of its values so far lay outside their valid range
      */
-    public static CellSource open(Path file, Dataset dataset, Reading given, LongConsumer outOfRange) {
+    public static CellSource open(Path file, Dataset dataset, Reading given, BiConsumer<Integer, Long> outOfRange) {
         return FileSource.open(
                         file,
                         new ReadingDraft(given.over(Reading.of(dataset.readerOptions()))),
@@ -73,6 +77,20 @@ public final class FileReaders {
      */
     public static CellSource open(Path file, Map<String, String> options, List<String> variables) {
         return FileSource.open(file, new ReadingDraft(Reading.of(options)), variables, Optional.empty(), CACHE_BYTES);
+    }
+
+    /** Whether a folder is one file of data. */
+    public static boolean isStore(Path folder) {
+        return Stream.of("zarr.json", ".zgroup", ".zarray").anyMatch(name -> Files.exists(folder.resolve(name)));
+    }
+
+    /** False only if it can be read, and does not begin as any format of data or any archive does. */
+    public static boolean mayHoldData(Path file) {
+        try {
+            return !Files.isRegularFile(file) || FormatDetector.isOfKnownFormat(file);
+        } catch (IOException | UnreadableFile _) {
+            return true;
+        }
     }
 
     /** Says how {@link #sample} would understand a file. */

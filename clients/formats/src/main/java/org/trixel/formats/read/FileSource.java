@@ -3,10 +3,12 @@ package org.trixel.formats.read;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongConsumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.ChunkCache;
@@ -28,7 +30,11 @@ import org.trixel.model.dataset.Schema;
  * cells ({@link CfFile}), and runs every read through the {@link ReadErrorTranslator}. Not thread-safe.
  */
 record FileSource(
-        ReadErrorTranslator errors, FileEdition edition, ArrayFile arrays, CfFile cells, LongConsumer outOfRange)
+        ReadErrorTranslator errors,
+        FileEdition edition,
+        ArrayFile arrays,
+        CfFile cells,
+        BiConsumer<Integer, Long> outOfRange)
         implements CellSource {
 
     private static final int DOUBTS_SHOWN = 8;
@@ -55,7 +61,7 @@ record FileSource(
                 }
                 checkNoDoubts(draft.doubts());
                 edition.checkStillThere();
-                return new FileSource(errors, edition, arrays, cells, _ -> {});
+                return new FileSource(errors, edition, arrays, cells, (_, _) -> {});
             } catch (Throwable e) {
                 arrays.close();
                 throw e;
@@ -63,8 +69,14 @@ record FileSource(
         });
     }
 
-    FileSource reportingTo(LongConsumer listener) {
-        return new FileSource(errors, edition, arrays, cells, listener);
+    FileSource reportingTo(BiConsumer<Integer, Long> listener) {
+        Map<Integer, Long> byUnit = new HashMap<>();
+        return new FileSource(
+                errors,
+                edition,
+                arrays,
+                cells,
+                (unit, more) -> listener.accept(unit, byUnit.merge(unit, more, Long::sum)));
     }
 
     private static void checkNoDoubts(List<String> doubts) {
@@ -126,8 +138,11 @@ record FileSource(
     public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
         Objects.checkIndex(unit, units().size());
         Objects.checkFromIndexSize(firstRow, rowCount, rows());
+        long outside = cells.outOfRange();
         LayerValues values = readUnchanged(() -> cells.read(unit, layer, firstRow, rowCount));
-        outOfRange.accept(cells.outOfRange());
+        if (cells.outOfRange() > outside) {
+            outOfRange.accept(unit, cells.outOfRange() - outside);
+        }
         return values;
     }
 

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.UnreadableFile;
@@ -51,8 +52,25 @@ final class FormatDetector {
         }
     }
 
+    /** Whether or not that format is read. An index or a note may mention GRIB, but has no edition after it. */
+    static boolean isOfKnownFormat(Path path) throws IOException {
+        try (var bytes = new FileBytes(path)) {
+            String head = headOf(bytes);
+            return Stream.of(List.of("CDF\1", "CDF\2", "CDF\5", HDF4), TIFFS, ARCHIVES)
+                            .flatMap(List::stream)
+                            .anyMatch(head::startsWith)
+                    || head.matches("(?s).*GRIB...[\1\2].*")
+                    || Hdf5File.recognises(bytes)
+                    || Grib2File.followsHeader(bytes);
+        }
+    }
+
+    private static String headOf(FileBytes bytes) throws IOException {
+        return new String(bytes.read(0, Math.min(HEAD_BYTES, bytes.size())), StandardCharsets.ISO_8859_1);
+    }
+
     private static ArrayFile open(Path path, FileBytes bytes, Reading reading) throws IOException {
-        String head = new String(bytes.read(0, Math.min(HEAD_BYTES, bytes.size())), StandardCharsets.ISO_8859_1);
+        String head = headOf(bytes);
         if (head.startsWith("CDF\1") || head.startsWith("CDF\2")) {
             return Netcdf3File.open(path, bytes);
         }

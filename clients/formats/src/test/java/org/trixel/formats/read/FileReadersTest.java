@@ -65,7 +65,7 @@ class FileReadersTest {
         Schema schema =
                 FileReaders.sample(file, Reading.of(Map.of(option, choice))).schema();
         var dataset = new Dataset("old", schema, Halo.DEFAULT, Map.of());
-        try (CellSource source = FileReaders.open(file, dataset, Reading.EMPTY, _ -> {})) {
+        try (CellSource source = FileReaders.open(file, dataset, Reading.EMPTY, (_, _) -> {})) {
             assertThat(source.schema().withoutRootGroups()).isEqualTo(schema);
         }
     }

@@ -1,5 +1,7 @@
 package org.trixel.model.cells;
 
+import com.google.common.hash.Hashing;
+import java.nio.charset.StandardCharsets;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.TimeRange;
 
@@ -8,6 +10,16 @@ import org.trixel.model.time.TimeRange;
  * the same unit replaces the earlier one wholly.
  */
 public sealed interface IngestUnit {
+    /** Tells it from its dataset's other units: a step's time, or a hash of a granule's name. */
+    default long key() {
+        return switch (this) {
+            case Step step -> step.time();
+            case Granule granule ->
+                Hashing.farmHashFingerprint64()
+                        .hashString(granule.name(), StandardCharsets.UTF_8)
+                        .asLong();
+        };
+    }
 
     /** A grid's time step. Its bounds are empty unless the dataset is {@link Schema.Timing#BOUNDED}. */
     record Step(long time, TimeRange bounds) implements IngestUnit {

@@ -23,11 +23,11 @@ import org.trixel.model.error.TrixelException;
  * Refuses to ingest a file whose geometry, timing, calendar or variables differ from its dataset's, with an error that
  * names the difference.
  */
-record SchemaCheck(Dataset dataset, CellSource source) {
+public record SchemaCheck(Dataset dataset, CellSource source) {
     private static final String LEVELS_HINT =
             ". A dataset that is created with --ignore-levels passes over what only looks like a level";
 
-    void run() {
+    public void run() {
         Schema wanted = dataset.schema();
         Schema found = source.schema();
         if (wanted.geometry() instanceof Geometry.CurvilinearGrid own

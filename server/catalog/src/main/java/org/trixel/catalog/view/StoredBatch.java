@@ -95,8 +95,14 @@ public interface StoredBatch {
      *
      * @param times holds its cells' times, and a step's bounds
      * @param cells an equal share of the batch that it was ingested in
+     * @param version that of that ingest
      */
-    record Unit(OptionalLong step, String granule, TimeRange times, long cells) {}
+    record Unit(OptionalLong step, String granule, TimeRange times, long cells, long version) {
+        /** As {@link IngestUnit#key}. */
+        public long key() {
+            return step.orElseGet(() -> new IngestUnit.Granule(granule).key());
+        }
+    }
 
     /**
      * The nodes that keep the piece of a tile, or of a tile around it, as a hinted copy. One may have handed it off

@@ -24,6 +24,7 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.CoverageProto;
 import org.trixel.protocol.v1.DatasetDescription;
 import org.trixel.protocol.v1.DescribeRequest;
+import org.trixel.protocol.v1.UnitOriginsProto;
 
 /**
  * Tells where and when a dataset has cells at a snapshot, for {@code dataset show}, and for clients that fill in a job's
@@ -78,6 +79,16 @@ final class DatasetCoverage {
                     .setBox(ModelWire.encode(CentreBox.of(grid)))
                     .setRowSpacing(spacing(grid.rows(), grid::latitude))
                     .setColumnSpacing(spacing(grid.columns(), grid::longitude));
+        }
+    }
+
+    /** It walks the batches as a survey does, and so takes its turn with those. */
+    UnitOriginsProto origins(long from, Dataset dataset, long snapshot) {
+        InterruptibleWaits.acquire(surveying, 1);
+        try {
+            return UnitOrigins.pageFrom(from, catalog.view(), dataset, snapshot);
+        } finally {
+            surveying.release();
         }
     }
 

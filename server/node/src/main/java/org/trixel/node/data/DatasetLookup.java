@@ -102,6 +102,9 @@ public final class DatasetLookup {
         long snapshot =
                 request.getSnapshot().isEmpty() ? catalog.view().version() : readable(request.getSnapshot(), timeout);
         DatasetList.Builder page = DatasetList.newBuilder().setSnapshot(snapshot);
+        if (request.getNamedVersion() > 0) {
+            page.setVersionName(catalog.view().snapshotId(request.getNamedVersion()));
+        }
         if (!nameOrEmpty.isEmpty()) {
             return page.addDatasets(describe(require(nameOrEmpty, timeout), snapshot, request));
         }
@@ -138,7 +141,9 @@ public final class DatasetLookup {
                 .setCells(summary.cells())
                 .setBytes(summary.bytes());
         summary.times().ifPresent(times -> description.setTimes(ModelWire.encode(times)));
-        if (!request.getMayBeStale()) {
+        if (request.hasOriginsFrom() && !request.getDataset().isEmpty()) {
+            description.setOrigins(coverage.origins(request.getOriginsFrom(), dataset, snapshot));
+        } else if (!request.getMayBeStale() && request.getNamedVersion() == 0) {
             coverage.addTo(description, dataset, snapshot, request);
         }
         return description.build();

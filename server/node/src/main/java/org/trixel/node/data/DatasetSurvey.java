@@ -1,8 +1,5 @@
 package org.trixel.node.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -75,10 +72,7 @@ final class DatasetSurvey {
             return;
         }
         for (StoredBatch.Unit unit : visible) {
-            units.add(unit.step()
-                    .orElseGet(() -> Hashing.farmHashFingerprint64()
-                            .hashString(unit.granule(), UTF_8)
-                            .asLong()));
+            units.add(unit.key());
             cells += unit.cells();
         }
         bytes += batch.bytes();

@@ -1,8 +1,10 @@
 package org.trixel.cli.command;
 
+import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.function.BiFunction;
 import org.trixel.cli.terminal.ProgressLine;
+import org.trixel.cli.terminal.TimeLeft;
 import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
 import org.trixel.model.error.ErrorCode;
@@ -36,7 +38,8 @@ public abstract class ClientCommand extends AnsweringCommand {
     protected final <T> T request(String activity, BiFunction<TrixelClient, ProgressListener, T> request) {
         try (TrixelClient client = connect();
                 var line = new ProgressLine(terminal(), activity)) {
-            return request.apply(client, fraction -> line.show(activity + ": " + (int) (100 * fraction) + "%"));
+            var timeLeft = new TimeLeft(Ticker.systemTicker());
+            return request.apply(client, fraction -> line.show(activity + ": " + timeLeft.at(fraction)));
         }
     }
 }

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +44,7 @@ final class JsonAnswer {
         if (value instanceof JsonObject object) {
             write(object.members(), out);
         } else if (value instanceof Record record) {
-            out.writeStartObject();
-            for (RecordComponent part : record.getClass().getRecordComponents()) {
-                out.writeFieldName(
-                        Ascii.toLowerCase(CAPITALS.matcher(part.getName()).replaceAll("_$0")));
-                write(read(part.getAccessor(), record), out);
-            }
-            out.writeEndObject();
+            write(membersOf(record), out);
         } else if (value instanceof Map<?, ?> map) {
             out.writeStartObject();
             for (Map.Entry<?, ?> entry : map.entrySet()) {
@@ -69,6 +64,16 @@ final class JsonAnswer {
             // Nulls, strings, numbers and booleans. It refuses the rest.
             out.writeObject(value);
         }
+    }
+
+    static Map<String, @Nullable Object> membersOf(Record record) {
+        Map<String, @Nullable Object> members = new LinkedHashMap<>();
+        for (RecordComponent part : record.getClass().getRecordComponents()) {
+            members.put(
+                    Ascii.toLowerCase(CAPITALS.matcher(part.getName()).replaceAll("_$0")),
+                    read(part.getAccessor(), record));
+        }
+        return members;
     }
 
     private static @Nullable Object read(Method accessor, Record record) {

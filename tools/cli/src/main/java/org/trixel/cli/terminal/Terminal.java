@@ -3,6 +3,7 @@ package org.trixel.cli.terminal;
 import java.io.PrintWriter;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.ErrorKind;
 import org.trixel.node.process.ControlCharacters;
@@ -32,6 +33,15 @@ public record Terminal(PrintWriter out, PrintWriter err, boolean wantsJson) {
         if (wantsJson) {
             answer(Map.of("error", new Failure(code.name(), message)), () -> "");
         }
+        return exitStatusOf(code.kind());
+    }
+
+    /** For a command that did a part of its work: the JSON has the answer's keys and the error. Returns the exit status. */
+    public int failInPart(Record answer, Supplier<String> text, ErrorCode code, String message) {
+        Map<String, @Nullable Object> members = JsonAnswer.membersOf(answer);
+        members.put("error", new Failure(code.name(), message));
+        answer(members, text);
+        note("trixel: " + message);
         return exitStatusOf(code.kind());
     }
 

@@ -30,6 +30,7 @@ final class LayerReaders {
     private final CoordinateFrame frame;
     private final ArrayPlane plane;
     private final int units;
+    private final List<PlaneReader> readers = new ArrayList<>();
     private final List<Layer> layers = new ArrayList<>();
 
     /** @param unsettledFill NaN, or a Zarr fill value that the reading gives no meaning, and that must not occur */
@@ -56,6 +57,7 @@ final class LayerReaders {
             if (!frame.stepDimensions().isEmpty()) {
                 reader.keepAtMost(frame.stepDimensions().getLast(), stepsThatFit);
             }
+            readers.add(reader);
             double fill = ZarrFills.unsettledOf(variable, reading);
             IntStream.range(0, layerCount(variable))
                     .forEach(index -> layers.add(new Layer(variable, reader, index, fill)));
@@ -98,10 +100,7 @@ final class LayerReaders {
 
     /** Of all the values that have been read, fills aside. */
     long outOfRange() {
-        return layers.stream()
-                .filter(layer -> layer.index() == 0)
-                .mapToLong(layer -> layer.reader().outOfRange())
-                .sum();
+        return readers.stream().mapToLong(PlaneReader::outOfRange).sum();
     }
 
     int firstLayerOf(FileArray variable) {

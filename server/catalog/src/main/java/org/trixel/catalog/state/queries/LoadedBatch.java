@@ -208,7 +208,8 @@ public final class LoadedBatch implements StoredBatch {
                         extentOf(record, place).times(),
                         record.getOriginsCount() > 0
                                 ? record.getOrigins(place).getCells()
-                                : (cells + place) / units.length))
+                                : (cells + place) / units.length,
+                        record.getOriginsCount() > 0 ? record.getOrigins(place).getVersion() : record.getVersion()))
                 .toList();
     }
 

@@ -1,0 +1,52 @@
+package org.trixel.node.data;
+
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.v1.UnitOriginsProto;
+
+/**
+ * Lists which version wrote each of a dataset's units, a page at a time, from the catalog alone. A client that knows what
+ * it ingested as each version can then tell what is still stored.
+ */
+final class UnitOrigins {
+    /** A page ends with the first page of batches that takes it past this. */
+    private static final int PAGE_UNITS = 50_000;
+
+    private UnitOrigins() {}
+
+    static UnitOriginsProto pageFrom(long from, CatalogView catalog, Dataset dataset, long snapshot) {
+        Map<Long, UnitOriginsProto.Origin.Builder> byVersion = new TreeMap<>();
+        long start = Math.clamp(from, TimeRange.ALWAYS.start(), TimeRange.ALWAYS.end());
+        for (long units = 0; start < TimeRange.ALWAYS.end() && units < PAGE_UNITS; ) {
+            TimeRange rest = new TimeRange(start, TimeRange.ALWAYS.end());
+            TimeRange page = dataset.schema().isTimeless() ? rest : catalog.firstPage(dataset.id(), rest);
+            // A unit may be spread over several batches.
+            Set<Long> listed = new HashSet<>();
+            for (StoredBatch batch : catalog.batches(dataset.id(), page, snapshot)) {
+                TrixelException.throwIfInterrupted();
+                for (StoredBatch.Unit unit : batch.unitsAt(snapshot)) {
+                    if (listed.add(unit.key())) {
+                        byVersion
+                                .computeIfAbsent(
+                                        unit.version(),
+                                        version -> UnitOriginsProto.Origin.newBuilder()
+                                                .setSnapshotId(catalog.snapshotId(version)))
+                                .addUnits(unit.key());
+                    }
+                }
+            }
+            units += listed.size();
+            start = page.end();
+        }
+        UnitOriginsProto.Builder origins = UnitOriginsProto.newBuilder();
+        byVersion.values().forEach(origins::addOrigins);
+        return (start < TimeRange.ALWAYS.end() ? origins.setNext(start) : origins).build();
+    }
+}

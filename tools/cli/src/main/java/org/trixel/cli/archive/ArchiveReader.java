@@ -1,0 +1,75 @@
+package org.trixel.cli.archive;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.trixel.formats.read.FileReaders;
+import org.trixel.formats.read.reading.Reading;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.error.TrixelException;
+import org.trixel.piece.cut.SchemaCheck;
+
+/** Opens the files of one ingest, and counts the values that their valid ranges made missing. Thread-safe. */
+public final class ArchiveReader {
+    private static final int BAND_CELLS = 1 << 20;
+
+    private final Reading given;
+
+    /** By file and unit, since an ingest may read a file in parts, and a part again. */
+    private final Map<Path, Map<Integer, Long>> outOfRange = new ConcurrentHashMap<>();
+
+    /** @param given the entries that override the dataset's reading */
+    public ArchiveReader(Reading given) {
+        this.given = given;
+    }
+
+    public CellSource open(Path file, Dataset dataset) {
+        return FileReaders.open(
+                file,
+                dataset,
+                given,
+                (unit, count) -> outOfRange
+                        .computeIfAbsent(file, _ -> new ConcurrentHashMap<>())
+                        .put(unit, count));
+    }
+
+    public long outOfRange(Path file) {
+        return outOfRange.getOrDefault(file, Map.of()).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    String options() {
+        return given.toMap().toString();
+    }
+
+    /** Refuses a file as a node would for its header. */
+    InspectedFile inspect(Path file, Optional<String> fingerprint, Dataset dataset) {
+        try (CellSource source = open(file, dataset)) {
+            new SchemaCheck(dataset, source).run();
+            return InspectedFile.of(file, fingerprint, source);
+        }
+    }
+
+    /** Reads every cell, and so refuses a file that is damaged anywhere. */
+    void verify(InspectedFile file, Dataset dataset) {
+        try (CellSource source = file.lazily(() -> open(file.path(), dataset))) {
+            int band = Math.max(1, BAND_CELLS / file.columns());
+            for (int unit = 0; unit < file.units().size(); unit++) {
+                for (int row = 0; row < file.rows(); row += band) {
+                    TrixelException.throwIfInterrupted();
+                    int rows = Math.min(band, file.rows() - row);
+                    for (int layer = 0; layer < file.schema().layerCount(); layer++) {
+                        source.recycle(source.read(unit, layer, row, rows));
+                    }
+                    if (file.schema().geometry() instanceof Geometry.Swath) {
+                        var _ = source.positions(row, rows);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package org.trixel.cli.archive;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+
+/**
+ * A local, append-only record of which version each file was stored as. It proves nothing by itself: a file counts as
+ * stored only while the catalog says that this very version wrote all of its units. So a record that is lost, torn, stale
+ * or from another federation costs a second ingest, and never a wrong skip.
+ *
+ * <p>Each line has a {@link FileFingerprint}, the version's full name, the keys of the file's units, and a full stop.
+ */
+public final class IngestRecord {
+    private static final Splitter WORDS = Splitter.on(' ');
+
+    record Entry(String fingerprint, String snapshotId, ImmutableLongArray units) {}
+
+    private final Path file;
+
+    /** Refuses a file that cannot be written, before any work depends on it. */
+    public IngestRecord(Path file) {
+        this.file = file;
+        append(List.of());
+    }
+
+    /** Where the XDG convention keeps state. */
+    public static Path usualPath(String dataset, Map<String, String> environment) {
+        String home = environment.getOrDefault("HOME", System.getProperty("user.home"));
+        String state = environment.getOrDefault("XDG_STATE_HOME", "");
+        return (state.isEmpty() ? Path.of(home, ".local", "state") : Path.of(state))
+                .resolve("trixel")
+                .resolve(dataset + ".ingested");
+    }
+
+    /**
+     * The units of each file that is still stored, by its fingerprint.
+     *
+     * @param origins the full name of the version that wrote each of the dataset's units
+     */
+    Map<String, ImmutableLongArray> stillStored(Map<Long, String> origins) {
+        Map<String, ImmutableLongArray> stored = new HashMap<>();
+        try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
+            lines.flatMap(line -> parse(line).stream())
+                    .filter(entry -> entry.units().stream()
+                            .allMatch(unit -> entry.snapshotId().equals(origins.get(unit))))
+                    .forEach(entry -> stored.put(entry.fingerprint(), entry.units()));
+        } catch (IOException e) {
+            throw unusable(e);
+        }
+        return stored;
+    }
+
+    /** Each begins with a new line, so that one which a crash cut short spoils no other. */
+    void append(List<Entry> entries) {
+        String text = entries.stream()
+                .map(entry -> "\n%s %s %s ."
+                        .formatted(
+                                entry.fingerprint(),
+                                entry.snapshotId(),
+                                Longs.join(" ", entry.units().toArray())))
+                .collect(Collectors.joining());
+        try {
+            MoreFiles.createParentDirectories(file);
+            Files.writeString(file, text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            throw unusable(e);
+        }
+    }
+
+    private static Optional<Entry> parse(String line) {
+        List<String> words = WORDS.splitToList(line);
+        if (words.size() < 4 || !words.getLast().equals(".")) {
+            return Optional.empty();
+        }
+        try {
+            LongStream units = words.subList(2, words.size() - 1).stream().mapToLong(Long::parseLong);
+            return Optional.of(new Entry(words.get(0), words.get(1), ImmutableLongArray.copyOf(units)));
+        } catch (NumberFormatException _) {
+            return Optional.empty();
+        }
+    }
+
+    private TrixelException unusable(IOException cause) {
+        return new TrixelException(
+                        ErrorCode.BAD_ARGUMENT,
+                        "Cannot keep the record of what is stored in %s (%s). Set XDG_STATE_HOME to a folder that you may write.",
+                        file,
+                        cause.getClass().getSimpleName())
+                .causedBy(cause);
+    }
+}
