@@ -30,6 +30,7 @@ def parse():
     add(
         "--jobs", type=_some_of(JOBS), default=list(JOBS), help=f"any of {', '.join(JOBS)}; all peers run the first two"
     )
+    add("--fields", type=_some_of(load_cost.FIELDS), default=list(load_cost.FIELDS), help="those that `cost` loads")
     add("--seed", type=int, default=1, help="of the data (default: 1)")
     add("--days", type=_positive, default=4, help="of data (default: 4)")
     add("--cores", type=_positive, default=8, help="for everything that is timed; the idlest are taken (default: 8)")
@@ -84,7 +85,7 @@ def measure(options):
         with federation(method, options.output, bulk.SMALL_NODES) as started:
             figures["bulk"] = bulk.load(started, data)
     if "cost" in options.only:
-        figures["cost"] = load_cost.measure(method, options.output, data)
+        figures["cost"] = load_cost.measure(method, options.output, data, options.fields)
     if "series" in options.only:
         with federation(method, options.output, shape) as started:
             figures["series"] = latency.series(started, options.seed)

@@ -14,14 +14,15 @@ from .federation import Federation, federation
 SIX_NODES = ("--sites", 3, "--nodes-per-site", 2, "--processors", 1, "--heap", "2g", "--compact-after", "0s")
 # The dense fields take six times the disk of the rain, so they get a quarter of the days.
 SHARES = {RAIN: 1, DENSE: 4, PACKED: 4}
+FIELDS = {field.name: field for field in SHARES}
 SETTLING_SECONDS = 5
 
 
-def measure(method: Method, output: Path, data: Data) -> dict[str, dict]:
+def measure(method: Method, output: Path, data: Data, names: list[str]) -> dict[str, dict]:
     figures = {}
-    for field, share in SHARES.items():
+    for field in map(FIELDS.__getitem__, names):
         say(f"Timing the cost of loading {field.name}")
-        files = [data.file(field, day) for day in range(max(1, data.days // share))]
+        files = [data.file(field, day) for day in range(max(1, data.days // SHARES[field]))]
         with federation(method, output, SIX_NODES) as started:
             loads = {state: _load(started, files, f"{field.name}_{state}") for state in ("cold", "warm")}
             peer = min(_write_zarr(files, field, started.folder / "peer.zarr") for _ in range(2))
