@@ -1,8 +1,10 @@
 """The processor time of loading six copies, over that of xarray's writing one Zarr store with zstd."""
 
+import os
 import shutil
 import time
 from pathlib import Path
+from unittest import mock
 
 import numcodecs
 import xarray as xr
@@ -16,6 +18,8 @@ SIX_NODES = ("--sites", 3, "--nodes-per-site", 2, "--processors", 1, "--heap", "
 SHARES = {RAIN: 1, DENSE: 4, PACKED: 4}
 FIELDS = {field.name: field for field in SHARES}
 SETTLING_SECONDS = 5
+# A node warms its scanners up once, when it first has much data. That is no cost of loading.
+NO_WARM_UP = {"JAVA_TOOL_OPTIONS": f"-Dtrixel.warmUpBytes={1 << 60}"}
 
 
 def measure(method: Method, output: Path, data: Data, names: list[str]) -> dict[str, dict]:
@@ -23,7 +27,7 @@ def measure(method: Method, output: Path, data: Data, names: list[str]) -> dict[
     for field in map(FIELDS.__getitem__, names):
         say(f"Timing the cost of loading {field.name}")
         files = [data.file(field, day) for day in range(max(1, data.days // SHARES[field]))]
-        with federation(method, output, SIX_NODES) as started:
+        with mock.patch.dict(os.environ, NO_WARM_UP), federation(method, output, SIX_NODES) as started:
             loads = {state: _load(started, files, f"{field.name}_{state}") for state in ("cold", "warm")}
             peer = min(_write_zarr(files, field, started.folder / "peer.zarr") for _ in range(2))
         cells = len(files) * HOURS * field.grid.shape[0] * field.grid.shape[1]
