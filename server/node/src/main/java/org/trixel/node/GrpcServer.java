@@ -28,6 +28,7 @@ import org.trixel.node.rpc.admission.KnownFieldsMarshaller;
 import org.trixel.node.rpc.admission.RequestLimits;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.wan.WanScheduler;
+import org.trixel.protocol.rpc.InPlaceMarshaller;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TlsContexts;
@@ -96,9 +97,9 @@ public final class GrpcServer implements AutoCloseable {
                 .addService(ServerInterceptors.useInputStreamMessages(
                         KnownFieldsMarshaller.forRequests(define(ClientsGrpc.getServiceDescriptor(), routes))))
                 .addService(define(PeersGrpc.getServiceDescriptor(), routes))
-                .addService(ServerServiceDefinition.builder(LinksGrpc.getServiceDescriptor())
+                .addService(ServerServiceDefinition.builder(LinksGrpc.SERVICE_NAME)
                         .addMethod(
-                                LinksGrpc.getPacedCallMethod(),
+                                InPlaceMarshaller.forRequestsOf(LinksGrpc.getPacedCallMethod()),
                                 (call, _) -> wanScheduler.serve(
                                         call, (Principal.Peer) AuthInterceptor.caller(), routes, limits))
                         .build())
@@ -112,7 +113,7 @@ public final class GrpcServer implements AutoCloseable {
     }
 
     private static ServerServiceDefinition define(ServiceDescriptor service, RpcRoutes routes) {
-        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(service);
+        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(service.getName());
         service.getMethods().forEach(method -> route(definition, method, routes));
         return definition.build();
     }
@@ -121,7 +122,8 @@ public final class GrpcServer implements AutoCloseable {
             ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method, RpcRoutes routes) {
         // A method that no part has registered stops the node from starting.
         var _ = routes.roleOf(method);
-        definition.addMethod(method, (call, _) -> {
+        boolean isParcel = method.equals(PeersGrpc.getStoreMethod());
+        definition.addMethod(isParcel ? InPlaceMarshaller.forRequestsOf(method) : method, (call, _) -> {
             call.setOnReadyThreshold(BUFFERED_BYTES);
             return routes.serve(call, AuthInterceptor.caller());
         });
