@@ -28,7 +28,6 @@ import org.trixel.node.rpc.admission.KnownFieldsMarshaller;
 import org.trixel.node.rpc.admission.RequestLimits;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.node.wan.WanScheduler;
-import org.trixel.protocol.rpc.InPlaceMarshaller;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TlsContexts;
@@ -97,9 +96,9 @@ public final class GrpcServer implements AutoCloseable {
                 .addService(ServerInterceptors.useInputStreamMessages(
                         KnownFieldsMarshaller.forRequests(define(ClientsGrpc.getServiceDescriptor(), routes))))
                 .addService(define(PeersGrpc.getServiceDescriptor(), routes))
-                .addService(ServerServiceDefinition.builder(LinksGrpc.SERVICE_NAME)
+                .addService(ServerServiceDefinition.builder(LinksGrpc.getServiceDescriptor())
                         .addMethod(
-                                InPlaceMarshaller.forRequestsOf(LinksGrpc.getPacedCallMethod()),
+                                LinksGrpc.getPacedCallMethod(),
                                 (call, _) -> wanScheduler.serve(
                                         call, (Principal.Peer) AuthInterceptor.caller(), routes, limits))
                         .build())
@@ -113,7 +112,7 @@ public final class GrpcServer implements AutoCloseable {
     }
 
     private static ServerServiceDefinition define(ServiceDescriptor service, RpcRoutes routes) {
-        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(service.getName());
+        ServerServiceDefinition.Builder definition = ServerServiceDefinition.builder(service);
         service.getMethods().forEach(method -> route(definition, method, routes));
         return definition.build();
     }
@@ -122,8 +121,7 @@ public final class GrpcServer implements AutoCloseable {
             ServerServiceDefinition.Builder definition, MethodDescriptor<Q, R> method, RpcRoutes routes) {
         // A method that no part has registered stops the node from starting.
         var _ = routes.roleOf(method);
-        boolean isParcel = method.equals(PeersGrpc.getStoreMethod());
-        definition.addMethod(isParcel ? InPlaceMarshaller.forRequestsOf(method) : method, (call, _) -> {
+        definition.addMethod(method, (call, _) -> {
             call.setOnReadyThreshold(BUFFERED_BYTES);
             return routes.serve(call, AuthInterceptor.caller());
         });

@@ -2,8 +2,10 @@ package org.trixel.protocol.rpc;
 
 import io.grpc.ChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
@@ -17,6 +19,9 @@ import java.util.concurrent.TimeUnit;
 public final class ClientDialer implements Dialer {
     /** Sockets take them in turn. With an odd number, those for calls and those for pings are not kept apart. */
     private static final int THREADS = 3;
+
+    /** At Netty's 64 KiB, a parcel makes many trips through the pipeline. */
+    private static final WriteBufferWaterMark WRITTEN_AT_ONCE = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
             THREADS, new DefaultThreadFactory("trixel-client", /* daemon= */ true), NioIoHandler.newFactory());
@@ -33,7 +38,8 @@ public final class ClientDialer implements Dialer {
                 // Replies are only queued for their callers, which needs no thread in between.
                 .directExecutor()
                 .eventLoopGroup(threads)
-                .channelType(NioSocketChannel.class));
+                .channelType(NioSocketChannel.class)
+                .withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITTEN_AT_ONCE));
     }
 
     @Override

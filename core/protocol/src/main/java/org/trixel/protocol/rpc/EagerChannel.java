@@ -7,8 +7,6 @@ import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
-import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +22,6 @@ final class EagerChannel extends Dialer.CloseableChannel {
     private static final Logger LOG = LoggerFactory.getLogger(EagerChannel.class);
     private static final Duration MAX_CONNECT = Duration.ofSeconds(12);
 
-    /** At Netty's 64 KiB, a parcel makes many trips through the pipeline. */
-    private static final WriteBufferWaterMark WRITTEN_AT_ONCE = new WriteBufferWaterMark(128 << 10, 256 << 10);
-
     private final ManagedChannelBuilder<?> builder;
     private ManagedChannel current;
     private @Nullable ManagedChannel watched;
@@ -36,8 +31,7 @@ final class EagerChannel extends Dialer.CloseableChannel {
     }
 
     EagerChannel(NettyChannelBuilder builder, Duration maxIdle) {
-        this.builder = builder.withOption(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITTEN_AT_ONCE)
-                .maxInboundMessageSize(NodeConnection.MAX_MESSAGE_BYTES)
+        this.builder = builder.maxInboundMessageSize(NodeConnection.MAX_MESSAGE_BYTES)
                 .maxInboundMetadataSize(NodeConnection.MAX_HEADERS_BYTES)
                 .keepAliveTime(15, TimeUnit.SECONDS)
                 .keepAliveTimeout(45, TimeUnit.SECONDS)

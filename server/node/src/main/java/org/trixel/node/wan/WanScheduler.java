@@ -1,5 +1,9 @@
 package org.trixel.node.wan;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -22,7 +26,6 @@ import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.ServedCall;
 import org.trixel.node.rpc.admission.RequestLimits;
 import org.trixel.protocol.rpc.Dialer;
-import org.trixel.protocol.rpc.InPlaceMarshaller;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.rpc.StallLimit;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -98,7 +101,7 @@ public final class WanScheduler implements GrpcNetwork.ChannelSelector, AutoClos
 
     private <Q, R> void answer(
             Member caller, MethodDescriptor<Q, R> method, Slice request, RpcRoutes routes, Consumer<Slice> replies) {
-        Q parsed = new InPlaceMarshaller<>(method).parse(request.getContent());
+        Q parsed = parseInPlace(method, request.getContent());
         PacedSender sender = senderTo(
                         caller,
                         parsed instanceof ForwardRequest forwarded
@@ -106,6 +109,21 @@ public final class WanScheduler implements GrpcNetwork.ChannelSelector, AutoClos
                                 : method)
                 .orElseThrow();
         routes.answerPeer(caller, method, parsed, reply -> sender.send(reply, slice -> replies.accept(slice.build())));
+    }
+
+    /** A parcel's pieces stay slices of the bytes that arrived, so that it is on the heap once. */
+    @SuppressWarnings("unchecked") // The prototype is the method's own.
+    private static <Q> Q parseInPlace(MethodDescriptor<Q, ?> method, ByteString request) {
+        var marshaller = (MethodDescriptor.PrototypeMarshaller<Q>) method.getRequestMarshaller();
+        CodedInputStream input = request.newCodedInput();
+        input.enableAliasing(true);
+        try {
+            return (Q) ((MessageLite) marshaller.getMessagePrototype())
+                    .getParserForType()
+                    .parseFrom(input);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private Optional<PacedSender> senderTo(Member to, MethodDescriptor<?, ?> method) {
