@@ -10,6 +10,8 @@ import xarray as xr
 import trixel as tx
 from harness.cluster import REPOSITORY
 from harness.notebook_data import LATITUDE, LONGITUDE, datasets, grid, swath
+from trixel.ingest import in_memory
+from trixel.rpc import bulk_upload
 
 DAYS = pd.date_range("2020-01-01", periods=3)
 
@@ -169,3 +171,18 @@ def test_a_curvilinear_result_has_the_grids_own_positions(cluster, store, tmp_pa
     )
     cluster.json("result", lazy.submit().id, "-o", tmp_path / "command.csv")
     pd.testing.assert_frame_equal(pd.read_csv(lazy.download(tmp_path / "a.csv")), pd.read_csv(tmp_path / "command.csv"))
+
+
+def test_a_large_grid_goes_in_parts_as_one_version(store, monkeypatch):
+    monkeypatch.setattr(bulk_upload, "MIN_PART_VALUES", 100)
+    monkeypatch.setattr(in_memory, "Upload", None)
+    times = pd.date_range("2020-01-01", periods=200, freq="6h")
+    data = grid(3, ["a"], [1.0, 2.0], [3.0, 4.0, 5.0], time=times[::-1])
+
+    first = store.ingest("in_parts", data, create=True)
+    again = store.ingest("in_parts", data + 1)
+
+    assert (first["cells"], again["version"], again["replaced"]) == (1200, first["version"] + 1, 200)
+    np.testing.assert_array_equal(
+        store["in_parts"].a.resample(time="step").max().compute(), (data + 1).a.sortby("time")
+    )

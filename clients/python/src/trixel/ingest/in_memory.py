@@ -4,6 +4,7 @@ import math
 import re
 import uuid
 from collections.abc import Iterator, Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -17,10 +18,11 @@ from trixel.errors import bad_argument
 from trixel.ingest import variables
 from trixel.ingest.metadata import metadata_of
 from trixel.ingest.positions import Positions, unfit
+from trixel.rpc import bulk_upload
 from trixel.rpc.upload import Upload
 from trixel.v1.common_pb2 import Empty
 from trixel.v1.datasets_pb2 import CreateRequest
-from trixel.v1.ingest_pb2 import Slab, SlabSourceProto
+from trixel.v1.ingest_pb2 import IngestRequest, Slab, SlabSourceProto
 from trixel.v1.model_pb2 import DatasetProto, HaloProto
 
 _OPTIONS = "variables halo_km halo_time force replace timeless swath latitude longitude time timeout".split()
@@ -28,6 +30,7 @@ _OPTIONS += ["totals", "restart", "stamps"]
 _LENGTH = r"\d{1,9}[smhd]"
 _RESTART = re.compile(rf"never|falls|(?!0)({_LENGTH}|([1-9]\d? ?)?(month|year)s?)(\+{_LENGTH})?")
 _SLAB_BYTES = 2 << 20
+_ALL = slice(None)
 
 
 def store(
@@ -55,6 +58,13 @@ def store(
         _create(catalog, name, cells, options)
         known = catalog.describe(name).message.dataset
     timeout = times.duration_millis(options["timeout"]) / 1000 if "timeout" in options else None
+    steps = positions.steps
+    values = sum(positions.data[name].size for name in names)
+    if len(steps) > bulk_upload.MAX_PART_STEPS or (len(steps) > 1 and values >= 2 * bulk_upload.MIN_PART_VALUES):
+        lanes = bulk_upload.list_lanes(catalog.federation)
+        if lanes.lanes and len(runs := bulk_upload.divide(steps, values // len(steps), lanes)) > 1:
+            parts = [partial(cells.requests, run) for run in runs]
+            return bulk_upload.BulkUpload(catalog.federation, known, timeout, lanes).run(parts)
     upload = Upload(catalog.federation, known, timeout, may_replace_namesake=bool(options.get("replace")))
     return upload.run(cells.source(granule), cells.slabs, math.prod(cells.shape))
 
@@ -95,21 +105,28 @@ class _Cells:
             raise unfit("it has no cells, or no variable with a number for each")
         self._cells_at_once = _SLAB_BYTES // (16 + 8 * sum(each.size // math.prod(self.shape) for each in self._arrays))
 
-    def source(self, granule: str | None) -> SlabSourceProto:
+    def source(self, granule: str | None, steps: slice = _ALL) -> SlabSourceProto:
         rows, columns = self.positions.rows_and_columns
         return SlabSourceProto(
             name="The data in memory",
             schema=self.schema,
             rows=rows,
             columns=columns,
-            steps=self.positions.steps.astype("<i8").tobytes(),
-            bounds=self.positions.bounds.astype("<i8").tobytes(),
+            steps=self.positions.steps[steps].astype("<i8").tobytes(),
+            bounds=self.positions.bounds[steps].astype("<i8").tobytes(),
             granule=granule,
             experiment="" if granule else str(self.positions.data.attrs.get("experiment_id", "")).lower(),
         )
 
-    def slabs(self) -> Iterator[Slab]:
-        for box in boxes(self.shape, self._cells_at_once):
+    def requests(self, steps: slice) -> Iterator[IngestRequest]:
+        """Those that send a run of a grid's steps."""
+        yield IngestRequest(source=self.source(None, steps))
+        yield from (IngestRequest(slab=slab) for slab in self.slabs(steps))
+
+    def slabs(self, steps: slice = _ALL) -> Iterator[Slab]:
+        first, end, _ = steps.indices(self.shape[0])
+        for outer, *inner in boxes([end - first, *self.shape[1:]], self._cells_at_once):
+            box = (slice(first + outer.start, min(end, first + outer.stop)), *inner)
             layers = [layer for array in self._arrays for layer in self._layers(array, box)]
             slab = Slab(cells=len(layers[0]))
             for layer in layers:

@@ -1,0 +1,170 @@
+"""The client's end of a bulk ingest, whose parts go to many nodes at once. See docs/streaming-ingest.md."""
+
+import os
+import queue
+import threading
+import uuid
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from trixel.errors import Error, Refused, Unavailable
+from trixel.rpc.failover import Federation, IdleTimeout
+from trixel.rpc.node import Node
+from trixel.v1.common_pb2 import Empty
+from trixel.v1.ingest_pb2 import IngestReply, IngestRequest, Lanes, PartsReply, PartsRequest
+from trixel.v1.model_pb2 import DatasetProto
+
+# Gives a source and its slabs.
+Part = Callable[[], Iterator[IngestRequest]]
+
+MIN_PART_VALUES = 32 << 20
+MAX_PART_STEPS = 1 << 14
+_MAX_PART_VALUES = 2 << 30
+_PARTS_A_LANE = 3
+_MAX_ROUNDS = 5
+_ABORT_SECONDS = 2
+
+
+def list_lanes(federation: Federation) -> Lanes:
+    """There are none unless the federation takes bulk ingests."""
+
+    def ask(node: Node) -> Lanes:
+        try:
+            return node.call("ListLanes", Empty(), Lanes)
+        except Error:
+            # The node may run an earlier release. The ingest itself fails over, if it must.
+            return Lanes()
+
+    return federation.attempt(ask, IdleTimeout(federation.timeout_seconds))
+
+
+def divide(steps: NDArray[np.int64], values_of_step: int, lanes: Lanes) -> list[slice]:
+    """Cuts ascending steps into runs of whole buckets, unless a bucket has too many."""
+    share = len(steps) * values_of_step // (_PARTS_A_LANE * len(lanes.lanes))
+    wanted = -(-min(max(share, MIN_PART_VALUES), _MAX_PART_VALUES) // values_of_step)
+    buckets = steps // lanes.bucket_millis
+    parts, first = [], 0
+    while first < len(steps):
+        end = int(np.searchsorted(buckets, buckets[min(first + wanted, len(steps)) - 1], "right"))
+        parts.append(slice(first, min(end, first + MAX_PART_STEPS)))
+        first = parts[-1].stop
+    return parts
+
+
+class BulkUpload:
+    """Serves one ingest. A lane that fails is given up, and once none is left, parts go through the listed nodes."""
+
+    def __init__(self, federation: Federation, dataset: DatasetProto, seconds: float | None, lanes: Lanes) -> None:
+        self._federation = federation
+        self._seconds = seconds or federation.timeout_seconds
+        self._names: dict[str, Any] = {
+            "bulk_ingest": str(uuid.uuid4()),
+            "dataset": dataset.name,
+            "generation": dataset.generation,
+        }
+        self._lanes: queue.SimpleQueue[str] = queue.SimpleQueue()
+        for lane in lanes.lanes:
+            self._lanes.put(f"[{lane.host}]:{lane.port}" if ":" in lane.host else f"{lane.host}:{lane.port}")
+        self._width = min(len(lanes.lanes), os.cpu_count() or 1)
+        self._without_lane = threading.Lock()
+        self._has_failed = threading.Event()
+
+    def run(self, parts: Sequence[Part]) -> dict[str, Any]:
+        """Returns what `trixel ingest --json` would print."""
+        stored: dict[int, IngestReply.Stored] = {}
+        try:
+            committed = self._send_and_commit(parts, stored)
+        except BaseException:
+            with suppress(Error):
+                # Otherwise its lease runs out.
+                self._end("AbortParts", PartsRequest(**self._names), _ABORT_SECONDS)
+            raise
+        counts = {"cells": sum(p.cells for p in stored.values()), "dropped": sum(p.dropped for p in stored.values())}
+        return {"version": committed.version, **counts, "replaced": committed.replaced, "out_of_range": 0}
+
+    def _send_and_commit(self, parts: Sequence[Part], stored: dict[int, IngestReply.Stored]) -> IngestReply.Committed:
+        to_send = list(range(len(parts)))
+        for _ in range(_MAX_ROUNDS):
+            with ThreadPoolExecutor(self._width, "trixel-lane") as pool:
+                try:
+                    stored.update(zip(to_send, pool.map(lambda part: self._send(parts[part]), to_send), strict=True))
+                except BaseException:
+                    self._has_failed.set()
+                    raise
+            reply = self._commit([part.part for part in stored.values()])
+            if reply.HasField("committed"):
+                return reply.committed
+            to_send = [number for number, part in stored.items() if part.part in reply.lacking]
+        raise Unavailable("TOO_FEW_COPIES", "Nodes keep failing, and with them the copies. Nothing was ingested.")
+
+    def _send(self, part: Part) -> IngestReply.Stored:
+        with suppress(queue.Empty):
+            while True:
+                lane = self._lanes.get_nowait()
+                try:
+                    with closing(Node(lane, self._federation.trust)) as node:
+                        outcome = self._stream(node, part)
+                except Error as error:
+                    self._check()
+                    if isinstance(error, Refused):
+                        # Its address may lead to another federation from here, so only the listed nodes can refuse.
+                        break
+                else:
+                    self._lanes.put(lane)
+                    return outcome
+        with self._without_lane:
+            return self._federation.attempt(lambda node: self._stream(node, part), IdleTimeout(self._seconds))
+
+    def _stream(self, node: Node, part: Part) -> IngestReply.Stored:
+        self._check()
+        start = IngestRequest.Start(**self._names, timeout_millis=int(1000 * self._seconds), user=self._federation.user)
+        replies: list[IngestReply] = []
+        failures: list[Exception] = []
+
+        def requests() -> Iterator[IngestRequest]:
+            yield IngestRequest(start=start)
+            try:
+                yield from part()
+                yield IngestRequest(end=IngestRequest.End())
+            except Exception as failure:
+                # Without its end, the node discards the part.
+                failures.append(failure)
+
+        try:
+            node.stream("Ingest", requests(), IngestReply, replies.append, self._check)
+        except Error:
+            if not failures:
+                raise
+        if failures:
+            raise failures[0]
+        return replies[-1].stored
+
+    def _check(self) -> None:
+        if self._has_failed.is_set():
+            raise Error("CANCELLED", "The ingest has ended.")
+
+    def _commit(self, parts: list[str]) -> PartsReply:
+        """Only a client that still waits reads the version again, so a late commit overwrites nothing newer."""
+        conflicts = IdleTimeout(self._seconds)
+        while True:
+            version = self._federation.attempt(Node.ping, IdleTimeout(self._seconds)).pong.version
+            request = PartsRequest(**self._names, parts=parts, seen_version=version)
+            try:
+                return self._end("CommitParts", request, self._seconds)
+            except Error as error:
+                if error.code != "WRITE_CONFLICT" or conflicts.left() <= 0:
+                    raise
+
+    def _end(self, method: str, request: PartsRequest, seconds: float) -> PartsReply:
+        timeout = IdleTimeout(seconds)
+
+        def call(node: Node) -> PartsReply:
+            request.timeout_millis = timeout.millis_for_try(node)
+            return node.call(method, request, PartsReply)
+
+        return self._federation.attempt(call, timeout)
