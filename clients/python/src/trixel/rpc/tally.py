@@ -30,6 +30,7 @@ class Tally:
     def as_json(self) -> dict[str, Any]:
         return {
             "cells_scanned": self.counts.cells_scanned,
+            "bytes_read": self._usage.bytes_read,
             "unmatched": dict(sorted(self.counts.unmatched.items())),
             "retried_tasks": self._usage.retried_tasks + self.resumptions,
             "bytes": {way: {kind: getattr(getattr(self._usage, way), kind) for kind in _KINDS} for way in _WAYS},
@@ -41,6 +42,7 @@ class Tally:
             own = getattr(self._usage, way)
             setattr(own, kind, max(getattr(own, kind), getattr(getattr(so_far, way), kind)))
         self._usage.retried_tasks = max(self._usage.retried_tasks, so_far.retried_tasks)
+        self._usage.bytes_read = max(self._usage.bytes_read, so_far.bytes_read)
 
     def _add_chunk(self, done: ChunkDone) -> None:
         self.done_chunks.add(done.chunk)

@@ -11,7 +11,7 @@ import org.trixel.protocol.v1.Usage;
  * @param snapshotId the snapshot's full name; empty if the node runs a release without them
  * @param cellsScanned the driving cells in the job's time and region
  * @param unmatched for each join's alias, how many of those cells had no partner
- * @param usage the bytes that nodes sent each other for the job, and its retries
+ * @param usage the bytes that nodes sent each other for the job, the bytes that they read, and its retries
  * @param warnings signs that the job did not ask what was meant, such as that it scanned no cell
  */
 public record JobReport(

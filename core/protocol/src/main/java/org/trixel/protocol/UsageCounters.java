@@ -5,8 +5,8 @@ import org.trixel.protocol.v1.Traffic;
 import org.trixel.protocol.v1.Usage;
 
 /**
- * Adds up a job's {@link Usage} counters: the bytes sent within and between sites, and
- * the tasks that were retried.
+ * Adds up a job's {@link Usage} counters: the bytes sent within and between sites, the tasks that were retried,
+ * and the bytes that were read.
  */
 public final class UsageCounters {
     private UsageCounters() {}
@@ -16,6 +16,7 @@ public final class UsageCounters {
                 .setCrossSite(sum(a.getCrossSite(), b.getCrossSite()))
                 .setWithinSite(sum(a.getWithinSite(), b.getWithinSite()))
                 .setRetriedTasks(a.getRetriedTasks() + b.getRetriedTasks())
+                .setBytesRead(a.getBytesRead() + b.getBytesRead())
                 .setHasGaps(a.getHasGaps() || b.getHasGaps())
                 .build();
     }
@@ -26,6 +27,7 @@ public final class UsageCounters {
                 .setCrossSite(max(a.getCrossSite(), b.getCrossSite()))
                 .setWithinSite(max(a.getWithinSite(), b.getWithinSite()))
                 .setRetriedTasks(Math.max(a.getRetriedTasks(), b.getRetriedTasks()))
+                .setBytesRead(Math.max(a.getBytesRead(), b.getBytesRead()))
                 .build();
     }
 

@@ -179,6 +179,11 @@ public final class JobTrafficCounter {
         noteGap();
     }
 
+    /** Of this node's pieces. They are told with the next reply. */
+    public void countRead(long bytes) {
+        account.get().add(Usage.newBuilder().setBytesRead(bytes).build());
+    }
+
     /** Notes that some of the job's rows may never come back with a reply. */
     public void noteGap() {
         account.get().noteGap();

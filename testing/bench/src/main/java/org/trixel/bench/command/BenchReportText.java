@@ -32,24 +32,26 @@ final class BenchReportText {
 
     static String of(MainJob.Report main) {
         return format(
-                "Main job alone: %s cells in %.3f s (median of %d, from %.3f to %.3f), %.0f M cells/s a core; %s between sites.",
+                "Main job alone: %s cells in %.3f s (median of %d, from %.3f to %.3f), %.0f M cells/s a core; %.3f bytes read a cell; %s between sites.",
                 HumanFormat.count(main.cells()),
                 main.medianSeconds(),
                 main.seconds().size(),
                 Collections.min(main.seconds()),
                 Collections.max(main.seconds()),
                 main.cellsPerSecondPerCore() / 1e6,
+                main.bytesReadPerCell(),
                 HumanFormat.bytes(main.crossSiteBytes()));
     }
 
     static String of(PointSeries.Report points) {
         return format(
-                "A point's %s: %.3f s (median of %d places, from %.3f to %.3f).",
+                "A point's %s: %.3f s (median of %d places, from %.3f to %.3f); %s read.",
                 HumanFormat.count(points.steps(), "hour"),
                 points.medianSeconds(),
                 points.seconds().size(),
                 Collections.min(points.seconds()),
-                Collections.max(points.seconds()));
+                Collections.max(points.seconds()),
+                HumanFormat.bytes(points.bytesRead()));
     }
 
     static String of(MixReport mix) {

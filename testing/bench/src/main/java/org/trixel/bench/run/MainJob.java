@@ -38,6 +38,7 @@ public final class MainJob {
             List<Double> seconds,
             double medianSeconds,
             double cellsPerSecondPerCore,
+            double bytesReadPerCell,
             long crossSiteBytes) {}
 
     public MainJob(SyntheticArchive archive) {
@@ -68,6 +69,7 @@ public final class MainJob {
                 seconds,
                 median,
                 middle.cellsScanned() / median / cores,
+                (double) middle.usage().getBytesRead() / middle.cellsScanned(),
                 TimedRequest.crossSiteBytes(middle));
     }
 

@@ -22,8 +22,8 @@ public final class PointSeries {
     private final List<JobAnswer> answers = new ArrayList<>();
     private final QueryGenerator queries;
 
-    /** @param seconds of each job, in the order that they ran */
-    public record Report(long steps, List<Double> seconds, double medianSeconds) {}
+    /** @param seconds of each job, in the order that they ran; the steps and bytes are of the last */
+    public record Report(long steps, List<Double> seconds, double medianSeconds, long bytesRead) {}
 
     public PointSeries(SyntheticArchive archive) {
         queries = new QueryGenerator(archive);
@@ -44,7 +44,8 @@ public final class PointSeries {
         return new Report(
                 answers.getLast().report().cellsScanned(),
                 seconds,
-                Percentiles.of(seconds).p50());
+                Percentiles.of(seconds).p50(),
+                answers.getLast().report().usage().getBytesRead());
     }
 
     public List<JobAnswer> answers() {

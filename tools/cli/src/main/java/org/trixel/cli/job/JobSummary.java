@@ -17,7 +17,7 @@ import org.trixel.protocol.v1.Traffic;
 
 /**
  * The answer of {@code trixel run} and {@code trixel result}: which job ran at which snapshot, how many cells it
- * scanned, and how many bytes of each kind it sent between nodes. The components' names are the keys of the JSON
+ * scanned and how many bytes it read, and how many of each kind it sent between nodes. The components' names are the keys of the JSON
  * answer.
  */
 public record JobSummary(
@@ -26,6 +26,7 @@ public record JobSummary(
         @Nullable String snapshotId,
         double seconds,
         long cellsScanned,
+        long bytesRead,
         Map<String, Long> unmatched,
         long retriedTasks,
         Bytes bytes,
@@ -58,6 +59,7 @@ public record JobSummary(
                 Strings.emptyToNull(report.snapshotId()),
                 took.toMillis() / 1000.0,
                 report.cellsScanned(),
+                report.usage().getBytesRead(),
                 report.unmatched(),
                 report.usage().getRetriedTasks(),
                 new Bytes(
@@ -70,8 +72,11 @@ public record JobSummary(
         List<String> lines = new ArrayList<>();
         lines.add("Wrote %s in %s s: job %s, at snapshot %s."
                 .formatted(output, seconds, job, requireNonNullElse(snapshotId, snapshot)));
-        lines.add("Scanned %s; retried %s."
-                .formatted(HumanFormat.count(cellsScanned, "cell"), HumanFormat.count(retriedTasks, "task")));
+        lines.add("Scanned %s; read %s; retried %s."
+                .formatted(
+                        HumanFormat.count(cellsScanned, "cell"),
+                        HumanFormat.bytes(bytesRead),
+                        HumanFormat.count(retriedTasks, "task")));
         unmatched.forEach((alias, cells) ->
                 lines.add("%s had no partner in %s.".formatted(HumanFormat.count(cells, "cell"), alias)));
         lines.add(HumanFormat.table(List.of(

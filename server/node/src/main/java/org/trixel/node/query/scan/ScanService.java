@@ -292,12 +292,12 @@ public final class ScanService {
                         send(new Partial(new byte[0], 0));
                         return;
                     }
-                    loader.attempt(() -> cpu.compute(
-                                    share,
-                                    rank(),
-                                    () -> account.call(
-                                            () -> YieldPoint.alsoDuring(() -> add(input), preemption::check))))
-                            .ifPresentOrElse(partial -> partial.ifPresent(this::send), this::startAfresh);
+                    Optional<Optional<Partial>> scanned = loader.attempt(() -> cpu.compute(
+                            share,
+                            rank(),
+                            () -> account.call(() -> YieldPoint.alsoDuring(() -> add(input), preemption::check))));
+                    traffic.countRead(loader.bytesRead());
+                    scanned.ifPresentOrElse(partial -> partial.ifPresent(this::send), this::startAfresh);
                 });
             }
 

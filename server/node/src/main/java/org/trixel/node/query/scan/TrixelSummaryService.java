@@ -272,17 +272,23 @@ public final class TrixelSummaryService {
     }
 
     public void summarise(Member caller, SummariseRequest request, Consumer<JobFrame> replies) {
-        Consumer<JobFrame.Builder> out =
-                new JobTrafficCounter(network, request.getJob().getId()).replyingTo(caller, replies);
+        JobTrafficCounter traffic =
+                new JobTrafficCounter(network, request.getJob().getId());
+        Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
         JobPlan plan = plans.ofReference(request.getJob());
         JobShare share = plan.share(plan.estimate().cells());
         try (var _ = plans.hold(plan);
                 var _ = ProgressSigns.toPeer(() -> cpu.stepsOf(share), out)) {
-            summarise(plan, caller, request, out);
+            summarise(plan, caller, request, traffic, out);
         }
     }
 
-    private void summarise(JobPlan plan, Member caller, SummariseRequest request, Consumer<JobFrame.Builder> out) {
+    private void summarise(
+            JobPlan plan,
+            Member caller,
+            SummariseRequest request,
+            JobTrafficCounter traffic,
+            Consumer<JobFrame.Builder> out) {
         Join join = plan.job().joins().stream()
                 .filter(each -> each.alias().equals(request.getAlias()))
                 .findFirst()
@@ -301,8 +307,10 @@ public final class TrixelSummaryService {
                                     share,
                                     () -> account.call(() -> {
                                         TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
-                                        return loader.attempt(() -> TrixelSummary.of(
+                                        var summary = loader.attempt(() -> TrixelSummary.of(
                                                 join, trixel, loader.ownedPartners(join, times), steps));
+                                        traffic.countRead(loader.bytesRead());
+                                        return summary;
                                     })))
                     .flatMap(summary -> frameOf(summary, answer, plan, join, caller, request))
                     .ifPresent(out);
