@@ -28,7 +28,7 @@ class DenseFieldsTest {
     private static final int STEPS = 40;
 
     static IntStream seeds() {
-        return RandomSearch.seeds(8);
+        return RandomSearch.seeds(12);
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -85,7 +85,14 @@ class DenseFieldsTest {
     /** For one step. The last kinds change size from step to step, by more than plain doubles could add. */
     private static DoubleSupplier values(Random random, int kind) {
         int exponent = random.nextInt(-20, 20);
-        return switch (Math.floorMod(kind, 8)) {
+        int[] cell = {0};
+        DoubleSupplier wave = () -> 40 * Math.sin(0.01 * cell[0]++ + exponent);
+        return switch (Math.floorMod(kind, 12)) {
+            // These four are smooth, and so are stored as differences.
+            case 8 -> () -> 250 + wave.getAsDouble();
+            case 9 -> () -> 2 * Math.rint(wave.getAsDouble() * 3000) + 1;
+            case 10 -> () -> Math.rint(wave.getAsDouble() * 64) / 64 + 0.00123;
+            case 11 -> () -> Math.exp(wave.getAsDouble() / 10);
             case 0 -> () -> 256 + 10 * random.nextGaussian();
             case 1 -> () -> -3 - random.nextDouble();
             case 2 -> () -> (random.nextBoolean() ? 1 : -1) * (0.1 + random.nextDouble());

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.CellPositions;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.PieceFormat;
 import org.trixel.piece.codec.bitmap.CellMask;
@@ -194,9 +195,10 @@ public final class PatchSlicer {
             return frames[block];
         }
         byte[] bytes = verified(block);
+        BlockBuffer buffer = new BlockBuffer(bytes);
         FrameReader open = new FrameReader(
-                bytes, patch.steps.frameCount(), patch.entry.shape().cells());
-        if (blocks[block] != null && mayKeep(ChecksummedBlock.decompressedLength(bytes) + BYTES_PER_OPEN_BLOCK)) {
+                buffer, patch.steps.frameCount(), patch.entry.shape().cells());
+        if (blocks[block] != null && mayKeep(buffer.capacity() - bytes.length + BYTES_PER_OPEN_BLOCK)) {
             frames[block] = open;
         }
         return open;

@@ -124,6 +124,9 @@ public final class PartnerGrid {
 
         private void runTest(Part first, int[] asked, int from, int to) {
             for (Part part = first; part != null; part = part.next) {
+                if (test.rulesOut(part.source.patch)) {
+                    continue;
+                }
                 Layer layer = layerOf(part, test.layer());
                 for (int i = from; i < to; i++) {
                     int step = asked[i];

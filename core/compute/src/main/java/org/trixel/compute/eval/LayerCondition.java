@@ -8,6 +8,8 @@ import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.expression.UnaryOperator;
 import org.trixel.piece.Layer;
+import org.trixel.piece.Patch;
+import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
@@ -19,6 +21,7 @@ import org.trixel.piece.codec.bitmap.BitStreams;
 public final class LayerCondition {
     private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
 
+    private final Expression condition;
     private final int layer;
     private final ExpressionProgram program;
     private final double[] values;
@@ -43,6 +46,7 @@ public final class LayerCondition {
     private int knownPassing;
 
     public LayerCondition(Expression condition, Expression.Value value) {
+        this.condition = condition;
         layer = value.layer();
         program = ExpressionProgram.of(List.of(condition));
         values = program.inputs().getFirst().values();
@@ -84,6 +88,13 @@ public final class LayerCondition {
 
     public int layer() {
         return layer;
+    }
+
+    /** Whether a patch's bounds show that none of its cells passes, so that its block need not be read. */
+    public boolean rulesOut(Patch patch) {
+        BlockBounds known = patch.bounds(layer);
+        return !(known.mayHaveZero() && whenZero != 0)
+                && !ValueRange.of(condition, _ -> ValueRange.of(known)).mayBeTrue();
     }
 
     public boolean holdsForMissing() {

@@ -91,8 +91,11 @@ final class GridPages {
         void test(LayerCondition test, long[] present, long[] passed) {
             for (Part part : parts) {
                 long[] rows = part.patch.rowMasks();
-                long[] cells = rows.clone();
-                test.narrow(layerOf(part, test.layer()), part.step, cells);
+                long[] cells = new long[rows.length];
+                if (!test.rulesOut(part.patch)) {
+                    System.arraycopy(rows, 0, cells, 0, rows.length);
+                    test.narrow(layerOf(part, test.layer()), part.step, cells);
+                }
                 for (int row = 0; row < GridPatch.ROWS; row++) {
                     present[row] |= rows[row];
                     passed[row] |= cells[row];

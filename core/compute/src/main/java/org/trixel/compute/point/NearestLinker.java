@@ -1,5 +1,6 @@
 package org.trixel.compute.point;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.LayerCondition;
@@ -75,7 +76,11 @@ final class NearestLinker implements PartnerLinker {
         @Override
         void test(LayerCondition test, long[] present, long[] passed) {
             CellBitmaps.fill(present, patch.cellCount());
-            test.narrow(patch.layer(test.layer(), buffer), 0, CellBitmaps.fill(passed, patch.cellCount()));
+            if (test.rulesOut(patch)) {
+                Arrays.fill(passed, 0);
+            } else {
+                test.narrow(patch.layer(test.layer(), buffer), 0, CellBitmaps.fill(passed, patch.cellCount()));
+            }
         }
 
         @Override

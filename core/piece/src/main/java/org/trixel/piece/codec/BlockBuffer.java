@@ -11,6 +11,8 @@ public final class BlockBuffer {
     private byte[] stored;
     private int length;
     private byte[] content = {};
+    private byte[] expanded = {};
+    private int[] scratch = {};
 
     public BlockBuffer() {
         this(new byte[0]);
@@ -31,7 +33,7 @@ public final class BlockBuffer {
 
     /** The bytes that it holds on to. */
     public int capacity() {
-        return stored.length + content.length;
+        return stored.length + content.length + expanded.length + Integer.BYTES * scratch.length;
     }
 
     byte[] stored() {
@@ -46,6 +48,18 @@ public final class BlockBuffer {
     byte[] content(int length) {
         content = withRoom(content, length);
         return content;
+    }
+
+    /** An array into which to expand a content that has differences. */
+    public byte[] expanded(int length) {
+        expanded = withRoom(expanded, length);
+        return expanded;
+    }
+
+    /** For use while a content is expanded. */
+    public int[] scratch(int length) {
+        scratch = scratch.length < length ? new int[length] : scratch;
+        return scratch;
     }
 
     private static byte[] withRoom(byte[] bytes, int length) {

@@ -75,9 +75,14 @@ public final class ByteWriter {
     }
 
     public void write(byte[] more) {
-        reserve(more.length);
-        System.arraycopy(more, 0, bytes, size, more.length);
-        size += more.length;
+        write(more, more.length);
+    }
+
+    /** Writes the start of an array. */
+    public void write(byte[] more, int length) {
+        reserve(length);
+        System.arraycopy(more, 0, bytes, size, length);
+        size += length;
     }
 
     public byte[] toByteArray() {

@@ -86,11 +86,6 @@ public final class ChecksummedBlock {
         return LittleEndian.intAt(last, last.length - TRAILER_BYTES) != 0;
     }
 
-    /** What {@link #open} allocates for a verified block. */
-    public static int decompressedLength(byte[] block) {
-        return Math.clamp(LittleEndian.intAt(block, block.length - TRAILER_BYTES), 0, MAX_BYTES);
-    }
-
     /** Checks the checksum alone. */
     public static void verify(byte[] block) {
         verify(block, block.length);

@@ -4,7 +4,7 @@ package org.trixel.piece.codec;
 public enum PieceFormat {
     /** Blocks lie patch by patch. A federation writes it until its upgrade to the catalog's format 7 is final. */
     V3(3),
-    /** Blocks lie layer by layer, with their bounds, and the directory has pages with boxes. */
+    /** Blocks lie layer by layer, with their bounds, and may have differences. The directory has pages with boxes. */
     V4(4);
 
     public static final PieceFormat NEWEST = V4;

@@ -24,7 +24,7 @@ public final class ByteAlignedCodes {
 
     private ByteAlignedCodes() {}
 
-    /** As {@link FrameEncoder#toBlockParts}, with the codes padded or not, whichever is shorter. */
+    /** As {@link FrameEncoder#toBlockParts}, with the codes padded, as {@link Differences} if the format has those, or as they are, whichever is shortest. */
     public static BlockParts toBlock(List<byte[]> frames, CellMask cells, PieceFormat format) {
         BlockParts block = FrameEncoder.toBlockParts(frames);
         boolean isCompressed = ChecksummedBlock.isCompressed(block);
@@ -33,7 +33,13 @@ public final class ByteAlignedCodes {
         }
         FrameReader stored = new FrameReader(block.join(), frames.size(), cells);
         Optional<BlockParts> widened = isCompressed ? widenedIfShorter(block, frames, stored) : Optional.empty();
-        return widened.map(other -> other.withBounds(FrameBounds.ofBlock(other.join(), frames.size(), cells)))
+        Optional<BlockParts> differenced = format == PieceFormat.V3
+                ? Optional.empty()
+                : DifferenceEncoder.ifShorter(
+                        frames, stored, cells, widened.orElse(block).length());
+        return differenced
+                .or(() -> widened)
+                .map(other -> other.withBounds(FrameBounds.ofBlock(other.join(), frames.size(), cells)))
                 .orElseGet(() -> block.withBounds(FrameBounds.ofAll(stored, frames.size(), cells)));
     }
 
@@ -61,7 +67,11 @@ public final class ByteAlignedCodes {
     public static byte[] narrowed(FrameReader frame) {
         byte[] bytes = frame.toBytes();
         int width = frame.hasPlanes() ? 0 : frame.codes().width();
-        if (width == 0 || width > MAX_WIDTH || frame.codes().largest() >>> width - 1 != 0) {
+        if (width == 0 || width > MAX_WIDTH) {
+            return bytes;
+        }
+        // Differences may be padded at the low end too, where the codes would otherwise not fit an int.
+        if (frame.codes().largest() >>> width - 1 != 0 && width + frame.codes().shift() != Integer.SIZE) {
             return bytes;
         }
         long[] codes = new long[frame.nonZeroCount()];

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.ByteReader;
-import org.trixel.piece.codec.ChecksummedBlock;
 import org.trixel.piece.codec.Corruption;
 import org.trixel.piece.codec.bitmap.BitPlanes;
 import org.trixel.piece.codec.bitmap.BitStreams;
@@ -46,7 +45,7 @@ public final class FrameReader {
     }
 
     public FrameReader(BlockBuffer block, int frameCount, CellMask cells) {
-        in = ChecksummedBlock.open(block);
+        in = DifferencedBlock.open(block, frameCount, cells);
         int[] lengths = new int[frameCount];
         for (int frame = 0; frame < frameCount; frame++) {
             lengths[frame] = in.readCount();

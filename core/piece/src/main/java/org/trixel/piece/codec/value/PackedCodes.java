@@ -54,7 +54,7 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
         }
     }
 
-    private static void writeHeader(int width, int shift, long largest, long base, ByteWriter out) {
+    static void writeHeader(int width, int shift, long largest, long base, ByteWriter out) {
         out.writeByte(width);
         out.writeByte(shift);
         out.writeByte((int) (largest >>> Math.max(0, width - Byte.SIZE)));
@@ -199,10 +199,12 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
         return width == 0;
     }
 
-    /** Whether every possible code is small enough to be a float32. */
+    /** Whether every code up to the top is small enough to be a float32. */
     boolean fitFloat32() {
-        int bits = 24;
-        long limit = 1L << bits;
-        return width + shift <= bits && base >= -limit && base <= limit - (1L << (width + shift));
+        long limit = 1L << Float.PRECISION;
+        return width <= Float.PRECISION
+                && width + shift <= Integer.SIZE
+                && base >= -limit
+                && base <= limit - (largest << shift);
     }
 }

@@ -40,7 +40,7 @@ class CodeUnpackerTest {
                 new byte[start + Math.ceilDiv(count * width, 8) + ChecksummedBlock.TRAILER_BYTES + random.nextInt(120)];
         random.nextBytes(bytes);
         long base = coding == ValueCoding.FLOAT32 ? random.nextLong(1L << 32) : random.nextInt(-1 << 21, 1 << 21);
-        PackedCodes codes = new PackedCodes(bytes, start, base, shift, width, 0);
+        PackedCodes codes = new PackedCodes(bytes, start, base, shift, width, (1L << width) - 1);
         if (coding.givesFloats(codes)) {
             float[] expected = new float[3 + count];
             for (int i = 0; i < count; i++) {

@@ -1,0 +1,55 @@
+# Differences for smooth fields
+
+## The problem
+
+Every cell is stored six times, and a scan beyond memory goes at the speed of its bytes. On real fields, [offsets from a frame's least value](encodings.md) took 1.19 times what byte shuffling and zstd do.
+They ignore that neighbours are alike. And a field that came through GRIB has only 16 bits of information in each float32, which they could not see.
+
+## The choice
+
+A dense block is stored as the errors of the Lorenzo predictor (left + above - diagonal), with a width for each 16, if that saves a tenth. Floats that lie on a grid of `offset + multiple x step` are first turned back into their multiples.
+Opening the block expands it to plain frames with offsets of whole bytes, as decompressing does. So no scan kernel, slicer or verifier knows of differences. A block with more than a quarter of zeros is left alone, so the main job's rain and mask have the bytes that they had.
+
+Bits a cell, without piece headers, on rectangles of 32 x 64. The other codec is zstd at level 3 on the whole shuffled array, in the file's own type. The fields were chosen before any was measured.
+
+| field | shuffle, zstd | format 3 | format 4 |
+|---|---|---|---|
+| ECHAM temperature | 13.39 | 16.95 | 10.47 |
+| ECHAM humidity | 16.41 | 25.55 | 11.71 |
+| CO2, int16 | 10.44 | 13.15 | 9.05 |
+| ERA5 pressure, every 100th point | 16.61 | 21.76 | 21.76 |
+| BCSD rain; temperature | 18.57; 19.65 | 20.36; 19.61 | 20.36; 17.52 |
+| GFS rain | 4.93 | 4.80 | 4.50 |
+| IMERG rain | 3.47 | 3.23 | 3.23 |
+| CORDEX temperature* | 13.57 | 20.99 | 16.64 |
+| Stage IV rain* | 9.10 | 9.18 | 9.18 |
+| NEMO; FGOALS sea temperature* | 13.23; 16.31 | 14.32; 17.85 | 12.06; 14.86 |
+| ASCAT wind* | 5.56 | 6.40 | 4.73 |
+| AMSR2 sea temperature; rain* | 3.49; 0.26 | 4.24; 0.45 | 3.02; 0.45 |
+| MSG cloud type* | 1.49 | 1.74 | 1.74 |
+| radar reflectivity* | 4.58 | 5.27 | 4.79 |
+| **geometric mean of the ratios** | 1 | **1.19** | **0.99** |
+
+The starred fields are swaths or projected grids, which an ingest stores as points. Points have no row above, so they get differences from the left alone.
+With a threshold of 15% the mean was 1.00.
+
+## The expanding loops
+
+Nanoseconds a cell with AVX-512 on a busy EPYC, for a whole rectangle and for a triangle, without the frame's header.
+
+| design | whole | triangle | mean size at 15% |
+|---|---|---|---|
+| Groups by column, each row's first number apart, one loop that expands, sums and compresses | 0.65 | 1.20 | 1.000 |
+| The same, with its constants in locals | 0.48 | 0.93 | |
+| Groups by rank; one loop for the running sums, and one for the rows | 0.53 | 0.93 | 1.011 |
+| The same, with its constants in locals | 0.34 | 0.56 | |
+| A row's first error among the others, in place of a list of constants | | | 1.002 |
+| **The row above in four registers** | **0.27** | **0.44** | 1.002 |
+| The last, with AVX2; without vectors | 0.51; 2.1 | 1.0; 2.5 | |
+
+## Wrong guesses
+
+- We blamed the first design's speed on `compress` and `expand`. Taking both out gained a tenth. The real cost was that a vector in a `static final` field is loaded again after every store to an `int[]`, since its lanes are in one too.
+- Helper methods that take vectors made the loop four to seven times as slow: the JIT did not inline them, and boxed every vector. One loop whose four registers go round needs none.
+- Parsing the widths in a loop of their own took over half as long as unpacking all the errors. They are now read in the vector loop.
+- CORDEX's temperature lies on a grid too, with a step of 1/384. Only powers of two times powers of ten are tried. Fitting any step would save about 6 of its 16.6 bits, and is the next thing to try.

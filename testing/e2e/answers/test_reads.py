@@ -1,0 +1,28 @@
+"""A job reads the stored bytes that it needs, and says how many those were."""
+
+import numpy as np
+
+from harness.files import Stored, write_grid
+
+LEVELS = 12
+
+
+def test_a_job_reads_only_its_level_and_no_block_that_bounds_rule_out(mirror, random, tmp_path):
+    lat, lon = 10 + 0.01 * np.arange(128), 20 + 0.01 * np.arange(256)
+    values = random.integers(1, 60_000, (8, LEVELS, len(lat), len(lon))).astype("f4")
+    values[3, 5, 40, 70] = 100_000
+    variables = {"x": Stored(values, {}, ("time", "level", "lat", "lon"))}
+    mirror.load(
+        "tall", write_grid(tmp_path / "tall.nc", lat, lon, range(2, 10), variables, levels={"level": range(LEVELS)})
+    )
+    job = {
+        "from": "tall",
+        "time": ["2016-01-01", "2016-01-02"],
+        "select": {"tall": {"level": 5}},
+        "compute": {"total": "sum(tall.x)"},
+    }
+    level_bytes = 2 * values[:, 5].size
+
+    assert level_bytes < mirror.check(job)["bytes_read"] < 1.1 * level_bytes
+    assert level_bytes / 16 < mirror.check(job | {"where": "tall.x > 90000"})["bytes_read"] < level_bytes / 10
+    assert mirror.check(job | {"where": "tall.x * 2 > 300000"})["bytes_read"] < level_bytes / 50
