@@ -1,0 +1,1 @@
+# Scanning a run of steps at a time
