@@ -20,6 +20,7 @@ import org.trixel.simulation.probe.OutsideInputs;
 import org.trixel.simulation.probe.StaticState;
 import org.trixel.simulation.scenario.Analyses;
 import org.trixel.simulation.scenario.BulkIngests;
+import org.trixel.simulation.scenario.Census;
 import org.trixel.simulation.scenario.HungDisks;
 import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Overlaps;
@@ -216,6 +217,21 @@ class SimulationTest {
                         "part that had lost its copies",
                         "batch removed by ADVANCE_PAGES",
                         "worst loss");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void noNodeMakesMoreCallsOrFarConnectionsAmongAThousandThanAmongAFew() {
+        List<Outcome> outcomes = new Schedules(folder, jvm, Census.class).play(List.of(6L, 60L, 333L), 3, "-Xmx3g");
+        outcomes.forEach(outcome -> System.out.printf("%d nodes: %s%n", 3 * outcome.seed(), outcome.tally()));
+        assertThat(outcomes).extracting(Outcome::failure).containsOnly("");
+        Map<String, Integer> most = Map.of(
+                Census.FAR_PEERS, 12, Census.STATUS, 30, Census.TALLIES, 12, Census.SEARCH, 40, Census.DEAD_SITE, 250);
+        for (Outcome outcome : outcomes) {
+            most.forEach((what, bound) -> assertThat(outcome.tally().get(what))
+                    .as("%s, among %d nodes", what, 3 * outcome.seed())
+                    .isLessThanOrEqualTo(bound));
+        }
     }
 
     @Test

@@ -18,11 +18,13 @@ import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.BulkIngestRegistry;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.IngestRegistry;
+import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.CostClass;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
+import org.trixel.catalog.v1.Registration;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -44,6 +46,7 @@ public final class CatalogLog {
     private final Map<String, Host> nodes = new HashMap<>();
     private final Map<String, Semaphore> followers = new TreeMap<>();
     private final Map<String, Long> knownBoots = new HashMap<>();
+    private final MemoryStore truthsStore = new MemoryStore();
     /** Is never behind. */
     private final CatalogReplica truth;
 
@@ -69,7 +72,7 @@ public final class CatalogLog {
         this.director = director;
         this.dice = director.world().dice();
         this.links = links;
-        truth = new CatalogReplica(new MemoryStore(), federation, 1, () -> {});
+        truth = new CatalogReplica(truthsStore, federation, 1, () -> {});
         voters = view().voters();
         seat(voters);
     }
@@ -132,6 +135,23 @@ public final class CatalogLog {
     public Runnable stall() {
         elections++;
         return () -> elections--;
+    }
+
+    /** Appends the registration at once. */
+    void register(Host node, Registration start) {
+        Command command = Command.newBuilder().setRegister(start).build();
+        arrive(
+                node,
+                ProposalCodec.pack(command).toBuilder()
+                        .setCommand(command.toByteString())
+                        .setGzipped(false)
+                        .build());
+    }
+
+    /** As a node with an empty disk gets it. */
+    MemoryStore copyOfState() {
+        truthsStore.sync();
+        return truthsStore.afterCrash(dice);
     }
 
     /** Returns what is released at each new entry. */

@@ -51,6 +51,12 @@ public final class Cluster {
         federation.members().forEach(member -> machines.add(new Machine(this, member)));
     }
 
+    /** Before any node has run. Otherwise each of a thousand would apply the registration of every other. */
+    public void skipFounding() {
+        machines.forEach(machine -> log.register(machine.host(), machine.registration()));
+        machines.forEach(machine -> machine.startFrom(log.copyOfState()));
+    }
+
     private static Member member(String site, int number) {
         return new Member(site + number, site, site + number, 1, 2);
     }

@@ -128,6 +128,11 @@ public final class Machine {
         renewIncarnation();
     }
 
+    /** Before its process has first run. */
+    void startFrom(MemoryStore state) {
+        catalog = state;
+    }
+
     boolean isLagging() {
         return lags > 0;
     }

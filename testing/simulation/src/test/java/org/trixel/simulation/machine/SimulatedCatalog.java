@@ -89,7 +89,9 @@ final class SimulatedCatalog extends LoggedCatalog {
         }
         while (!view().federation().hasLeft(machine.member())) {
             Registration start = machine.registration();
-            write(Command.newBuilder().setRegister(start).build(), FOR_EVER);
+            if (!replica.isRegistered(start)) {
+                write(Command.newBuilder().setRegister(start).build(), FOR_EVER);
+            }
             ready = replica.isRegistered(start);
             if (!ready) {
                 machine.renewIncarnation();

@@ -32,12 +32,18 @@ public final class Sockets {
         void sent(Host from, Host to, String method, Object message);
     }
 
+    /** Sees every call as it begins, even one to a dead node. */
+    public interface CallTap {
+        void began(Host from, Host to, String method);
+    }
+
     final World world;
     final Links links;
     final Set<Call<?, ?>> open = new LinkedHashSet<>();
     final List<Tap> taps = new CopyOnWriteArrayList<>();
     final Set<String> held = new HashSet<>();
 
+    private final List<CallTap> callTaps = new CopyOnWriteArrayList<>();
     private final Map<String, Listener> listeners = new HashMap<>();
     private final Set<Host> vanished = new HashSet<>();
 
@@ -62,6 +68,12 @@ public final class Sockets {
         return () -> taps.remove(tap);
     }
 
+    /** Returns what removes it. */
+    public Runnable onCall(CallTap tap) {
+        callTaps.add(tap);
+        return () -> callTaps.remove(tap);
+    }
+
     /** Requests of one kind arrive, but are not served until what this returns is run. Pings are answered. */
     public Runnable hold(String method) {
         held.add(method);
@@ -81,7 +93,9 @@ public final class Sockets {
         return (address, _) -> new Dialer.CloseableChannel() {
             @Override
             public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-                return new Call<>(Sockets.this, caller, requireNonNull(listeners.get(address)), method, options);
+                Listener callee = requireNonNull(listeners.get(address));
+                callTaps.forEach(tap -> tap.began(caller, callee.host(), method.getBareMethodName()));
+                return new Call<>(Sockets.this, caller, callee, method, options);
             }
 
             @Override

@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
-import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
@@ -13,8 +12,6 @@ import org.trixel.simulation.machine.Disk;
 import org.trixel.simulation.machine.Machine;
 import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.oracle.Change;
-import org.trixel.simulation.oracle.History;
-import org.trixel.simulation.oracle.Promises;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
@@ -37,19 +34,7 @@ public final class HungDisks {
         world = director.world();
         cluster = new Cluster(director, folder);
         requests = new Requests(cluster);
-        History history = new History(world);
-        users = new Users(
-                world,
-                requests,
-                history,
-                new Promises(cluster.log().view(), RetentionPolicy.DEFAULT),
-                new FullDisks(cluster));
-        cluster.sockets().tap((from, to, _, message) -> history.overhear(from, to, message));
-        cluster.log().onEntry(entry -> {
-            if (cluster.log().view().version() > history.newest()) {
-                history.tookEffect(entry, cluster.log().ingests());
-            }
-        });
+        users = Users.of(cluster, requests);
     }
 
     static void main(String[] arguments) {

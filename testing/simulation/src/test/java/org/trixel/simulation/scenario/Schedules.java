@@ -44,10 +44,11 @@ public final class Schedules {
     }
 
     /** Returns the outcomes in the order of the seeds. */
-    public List<Outcome> play(List<Long> seeds, int jvms) {
+    public List<Outcome> play(List<Long> seeds, int jvms, String... jvmOptions) {
         Map<Long, Outcome> outcomes = new ConcurrentHashMap<>();
         TaskGroup.forEach(Lists.partition(seeds, Math.ceilDiv(seeds.size(), jvms)), some -> {
-            playInOneJvm(some, false, List.of(), newLog()).forEach(outcome -> outcomes.put(outcome.seed(), outcome));
+            playInOneJvm(some, false, List.of(jvmOptions), newLog())
+                    .forEach(outcome -> outcomes.put(outcome.seed(), outcome));
         });
         return seeds.stream().map(outcomes::get).toList();
     }

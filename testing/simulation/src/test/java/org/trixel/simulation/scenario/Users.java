@@ -19,11 +19,13 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.simulation.clock.Clock;
+import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.oracle.Change;
 import org.trixel.simulation.oracle.History;
@@ -65,6 +67,25 @@ final class Users {
         this.history = history;
         this.promises = promises;
         this.fullDisks = fullDisks;
+    }
+
+    /** For a script that keeps no audit of its own. Their answers are checked all the same. */
+    static Users of(Cluster cluster, Requests requests) {
+        World world = cluster.world();
+        History history = new History(world);
+        Users users = new Users(
+                world,
+                requests,
+                history,
+                new Promises(cluster.log().view(), RetentionPolicy.DEFAULT),
+                new FullDisks(cluster));
+        cluster.sockets().tap((from, to, _, message) -> history.overhear(from, to, message));
+        cluster.log().onEntry(entry -> {
+            if (cluster.log().view().version() > history.newest()) {
+                history.tookEffect(entry, cluster.log().ingests());
+            }
+        });
+        return users;
     }
 
     void askForAnalyses() {

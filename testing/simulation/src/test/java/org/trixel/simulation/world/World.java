@@ -34,6 +34,7 @@ public final class World {
     private final Thread carrier = Thread.currentThread();
     private final Queue<Event> events = new PriorityQueue<>();
     private final Map<String, Integer> tally = new TreeMap<>();
+    private final long seed;
     private final Dice dice;
     private final Knobs knobs;
     private final long salt;
@@ -44,10 +45,15 @@ public final class World {
     private volatile @Nullable Throwable failure;
 
     public World(long seed, boolean verbose) {
+        this.seed = seed;
         this.dice = new Dice(seed);
         this.knobs = Knobs.draw(dice);
         this.salt = dice.next();
         this.trace = new Trace(verbose);
+    }
+
+    public long seed() {
+        return seed;
     }
 
     public Dice dice() {
