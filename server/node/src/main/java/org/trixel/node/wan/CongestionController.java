@@ -25,7 +25,14 @@ final class CongestionController {
     private static final double MAX_GROWTH = 0.5;
     private static final double MIN_BACKOFF_FACTOR = 0.5;
 
+    /**
+     * So many nodes' minimum rates come to 400 Mbit/s. A larger site shares out their minimum and initial rates, or it
+     * could never yield its link.
+     */
+    private static final int NODES_AT_FULL_RATES = 60;
+
     private final TrafficClass trafficClass;
+    private final double minRate;
     private double rate;
     private double growth = MAX_GROWTH;
     private long freeAtNanos;
@@ -33,9 +40,12 @@ final class CongestionController {
     private boolean wasHeld;
     private boolean wasCut;
 
-    CongestionController(TrafficClass trafficClass) {
+    /** @param siteSize how many nodes share the link at this end */
+    CongestionController(TrafficClass trafficClass, int siteSize) {
+        double share = (double) NODES_AT_FULL_RATES / Math.max(NODES_AT_FULL_RATES, siteSize);
+        minRate = share * trafficClass.minRate;
         this.trafficClass = trafficClass;
-        rate = trafficClass.initialRate;
+        rate = share * trafficClass.initialRate;
     }
 
     int sliceBytes() {
@@ -49,7 +59,7 @@ final class CongestionController {
      */
     long reserve(int bytes, long nowNanos, double stretch) {
         long start = Math.max(freeAtNanos, nowNanos - CREDIT_NANOS);
-        freeAtNanos = start + (long) (bytes * 1e9 / Math.max(trafficClass.minRate, rate / stretch));
+        freeAtNanos = start + (long) (bytes * 1e9 / Math.max(minRate, rate / stretch));
         if (bytes <= SMALL_BYTES && start - nowNanos < MAX_DEBT_NANOS) {
             return 0;
         }
@@ -82,8 +92,7 @@ final class CongestionController {
     private void cut(double stretch) {
         growth = 0;
         if (hasSent) {
-            rate = Math.max(
-                    trafficClass.minRate, rate * Math.max(MIN_BACKOFF_FACTOR, trafficClass.backoffFactor / stretch));
+            rate = Math.max(minRate, rate * Math.max(MIN_BACKOFF_FACTOR, trafficClass.backoffFactor / stretch));
             wasCut = true;
         }
     }
@@ -92,7 +101,7 @@ final class CongestionController {
         growth = nearlyFull ? 0 : Math.min(MAX_GROWTH, growth + trafficClass.acceleration);
         if (wasHeld) {
             // The second term favours slow senders, and so evens out the shares.
-            rate += rate * growth + Math.sqrt(rate * trafficClass.minRate) / 8;
+            rate += rate * growth + Math.sqrt(rate * minRate) / 8;
         }
     }
 }

@@ -61,10 +61,10 @@ final class WanLink {
     private long pingedAtNanos;
     private boolean isPinging;
 
-    WanLink(Supplier<Duration> clock) {
+    WanLink(Supplier<Duration> clock, int siteSize) {
         this.clock = clock;
         for (TrafficClass trafficClass : TrafficClass.values()) {
-            controllers.put(trafficClass, new CongestionController(trafficClass));
+            controllers.put(trafficClass, new CongestionController(trafficClass, siteSize));
         }
     }
 

@@ -136,7 +136,9 @@ public final class WanScheduler implements GrpcNetwork.ChannelSelector, AutoClos
             return Optional.empty();
         }
         return Optional.of(links.computeIfAbsent(site, _ -> {
-            WanLink link = new WanLink(new Stopwatch()::elapsed);
+            WanLink link = new WanLink(
+                    new Stopwatch()::elapsed,
+                    federation.get().membersAt(self.site()).size());
             probes.add(new RoundTripProbe(() -> federation.get().membersAt(site), link, lag, dialer));
             return link;
         }));

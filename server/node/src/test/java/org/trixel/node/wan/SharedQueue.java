@@ -36,7 +36,7 @@ final class SharedQueue {
     List<Sender> nodes(int count, TrafficClass trafficClass) {
         List<Sender> added = new ArrayList<>();
         while (added.size() < count) {
-            added.add(new Sender(trafficClass, now + added.size() * WanLink.MAX_ROUND.toNanos() / count));
+            added.add(new Sender(trafficClass, now + added.size() * WanLink.MAX_ROUND.toNanos() / count, count));
         }
         senders.addAll(added);
         return added;
@@ -100,7 +100,7 @@ final class SharedQueue {
     final class Sender {
         private final Machine here = new Machine();
         private final Machine there = new Machine();
-        private final WanLink link = new WanLink(() -> Duration.ofNanos(now));
+        private final WanLink link;
         private final TrafficClass trafficClass;
         private boolean busy;
         private int slice;
@@ -109,7 +109,8 @@ final class SharedQueue {
         private long answerAt = -1;
         private double share;
 
-        private Sender(TrafficClass trafficClass, long firstPingAt) {
+        private Sender(TrafficClass trafficClass, long firstPingAt, int siteSize) {
+            link = new WanLink(() -> Duration.ofNanos(now), siteSize);
             this.trafficClass = trafficClass;
             this.firstPingAt = firstPingAt;
         }
