@@ -41,7 +41,7 @@ import org.trixel.protocol.v1.TilePiece;
  * nodes that acts as {@link SiteRelay}.
  *
  * <p>The quorum is sloppy: if a site fails, the others are asked for a third copy, which a handoff node keeps. Pieces
- * that lack copies are sent again, with backoff, until the timeout; then it fails with
+ * that lack copies are sent again, with backoff, for half of the timeout; then it fails with
  * {@link ErrorCode#TOO_FEW_COPIES}. Thread-safe.
  */
 final class ParcelReplicator {
@@ -89,11 +89,15 @@ final class ParcelReplicator {
                 .forEach(
                         () -> datasets.requireById(
                                 DatasetId.parse(request.getCut().getDataset()), timeout),
-                        parcel -> replicate(parcel, receipts, new IdleTimeout(timeout), new StoreLimit(stallTimeout)));
+                        parcel -> replicate(parcel, receipts, timeout, stallTimeout));
         return receipts.receipts();
     }
 
-    private void replicate(Parcel parcel, ParcelReceipts receipts, IdleTimeout idleTimeout, StoreLimit storeLimit) {
+    private void replicate(Parcel parcel, ParcelReceipts receipts, Duration timeout, Duration stallTimeout) {
+        IdleTimeout idleTimeout = new IdleTimeout(timeout);
+        StoreLimit storeLimit = new StoreLimit(stallTimeout);
+        // Another node may reach the holders that this one cannot, and the client needs time left to try it.
+        IdleTimeout untilFailover = new IdleTimeout(Comparators.max(MAX_PAUSE, stallTimeout.dividedBy(2)));
         List<TilePiece> lacking = parcel.getPiecesList();
         Duration pause = Duration.ZERO;
         for (int round = 0; ; round++) {
@@ -120,7 +124,8 @@ final class ParcelReplicator {
                 return;
             }
             boolean mayBeSlow = overloads.isEmpty() && storeLimit.raiseIfReached();
-            if (round > 0 && idleTimeout.isOver() && !mayBeSlow) {
+            boolean isOver = idleTimeout.isOver() || (overloads.isEmpty() && untilFailover.isOver());
+            if (round > 0 && isOver && !mayBeSlow) {
                 throw !overloads.isEmpty()
                         ? overloads.remove()
                         : tooFew(

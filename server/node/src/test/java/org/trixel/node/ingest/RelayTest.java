@@ -34,6 +34,7 @@ import org.trixel.node.rpc.Gateways;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Receipt;
@@ -89,6 +90,16 @@ class RelayTest {
         assertThatThrownBy(() -> replicate(replicator, 3400)).hasMessageContaining("too few");
         // After pauses of 0, 0.5 and 1 s, and at the timeout. A busy machine makes fewer rounds.
         assertThat(farRelays).hasValueLessThanOrEqualTo(5 * 3);
+    }
+
+    @Test
+    void aNodeThatReachesTooFewHoldersLeavesItsClientTimeToTryAnother() {
+        ParcelReplicator replicator = replicator(_ -> {
+            throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Cut off.");
+        });
+        Stopwatch waited = new Stopwatch();
+        assertThatThrownBy(() -> replicate(replicator, 12_000)).hasMessageContaining("too few");
+        assertThat(waited.elapsed()).isBetween(Duration.ofSeconds(6), Duration.ofSeconds(11));
     }
 
     @Test
