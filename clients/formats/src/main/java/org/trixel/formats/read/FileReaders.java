@@ -29,9 +29,6 @@ import org.trixel.model.error.TrixelException;
  * interprets them. {@code docs/files.md} gives the rules.
  */
 public final class FileReaders {
-    /** For each open file. It fills only where chunks are read in parts. */
-    private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 5;
-
     private FileReaders() {}
 
     /**
@@ -66,7 +63,7 @@ public final class FileReaders {
                                 .map(Variable::name)
                                 .toList(),
                         Optional.of(dataset.schema()),
-                        CACHE_BYTES)
+                        FileSource::shareOfCache)
                 .reportingTo(outOfRange);
     }
 
@@ -76,7 +73,8 @@ public final class FileReaders {
      * @param variables exactly those that the schema is to list, in order; empty for all that can be used
      */
     public static CellSource open(Path file, Map<String, String> options, List<String> variables) {
-        return FileSource.open(file, new ReadingDraft(Reading.of(options)), variables, Optional.empty(), CACHE_BYTES);
+        return FileSource.open(
+                file, new ReadingDraft(Reading.of(options)), variables, Optional.empty(), FileSource::shareOfCache);
     }
 
     /** Whether a folder is one file of data. */
@@ -115,6 +113,6 @@ public final class FileReaders {
     }
 
     private static FileSource openSample(Path file, ReadingDraft draft) {
-        return FileSource.open(file, draft, List.of(), Optional.empty(), CACHE_BYTES);
+        return FileSource.open(file, draft, List.of(), Optional.empty(), FileSource::shareOfCache);
     }
 }

@@ -2,13 +2,18 @@ package org.trixel.formats.read;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Sets;
+import com.google.common.math.IntMath;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.ChunkCache;
@@ -39,13 +44,18 @@ record FileSource(
 
     private static final int DOUBTS_SHOWN = 8;
 
+    /** For the chunks of all open files together, and half of it for one. It fills only where chunks are read in parts. */
+    private static final long CACHE_BYTES = Runtime.getRuntime().maxMemory() / 5 * 2;
+
+    private static final Set<ArrayFile> OPEN = Collections.synchronizedSet(Sets.newIdentityHashSet());
+
     /**
      * Refuses a file that leaves doubts, which the draft then holds.
      *
      * @param dataset that which the file is to join; empty for a sample file
      */
     static FileSource open(
-            Path path, ReadingDraft draft, List<String> variables, Optional<Schema> dataset, long cacheBytes) {
+            Path path, ReadingDraft draft, List<String> variables, Optional<Schema> dataset, LongSupplier cacheBytes) {
         var errors = new ReadErrorTranslator(path);
         return errors.run(() -> {
             FileEdition edition = FileEdition.of(path);
@@ -61,6 +71,7 @@ record FileSource(
                 }
                 checkNoDoubts(draft.doubts());
                 edition.checkStillThere();
+                OPEN.add(arrays);
                 return new FileSource(errors, edition, arrays, cells, (_, _) -> {});
             } catch (Throwable e) {
                 arrays.close();
@@ -77,6 +88,10 @@ record FileSource(
                 arrays,
                 cells,
                 (unit, more) -> listener.accept(unit, byUnit.merge(unit, more, Long::sum)));
+    }
+
+    static long shareOfCache() {
+        return CACHE_BYTES / IntMath.ceilingPowerOfTwo(Math.max(2, OPEN.size()));
     }
 
     private static void checkNoDoubts(List<String> doubts) {
@@ -165,6 +180,7 @@ record FileSource(
 
     @Override
     public void close() {
+        OPEN.remove(arrays);
         errors.run(() -> {
             arrays.close();
             return this;

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.trixel.formats.read.reading.Reading;
@@ -35,9 +36,25 @@ class AgreementTest {
         for (long cacheBytes : new long[] {0, 500, 2000}) {
             Path file = Fixtures.FILES.resolve(expected.file());
             try (var source = FileSource.open(
-                    file, new ReadingDraft(Reading.of(expected.options())), List.of(), Optional.empty(), cacheBytes)) {
+                    file,
+                    new ReadingDraft(Reading.of(expected.options())),
+                    List.of(),
+                    Optional.empty(),
+                    () -> cacheBytes)) {
                 assertThat(Fixtures.digests(source, 2)).isEqualTo(expected.digests());
             }
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("org.trixel.formats.read.Fixtures#generated")
+    void aCacheThatShrinksWhileItIsReadChangesNoValue(Fixtures.Case expected) {
+        var asked = new AtomicLong();
+        Path file = Fixtures.FILES.resolve(expected.file());
+        var draft = new ReadingDraft(Reading.of(expected.options()));
+        try (var source =
+                FileSource.open(file, draft, List.of(), Optional.empty(), () -> 100_000 / asked.incrementAndGet())) {
+            assertThat(Fixtures.digests(source, 2)).isEqualTo(expected.digests());
         }
     }
 

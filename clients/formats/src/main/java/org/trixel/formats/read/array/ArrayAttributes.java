@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +49,16 @@ public record ArrayAttributes(Map<String, List<Object>> values) {
 
     /** Trimmed, and empty if there is none. */
     public String text(String name) {
-        return String.join(" ", parts(name).stream().map(String::valueOf).toList())
-                .trim();
+        List<Object> parts = parts(name);
+        return switch (parts.size()) {
+            case 0 -> "";
+            case 1 -> parts.getFirst().toString().trim();
+            default ->
+                parts.stream()
+                        .map(String::valueOf)
+                        .collect(Collectors.joining(" "))
+                        .trim();
+        };
     }
 
     /** Numbers written as text are included; other text is not. */

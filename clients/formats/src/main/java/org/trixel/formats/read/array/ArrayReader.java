@@ -30,7 +30,7 @@ public final class ArrayReader {
         chunkBytes = ArrayChunks.bytesOf(chunkShape, numberBytes);
     }
 
-    /** Keeps at most so many indices of a dimension from each chunk. Call it before the first read. */
+    /** Keeps at most so many indices of a dimension from each chunk. The cache must hold none of its chunks. */
     public void keepAtMost(int axis, long indices) {
         int parts = (int) Math.ceilDiv(chunkShape[axis], Math.max(1, indices));
         partShape[axis] = Math.ceilDiv(chunkShape[axis], parts);

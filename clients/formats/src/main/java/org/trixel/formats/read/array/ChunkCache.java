@@ -2,6 +2,7 @@ package org.trixel.formats.read.array;
 
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.LinkedHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.FloatArrayPool;
 
@@ -16,7 +17,8 @@ public final class ChunkCache {
 
     private static final int MAX_SCRATCH_BYTES = 4 << 20;
 
-    private final long capacityBytes;
+    private final LongSupplier share;
+    private long capacityBytes = Long.MAX_VALUE;
     private final LinkedHashMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
     private final FloatArrayPool spares = new FloatArrayPool();
     private long heldBytes;
@@ -34,12 +36,20 @@ public final class ChunkCache {
         }
     }
 
-    public ChunkCache(long capacityBytes) {
-        this.capacityBytes = capacityBytes;
+    /** @param share how many bytes it may hold now, which depends on how many files are open */
+    public ChunkCache(LongSupplier share) {
+        this.share = share;
     }
 
+    /** It only shrinks, so that its readers seldom have to divide their chunks anew. */
     public long capacityBytes() {
+        capacityBytes = Math.min(capacityBytes, share.getAsLong());
         return capacityBytes;
+    }
+
+    public void clear() {
+        entries.clear();
+        heldBytes = 0;
     }
 
     public FloatArrayPool spares() {
@@ -67,7 +77,7 @@ public final class ChunkCache {
     /** The newest entry stays even if it is too large by itself. */
     void put(Key key, Entry entry) {
         heldBytes += weight(entry);
-        while (heldBytes > capacityBytes && !entries.isEmpty()) {
+        while (heldBytes > capacityBytes() && !entries.isEmpty()) {
             heldBytes -= weight(entries.pollFirstEntry().getValue());
         }
         entries.put(key, entry);

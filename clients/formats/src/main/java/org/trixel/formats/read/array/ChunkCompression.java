@@ -4,8 +4,8 @@ import com.github.luben.zstd.Zstd;
 import com.scalableminds.bloscjava.Blosc;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -20,7 +20,8 @@ import java.util.zip.Inflater;
 public final class ChunkCompression {
     private static final int BLOSC_HEADER_BYTES = 16;
 
-    private static final VarHandle PAIRS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+    /** Numbers are put together in an array of their type, by a loop that becomes vector code, and copied from there. */
+    private static final int UNSHUFFLE_RUN = 2048;
 
     private ChunkCompression() {}
 
@@ -83,18 +84,67 @@ public final class ChunkCompression {
         }
         byte[] bytes = new byte[shuffled.length];
         int count = shuffled.length / numberBytes;
-        int place = 0;
-        // Two bytes at a store, over half as many passes.
-        for (; place + 1 < numberBytes; place += 2) {
-            for (int i = 0, low = place * count, high = low + count; i < count; i++) {
-                PAIRS.set(bytes, i * numberBytes + place, (short) (shuffled[low + i] & 0xff | shuffled[high + i] << 8));
+        switch (numberBytes) {
+            case Short.BYTES -> unshuffleShorts(shuffled, count, MemorySegment.ofArray(bytes));
+            case Integer.BYTES -> unshuffleInts(shuffled, count, MemorySegment.ofArray(bytes));
+            default -> {
+                for (int place = 0; place < numberBytes; place++) {
+                    for (int i = 0; i < count; i++) {
+                        bytes[i * numberBytes + place] = shuffled[place * count + i];
+                    }
+                }
             }
-        }
-        for (int i = 0; place < numberBytes && i < count; i++) {
-            bytes[i * numberBytes + place] = shuffled[place * count + i];
         }
         System.arraycopy(shuffled, count * numberBytes, bytes, count * numberBytes, shuffled.length % numberBytes);
         return bytes;
+    }
+
+    private static void unshuffleShorts(byte[] shuffled, int count, MemorySegment target) {
+        short[] run = new short[Math.min(UNSHUFFLE_RUN, count)];
+        for (int from = 0; from < count; from += run.length) {
+            int length = Math.min(run.length, count - from);
+            joinShorts(shuffled, from, count, run, length);
+            MemorySegment.copy(
+                    run,
+                    0,
+                    target,
+                    ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN),
+                    (long) from * Short.BYTES,
+                    length);
+        }
+    }
+
+    private static void joinShorts(byte[] planes, int from, int planeBytes, short[] run, int length) {
+        for (int i = 0, second = from + planeBytes; i < length; i++) {
+            run[i] = (short) (planes[from + i] & 0xff | planes[second + i] << 8);
+        }
+    }
+
+    private static void unshuffleInts(byte[] shuffled, int count, MemorySegment target) {
+        int[] run = new int[Math.min(UNSHUFFLE_RUN, count)];
+        for (int from = 0; from < count; from += run.length) {
+            int length = Math.min(run.length, count - from);
+            joinInts(shuffled, from, count, run, length);
+            MemorySegment.copy(
+                    run,
+                    0,
+                    target,
+                    ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN),
+                    (long) from * Integer.BYTES,
+                    length);
+        }
+    }
+
+    private static void joinInts(byte[] planes, int from, int planeBytes, int[] run, int length) {
+        int second = from + planeBytes;
+        int third = second + planeBytes;
+        int fourth = third + planeBytes;
+        for (int i = 0; i < length; i++) {
+            run[i] = planes[from + i] & 0xff
+                    | (planes[second + i] & 0xff) << 8
+                    | (planes[third + i] & 0xff) << 16
+                    | planes[fourth + i] << 24;
+        }
     }
 
     /** The same by bits: a row for each bit of a number holds that bit of a multiple of eight numbers, the lowest first. */

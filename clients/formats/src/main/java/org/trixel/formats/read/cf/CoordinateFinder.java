@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -26,6 +27,7 @@ final class CoordinateFinder {
     private final CoordinateHints hints;
     private final TimeOffsets offsets;
     private final DateFieldFinder dateFields;
+    private final IdentityHashMap<FileArray, CoordinateFrame> frames = new IdentityHashMap<>();
     private final List<FileArray> meantAsTime;
     private final List<ArrayDimension> singleSteps;
     private final ListMultimap<CoordinateRole, FileArray> hinted = ArrayListMultimap.create();
@@ -101,6 +103,10 @@ final class CoordinateFinder {
 
     /** Throws {@link UnreadableFile} with the reason if the variable's cells cannot be placed. */
     CoordinateFrame frameOf(FileArray variable) {
+        return frames.computeIfAbsent(variable, this::findFrame);
+    }
+
+    private CoordinateFrame findFrame(FileArray variable) {
         var spatial = new CoordinateFrame(
                 position(CoordinateRole.LATITUDE, variable),
                 position(CoordinateRole.LONGITUDE, variable),

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
@@ -23,6 +25,11 @@ import org.trixel.model.dataset.GridAxes;
 record FileGeometry(Optional<Geometry> swathOrAxes, ArrayPlane plane) {
     /** A row, and an axis, must fit in memory many times over. */
     private static final int MAX_ROW = 1 << 22;
+
+    private record OrderedAxes(int[] latitudes, int[] longitudes, Optional<GridAxes> axes) {}
+
+    /** The files of an archive share their axes, and sorting those costs as much as the rest of opening one. */
+    private static final AtomicReference<@Nullable OrderedAxes> LAST_ORDERED = new AtomicReference<>();
 
     static FileGeometry of(CoordinateFrame frame, FileIngestUnits fileUnits, ChunkCache cache) throws IOException {
         ArrayPlane plane = inFileOrder(frame.cellDimensions());
@@ -78,9 +85,17 @@ record FileGeometry(Optional<Geometry> swathOrAxes, ArrayPlane plane) {
         }
         int[] latitudes = Arrays.stream(north).mapToInt(Microdegrees::round).toArray();
         int[] longitudes = Arrays.stream(east).mapToInt(Microdegrees::longitude).toArray();
-        return GridAxes.areRectilinear(latitudes, longitudes)
-                ? Optional.of(GridAxes.order(latitudes, longitudes))
-                : Optional.empty();
+        OrderedAxes last = LAST_ORDERED.get();
+        if (last == null || !Arrays.equals(last.latitudes, latitudes) || !Arrays.equals(last.longitudes, longitudes)) {
+            last = new OrderedAxes(
+                    latitudes,
+                    longitudes,
+                    GridAxes.areRectilinear(latitudes, longitudes)
+                            ? Optional.of(GridAxes.order(latitudes, longitudes))
+                            : Optional.empty());
+            LAST_ORDERED.set(last);
+        }
+        return last.axes;
     }
 
     /** A float32 axis is read as its shortest decimals, which is what its author wrote: 30.05, not 30.049999. */

@@ -30,6 +30,9 @@ final class LayerReaders {
     private final CoordinateFrame frame;
     private final ArrayPlane plane;
     private final int units;
+    private final ChunkCache cache;
+    private final double stepBytes;
+    private long plannedCapacity;
     private final List<PlaneReader> readers = new ArrayList<>();
     private final List<Layer> layers = new ArrayList<>();
 
@@ -46,17 +49,15 @@ final class LayerReaders {
         this.frame = frame;
         this.plane = plane;
         this.units = units;
-        double cellBytes = variables.stream()
-                .mapToDouble(variable -> (double) layerCount(variable)
-                        * variable.numbers().type().bytes())
-                .sum();
-        // Leaves room for the cache's own overhead.
-        long stepsThatFit = (long) (0.8 * cache.capacityBytes() / (cellBytes * plane.rows() * plane.columns()));
+        this.cache = cache;
+        stepBytes = variables.stream()
+                        .mapToDouble(variable -> (double) layerCount(variable)
+                                * variable.numbers().type().bytes())
+                        .sum()
+                * plane.rows()
+                * plane.columns();
         for (FileArray variable : variables) {
             var reader = new PlaneReader(asChosen(variable, reading), plane, cache);
-            if (!frame.stepDimensions().isEmpty()) {
-                reader.keepAtMost(frame.stepDimensions().getLast(), stepsThatFit);
-            }
             readers.add(reader);
             double fill = ZarrFills.unsettledOf(variable, reading);
             IntStream.range(0, layerCount(variable))
@@ -91,6 +92,7 @@ final class LayerReaders {
     }
 
     LayerValues read(int unit, int layer, int firstRow, int rowCount) throws IOException {
+        fitCache();
         Layer chosen = layers.get(layer);
         var fixed = new HashMap<ArrayDimension, Integer>();
         ArrayPlane.locate(unit, frame.stepDimensions(), fixed);
@@ -130,6 +132,16 @@ final class LayerReaders {
             int row = (int) (band % bands) * rows;
             int layer = first + (int) (band / bands % own);
             action.accept(read((int) (band / bands / own), layer, row, Math.min(rows, plane.rows() - row)));
+        }
+    }
+
+    private void fitCache() {
+        if (plannedCapacity != cache.capacityBytes() && !frame.stepDimensions().isEmpty()) {
+            plannedCapacity = cache.capacityBytes();
+            cache.clear();
+            // Leaves room for the cache's own overhead.
+            long stepsThatFit = (long) (0.8 * plannedCapacity / stepBytes);
+            readers.forEach(reader -> reader.keepAtMost(frame.stepDimensions().getLast(), stepsThatFit));
         }
     }
 

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
 import org.trixel.formats.read.reading.Reading;
@@ -27,6 +27,10 @@ final class PositionReader {
     static final int BAND_CELLS = 1 << 19;
 
     private final ArrayPlane plane;
+
+    /** One column, if each row has one time. */
+    private final ArrayPlane timePlane;
+
     private final CoordinateReader latitudes;
     private final CoordinateReader longitudes;
     private final Optional<TimeCoordinates> timeCoordinates;
@@ -51,18 +55,21 @@ final class PositionReader {
         this.granuleTime = granuleTime;
         this.plane = plane;
         Map<String, String> choices = reading.pairs(ReadingKey.VALID_RANGE);
-        Function<FileArray, CoordinateReader> readerOf = array -> new CoordinateReader(
+        BiFunction<FileArray, ArrayPlane, CoordinateReader> readerOf = (array, along) -> new CoordinateReader(
                 array,
-                plane,
+                along,
                 Optional.ofNullable(choices.getOrDefault(Reading.asItem(array.name()), asks ? null : "applied")),
                 cache);
         hasRanges = frame.arrays().anyMatch(array -> !ValidRange.without(array).equals(array));
-        latitudes = readerOf.apply(frame.latitude());
-        longitudes = readerOf.apply(frame.longitude());
+        latitudes = readerOf.apply(frame.latitude(), plane);
+        longitudes = readerOf.apply(frame.longitude(), plane);
         timeCoordinates = frame.time().filter(_ -> frame.isSwath());
+        timePlane = frame.timeDimensions().contains(plane.columnDimension())
+                ? plane
+                : ArrayPlane.oneColumn(plane.rowDimensions());
         timeReaders = timeCoordinates.stream()
                 .flatMap(time -> time.arrays().stream())
-                .map(readerOf)
+                .map(array -> readerOf.apply(array, timePlane))
                 .toList();
     }
 
@@ -164,6 +171,13 @@ final class PositionReader {
                     times,
                     cell -> times[cell] == TimeUnits.NONE ? TimeUnits.NONE : CoarseTimes.round(times[cell], timeStep));
         }
-        return times;
+        if (timePlane.columns() == plane.columns()) {
+            return times;
+        }
+        long[] ofCells = new long[rowCount * plane.columns()];
+        for (int row = 0; row < rowCount; row++) {
+            Arrays.fill(ofCells, row * plane.columns(), (row + 1) * plane.columns(), times[row]);
+        }
+        return ofCells;
     }
 }

@@ -30,6 +30,15 @@ final class TimeWords {
     /** As in {@code processed_day}: what was processed, rather than when. */
     private static final Pattern OF_WHAT_WAS_MADE = anyOf("day|for|run|period");
 
+    private record Question(String names, Pattern words) {}
+
+    private static final Memo<String, List<String>> WORDS = new Memo<>(name ->
+            BREAK.splitAsStream(name).map(word -> word.toLowerCase(Locale.ROOT)).toList());
+    private static final Memo<String, String> JOINED = new Memo<>(
+            name -> PUNCTUATION.matcher(name.toLowerCase(Locale.ROOT)).replaceAll(""));
+    private static final Memo<Question, Boolean> SAID = new Memo<>(asked ->
+            asked.words().matcher(String.join(" ", split(asked.names()))).find());
+
     private TimeWords() {}
 
     /** For {@link #say}. */
@@ -38,7 +47,7 @@ final class TimeWords {
     }
 
     static boolean say(String names, Pattern words) {
-        return words.matcher(String.join(" ", split(names))).find();
+        return SAID.get(new Question(names, words));
     }
 
     /** All that an array calls itself. */
@@ -71,9 +80,7 @@ final class TimeWords {
 
     /** In lower case. */
     static List<String> split(String name) {
-        return BREAK.splitAsStream(name)
-                .map(word -> word.toLowerCase(Locale.ROOT))
-                .toList();
+        return WORDS.get(name);
     }
 
     static boolean areIn(String name) {
@@ -82,6 +89,6 @@ final class TimeWords {
 
     /** The same for {@code RangeBeginningDate} and {@code range_beginning_date}. */
     static String joined(String name) {
-        return PUNCTUATION.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
+        return JOINED.get(name);
     }
 }

@@ -88,7 +88,7 @@ class ArrayReaderTest {
         var numbers = new FileArray.Numbers(NumberType.INT32, ByteOrder.BIG_ENDIAN, chunks);
         return new ArrayReader(
                 new FileArray("/", "v", dimensions, new ArrayAttributes(Map.of()), numbers),
-                new ChunkCache(cacheBytes));
+                new ChunkCache(() -> cacheBytes));
     }
 
     private static byte[] numbers(int[] origin, int[] shape) {
