@@ -45,7 +45,7 @@ final class ColumnTotals {
     private final long[] times = new long[RowBitmaps.LIST_LENGTH];
 
     /** @param range of the values that it takes, which must be all unless it sums one value as it is */
-    ColumnTotals(LinearSum sum, Moments state, ValueRange range, GroupRouter router) {
+    ColumnTotals(LinearSum sum, Moments state, ThresholdRange range, GroupRouter router) {
         MemoryAccount.current().add(MemoryUse.FORMULAS, GridCollector.SCRATCH_BYTES / 2);
         this.sum = sum;
         this.state = state;

@@ -2,6 +2,7 @@ package org.trixel.compute.grid;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
@@ -16,9 +17,21 @@ import org.trixel.piece.GridPatch;
  * get the whole run, and {@link GridCollector}s get it step by step.
  */
 final class GridPipeline {
-    /** @param fallback takes the steps that the totals decline */
-    private record Summed(ColumnTotals totals, GridCollector fallback) {}
+    /** Totals, and the collector of the steps that they decline, which is made only if there are any. */
+    private static final class Summed {
+        final ScanState.Target target;
+        final ColumnTotals totals;
 
+        @Nullable
+        GridCollector fallback;
+
+        Summed(ScanState.Target target, ColumnTotals totals) {
+            this.target = target;
+            this.totals = totals;
+        }
+    }
+
+    private final GroupRouter router;
     private final GridFilter filter;
     /** The rest of {@code where}, which the only totals test for themselves. */
     private final GridFilter thresholds;
@@ -29,6 +42,7 @@ final class GridPipeline {
     private final long[] keptBySteps;
 
     GridPipeline(Job job, ScanState state, GroupRouter router) {
+        this.router = router;
         List<ScanState.Target> stored = state.targets().stream()
                 .filter(each -> ColumnTotals.sumOf(each, job).isPresent())
                 .toList();
@@ -42,22 +56,25 @@ final class GridPipeline {
                 && ((Moments) stored.getFirst().state()).needsSums();
         List<Expression> tested = new ArrayList<>();
         List<Expression> rest = new ArrayList<>();
-        List<ValueRange> ranges = new ArrayList<>();
-        for (Expression part : job.where().map(ValueRange::conjunctsOf).orElse(List.of())) {
+        List<ThresholdRange> ranges = new ArrayList<>();
+        for (Expression part : job.where().map(ThresholdRange::conjunctsOf).orElse(List.of())) {
             boolean isRange = isOneSum
-                    && ValueRange.of(part, stored.getFirst().argument())
+                    && ThresholdRange.of(part, stored.getFirst().argument())
                             .map(ranges::add)
                             .isPresent();
             (isRange ? tested : rest).add(part);
         }
         filter = tested.isEmpty() ? GridFilter.ofAll(job.where().stream().toList()) : GridFilter.ofAll(rest);
         thresholds = GridFilter.ofAll(tested);
-        ValueRange range = ranges.stream().reduce(ValueRange.ALL, ValueRange::intersection);
+        ThresholdRange range = ranges.stream().reduce(ThresholdRange.ALL, ThresholdRange::intersection);
         summed = stored.stream()
                 .map(target -> new Summed(
+                        target,
                         new ColumnTotals(
-                                ColumnTotals.sumOf(target, job).orElseThrow(), (Moments) target.state(), range, router),
-                        GridCollector.of(List.of(target), List.of(), router).getFirst()))
+                                ColumnTotals.sumOf(target, job).orElseThrow(),
+                                (Moments) target.state(),
+                                range,
+                                router)))
                 .toArray(Summed[]::new);
         keptBySteps = new long[summed.length == 0 ? 0 : GridPatch.MAX_STEPS * GridPatch.ROWS];
     }
@@ -83,7 +100,7 @@ final class GridPipeline {
             for (int left = summed[i].totals.add(at, first, to, bySteps); left != 0; left &= left - 1) {
                 if (moveTo(at, Integer.numberOfTrailingZeros(left), bySteps)) {
                     thresholds.narrow(at, kept);
-                    summed[i].fallback.add(at, kept);
+                    fallbackOf(summed[i]).add(at, kept);
                 }
             }
         }
@@ -92,6 +109,14 @@ final class GridPipeline {
                 collect(at);
             }
         }
+    }
+
+    private GridCollector fallbackOf(Summed each) {
+        if (each.fallback == null) {
+            each.fallback =
+                    GridCollector.of(List.of(each.target), List.of(), router).getFirst();
+        }
+        return each.fallback;
     }
 
     /** Returns whether any cell is kept there. */
@@ -110,7 +135,9 @@ final class GridPipeline {
     void flush(GridLayout layout) {
         for (Summed each : summed) {
             each.totals.flush(layout);
-            each.fallback.flush(layout);
+            if (each.fallback != null) {
+                each.fallback.flush(layout);
+            }
         }
         for (GridCollector collector : collectors) {
             collector.flush(layout);

@@ -34,7 +34,7 @@ final class TermSums {
     private double highReach;
     private double lowReach;
 
-    TermSums(LinearSum.Term term, ValueRange range, long[] counted) {
+    TermSums(LinearSum.Term term, ThresholdRange range, long[] counted) {
         MemoryAccount.current().add(MemoryUse.FORMULAS, GridCollector.SCRATCH_BYTES);
         this.term = term;
         adder = new OctetAdder(range.least(), range.limit(), highs.sums, lows.sums, counted);

@@ -12,8 +12,8 @@ import org.trixel.job.expression.Expression;
  * The values from {@code least} up to, but not including, {@code limit}. Thresholds on the very value that a job adds up
  * come to such a range, which {@link ColumnTotals} tests as it decodes.
  */
-record ValueRange(double least, double limit) {
-    static final ValueRange ALL = new ValueRange(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+record ThresholdRange(double least, double limit) {
+    static final ThresholdRange ALL = new ThresholdRange(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
 
     /** The parts of a condition that must all hold. */
     static List<Expression> conjunctsOf(Expression condition) {
@@ -26,15 +26,15 @@ record ValueRange(double least, double limit) {
     }
 
     /** Empty unless the condition is a threshold on that value. */
-    static Optional<ValueRange> of(Expression condition, Expression value) {
+    static Optional<ThresholdRange> of(Expression condition, Expression value) {
         return ThresholdCondition.of(condition)
                 .filter(_ -> ExpressionInputs.of(condition).values().equals(List.of(value)))
                 .map(threshold -> threshold.holdsBelow()
-                        ? new ValueRange(ALL.least, threshold.limit())
-                        : new ValueRange(threshold.limit(), ALL.limit));
+                        ? new ThresholdRange(ALL.least, threshold.limit())
+                        : new ThresholdRange(threshold.limit(), ALL.limit));
     }
 
-    ValueRange intersection(ValueRange other) {
-        return new ValueRange(Math.max(least, other.least), Math.min(limit, other.limit));
+    ThresholdRange intersection(ThresholdRange other) {
+        return new ThresholdRange(Math.max(least, other.least), Math.min(limit, other.limit));
     }
 }
