@@ -62,4 +62,6 @@ A long batch is still never compacted with a short one, so a tile may keep one p
 ## Wrong guesses
 
 - The first run after the change showed no gain: 0.129 s. It had 12 s of warm-up on a machine with a load of 60, and the compiler had not finished.
+- We took the lengths of frames for a good enough bound on a piece. A field that seldom changes compresses thirtyfold, so it got many small pieces, and a second pass after all. Now, if a tile
+  seems to need several pieces and its largest group shrinks by half, its groups are encoded once more, only to be measured.
 - The cutter kept every spool until it was closed, so that it could close their files. With sinks that never closed a batch, that kept all frames on the heap. The test of the widest halos found it.

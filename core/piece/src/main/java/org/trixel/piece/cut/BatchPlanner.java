@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -15,6 +16,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.cells.IngestUnit;
@@ -22,7 +25,7 @@ import org.trixel.model.time.TimeRange;
 
 /**
  * The last stage of the {@link PieceCutter}. It deals staged patches into as few {@link Batch}es as the limits on
- * pieces and batches allow, without reading them. A tile that has more than a piece can hold goes on in the next batch.
+ * pieces and batches allow, as a rule without reading them. A tile that has more than a piece can hold goes on in the next batch.
  * Not thread-safe.
  */
 final class BatchPlanner {
@@ -90,7 +93,25 @@ final class BatchPlanner {
         SortedMap<Trixel, Queue<StagedPatches>> byTrixel = new TreeMap<>();
         all.forEach(patches -> byTrixel.computeIfAbsent(patches.group().trixel(), _ -> new ArrayDeque<>())
                 .add(patches));
+        byTrixel.replaceAll((_, patches) -> measuredIfWorthwhile(patches));
         return byTrixel;
+    }
+
+    /**
+     * The lengths of frames are a poor bound for blocks that compress well, as those of a field that seldom changes do.
+     * If that would cost a tile further pieces, its patches are encoded twice.
+     */
+    private Queue<StagedPatches> measuredIfWorthwhile(Queue<StagedPatches> ofTile) {
+        ToLongFunction<StagedPatches> bytes = patches -> patches.maxBlockBytes(budget.layers());
+        if (ofTile.size() == 1 || ofTile.stream().mapToLong(bytes).sum() < budget.pieceBytes()) {
+            return ofTile;
+        }
+        CutterLimits limits = budget.cutterLimits();
+        UnaryOperator<StagedPatches> measure = patches -> patches.measured(budget.layers(), limits.format());
+        StagedPatches largest = Collections.max(ofTile, Comparator.comparingLong(bytes));
+        return limits.compute(() -> 2 * bytes.applyAsLong(measure.apply(largest)) > bytes.applyAsLong(largest)
+                ? ofTile
+                : ofTile.stream().map(measure).collect(Collectors.toCollection(ArrayDeque::new)));
     }
 
     /** Each round makes one piece for every trixel that has patches left. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -140,7 +141,8 @@ final class StagedBand {
                 List<SpooledRecords> frames = run.stream().map(Step::frames).toList();
                 for (int index = 0; index < groups.size(); index++) {
                     PatchGroup group = groups.get(index);
-                    sink.accept(new StagedPatches(group, index, isHome && group.isInside(), units, frames, positions));
+                    sink.accept(new StagedPatches(
+                            group, index, isHome && group.isInside(), units, frames, positions, OptionalInt.empty()));
                 }
             }
         }

@@ -2,6 +2,7 @@ package org.trixel.piece.cut;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.work.YieldPoint;
 import org.trixel.piece.EncodedPatch;
@@ -20,6 +21,7 @@ import org.trixel.piece.codec.value.ByteAlignedCodes;
  * @param index the group's, in its band and so in the records
  * @param frames for each of the steps
  * @param positions if the patches are of points
+ * @param encodedBytes what their blocks take, if they have been {@link #measured}
  */
 record StagedPatches(
         PatchGroup group,
@@ -27,7 +29,8 @@ record StagedPatches(
         boolean isOwned,
         PatchSteps steps,
         List<SpooledRecords> frames,
-        @Nullable SpooledRecords positions) {
+        @Nullable SpooledRecords positions,
+        OptionalInt encodedBytes) {
     /** At least what a block adds to its frames and their lengths. */
     static final int BLOCK_BYTES = 64;
 
@@ -41,11 +44,20 @@ record StagedPatches(
 
     /** At least what their blocks take. */
     long maxBlockBytes(int layers) {
+        if (encodedBytes.isPresent()) {
+            return (long) blocks(layers) * BLOCK_BYTES + encodedBytes.getAsInt();
+        }
         long bytes = (long) blocks(layers) * BLOCK_BYTES + (positions == null ? 0 : positions.size(index));
         for (SpooledRecords step : frames) {
             bytes += step.size(index);
         }
         return bytes;
+    }
+
+    /** Encodes them once, only to learn their size. */
+    StagedPatches measured(int layers, PieceFormat format) {
+        int bytes = encode(layers, format).stream().mapToInt(EncodedPatch::size).sum();
+        return new StagedPatches(group, index, isOwned, steps, frames, positions, OptionalInt.of(bytes));
     }
 
     /** Reads the frames, and joins those of each patch and layer into a block. */

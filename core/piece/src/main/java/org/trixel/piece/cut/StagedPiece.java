@@ -78,7 +78,9 @@ final class StagedPiece implements PlannedPiece {
     public byte[] encode() {
         PieceFormat format = budget.cutterLimits().format();
         PieceWriter writer = new PieceWriter(format);
-        ParallelLoop.range(patches.size(), blockBytes / Float.BYTES)
+        // Frames that compress well take far more than the memory that was set aside, so those are read in turn.
+        boolean isMeasured = patches.getFirst().encodedBytes().isPresent();
+        ParallelLoop.range(patches.size(), isMeasured ? 0 : blockBytes / Float.BYTES)
                 .mapToObj(index -> patches.get(index).encode(budget.layers(), format))
                 .toList()
                 .forEach(group -> group.forEach(writer::add));

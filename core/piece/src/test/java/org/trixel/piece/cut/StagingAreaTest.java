@@ -65,6 +65,12 @@ class StagingAreaTest {
         assertHasFinalLayout(cut(hours(2 * 96, file -> file * 101 % 192), HEAP, new TemporaryScratch(HEAP, 1 << 30)));
     }
 
+    /** Every step is the same, so a tile's frames take several times a piece, and its blocks far less. */
+    @Example
+    void piecesAreFilledByWhatTheirBlocksTakeOnceCompressed() {
+        assertHasFinalLayout(cut(hours(96, hour -> hour), 1 << 20, new TemporaryScratch(HEAP, 1 << 30)));
+    }
+
     @Example
     void littleScratchSpaceOrNoneCostsOnlyTheLengthOfPatches() {
         for (long room : new long[] {0, 8 << 20}) {
