@@ -39,8 +39,8 @@ final class ChunkDispatcher {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkDispatcher.class);
     private static final int MAX_CHUNKS_A_SITE = 16;
 
-    /** While one is sent, the other is scanned. With more, all stripes' first blocks would be late. */
-    private static final int CHUNKS_A_SITE_OF_A_STRIPE = 2;
+    /** A chunk of a fine map has few tiles, and its merge is serial. */
+    private static final int CORES_A_CHUNK = 2;
 
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
@@ -68,7 +68,7 @@ final class ChunkDispatcher {
     private Collection<String> otherSites = List.of();
     private double remoteShare;
     private boolean areKept;
-    private int maxChunksASite = MAX_CHUNKS_A_SITE;
+    private boolean isStripe;
 
     /** @param relayMemory for the blocks of one call to another node, if there is room */
     ChunkDispatcher(
@@ -96,7 +96,7 @@ final class ChunkDispatcher {
 
     /** For one of many calls that work on the job at once. */
     ChunkDispatcher asStripeIf(boolean isStripe) {
-        maxChunksASite = isStripe ? CHUNKS_A_SITE_OF_A_STRIPE : MAX_CHUNKS_A_SITE;
+        this.isStripe = isStripe;
         return this;
     }
 
@@ -107,14 +107,8 @@ final class ChunkDispatcher {
      * @param receivers gives, for a chunk, a receiver for the frames of one merger
      */
     void mergeAll(ChunkSelection chunks, MergeRequest template, IntFunction<Consumer<JobFrame>> receivers) {
-        int owners = placement.owners().size();
-        int ownersUsed = (int) chunks.missing()
-                .limit(owners)
-                .map(chunk -> chunk % owners)
-                .distinct()
-                .count();
         AtomicBoolean hasFailed = new AtomicBoolean();
-        try (ChunkSlots slots = new ChunkSlots(Math.min(maxChunksASite, ownersUsed + 1));
+        try (ChunkSlots slots = new ChunkSlots(chunksAtOnceAtASite(chunks));
                 TaskGroup tasks = new TaskGroup(MAX_CHUNKS_A_SITE * (otherSites.size() + 2))) {
             invite(slots, chunks);
             chunks.missing().takeWhile(_ -> !hasFailed.get()).forEach(chunk -> {
@@ -139,10 +133,31 @@ final class ChunkDispatcher {
         }
     }
 
+    /**
+     * Enough to keep the owners' cores busy while one more is sent. With more, the first blocks of all would be late. Stripes
+     * are many, so each counts as one owner.
+     */
+    private int chunksAtOnceAtASite(ChunkSelection chunks) {
+        int owners = placement.owners().size();
+        long ownersUsed = chunks.missing()
+                .limit(isStripe ? 1 : owners)
+                .map(chunk -> chunk % owners)
+                .distinct()
+                .count();
+        long busy = ownersUsed * Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_A_CHUNK) + 1;
+        // This site begins first, and must not take the others' chunks before they have answered.
+        long own = chunks.missingCount() - otherSites.size() * chunksOfAnotherSite(chunks);
+        return Math.clamp(Math.min(busy, own), 1, MAX_CHUNKS_A_SITE);
+    }
+
+    private long chunksOfAnotherSite(ChunkSelection chunks) {
+        int count = chunks.missingCount();
+        return count > 1 ? Math.round(count * Math.min(remoteShare, 1.0 / (otherSites.size() + 1))) : 0;
+    }
+
     private void invite(ChunkSlots slots, ChunkSelection chunks) {
-        int count = chunks.count() - chunks.doneCount();
-        long maxChunks = Math.round(count * Math.min(remoteShare, 1.0 / (otherSites.size() + 1)));
-        if (maxChunks > 0 && count > 1) {
+        long maxChunks = chunksOfAnotherSite(chunks);
+        if (maxChunks > 0) {
             otherSites.forEach(site -> slots.invite(network, site, maxChunks));
         }
     }

@@ -61,6 +61,10 @@ final class ChunkSelection {
         return named.map(indices -> indices.length).orElse(chunkCount);
     }
 
+    int missingCount() {
+        return count() - doneCount();
+    }
+
     int doneCount() {
         return done.size();
     }

@@ -24,7 +24,7 @@ record StripePlan(ChunkSet own, List<Stripe> others) {
 
     /** Empty if stripes would not help. Blocks from another site must pass through this one, to be counted and paced. */
     static Optional<StripePlan> of(ChunkSelection chunks, List<Member> owners, PeerNetwork network) {
-        int count = chunks.count() - chunks.doneCount();
+        int count = chunks.missingCount();
         int ownersAStripe = Math.ceilDiv(owners.size(), MAX_STRIPES);
         List<Member> nodes = Stream.concat(
                         Stream.of(network.self()), owners.stream().filter(node -> !network.isSuspect(node)))

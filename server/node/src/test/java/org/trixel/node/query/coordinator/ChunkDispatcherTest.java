@@ -61,6 +61,34 @@ class ChunkDispatcherTest {
     }
 
     @Test
+    @Timeout(60)
+    void thisSiteLeavesTheOthersTheirShareThoughItHasRoomForAllChunks() {
+        FakeNetwork network = new FakeNetwork();
+        CountDownLatch othersHaveTheirs = new CountDownLatch(2);
+        network.routes.unary(
+                ClientsGrpc.getPingMethod(),
+                PEER,
+                _ -> Pong.newBuilder().setReady(true).build());
+        network.routes.stream(PeersGrpc.getMergeMethod(), PEER, (_, request, _) -> {
+            if (request.getStayAtSite()) {
+                othersHaveTheirs.countDown();
+            }
+            Threads.await(othersHaveTheirs);
+        });
+        MergerPlacement placement =
+                new MergerPlacement(network.self(), List.of(network.self(), A2), Optional.empty(), Optional::empty);
+
+        new ChunkDispatcher(network, placement, () -> Optional.of(() -> {}), new JobTrafficCounter(network))
+                .sharedWith(List.of("b", "c"), 0.5, /* areKept= */ false)
+                .mergeAll(
+                        new ChunkSelection(FetchRequest.getDefaultInstance(), 3),
+                        MergeRequest.getDefaultInstance(),
+                        _ -> _ -> {});
+
+        assertThat(othersHaveTheirs.getCount()).isZero();
+    }
+
+    @Test
     void afterOneSilentMergerTheChunkIsMergedHere() {
         FakeNetwork network = new FakeNetwork();
         AtomicInteger calls = new AtomicInteger();
