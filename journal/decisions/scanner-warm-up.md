@@ -7,7 +7,7 @@ Every chunk of a large job waits for its slowest holder, so one cold node is eno
 
 ## The design
 
-`WarmUp` cuts some 20 MB of made-up grids and swaths, and runs eight everyday jobs on them 120 times, through the scanners, the merge and the packing of blocks. It pauses while the node has a real scan.
+`WarmUp` cuts some 20 MB of made-up grids and swaths, and runs eight everyday jobs on them 120 times, through the scanners, the merge and the packing of blocks. It pauses while the node has a real scan, or is being loaded.
 A node that starts with data tells the nodes of its site every 5 s to prefer its twins, and each notice lapses after 15 s. The notices also open the connections that its first large job needs.
 
 | question | chosen | otherwise |
@@ -15,6 +15,24 @@ A node that starts with data tells the nodes of its site every 5 s to prefer its
 | On what? | Made-up cells. | Replaying the node's last real scans would give the exact profile. But a federation that was just loaded has none, and a job that killed the node would be run again at its start. |
 | How do mergers know? | The node tells them. | A cold node could decline each call. When all nodes are cold, every call would then be made three times. |
 | Which nodes? | Those that store 256 MiB, at their start, or in the first lull after they reach that. | All nodes would cost each test and each demo 10 s of processor for every node. With less data, no scan is long. |
-| For how long? | A fixed number of rounds, and at most 90 s. Rounds are slow until the compiler has caught up, so the time fits the machine. | Waiting until the compiler is idle never ends on a node that serves other calls. |
+| For how long? | A fixed number of rounds, though it is avoided for 90 s at most. Rounds are slow until the compiler has caught up, so the time fits the machine. | Waiting until the compiler is idle never ends on a node that serves other calls. |
 
 Only the chosen ones were built.
+
+## Measurements
+
+Two nodes, each pinned to one core of a busy machine, ran the main job on 1.2e9 cells after a restart. Their calls were cut to two tiles, as among sixty. These are single runs.
+
+| seconds | first job | second | third | once warm | both nodes' processor, first job |
+|---|---|---|---|---|---|
+| No warm-up, 15 s after the start | 11.0 | 4.5 | 2.6 | | 18.8 |
+| After the warm-up, which took 36 s | 2.9 | 2.0 | 1.5 | 1.0 to 1.3 | 3.4 |
+
+A round took 4 s at first, 0.5 s after 18 rounds, and about 0.1 s from the 60th on. The notices were not timed apart; a test shows that a twin takes all the tiles.
+
+## What went wrong
+
+- The first version left the first job at four times a warm one, even after 90 s. The JVM's log of deoptimisations showed why: code had been compiled for the warm-up's surroundings, and was discarded in the real ones.
+  There was no memory account, no yield point, one kind of piece bytes, and no step before a tile's first. With those mended, about twenty of our methods are still compiled again in the first job.
+- **It starved a load on 180 one-core machines.** A lull was 2 s without work in the scheduler, or else two minutes had passed. But storing pieces needs no turn on a core, so nearly all nodes warmed up in the middle of the load, on half of their core.
+  Now a node is busy while what it stores grows by over 4 MiB in 10 s, the warm-up pauses for that too, and nothing forces it to begin.

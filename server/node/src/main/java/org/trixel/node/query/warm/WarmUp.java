@@ -16,7 +16,7 @@ import org.trixel.protocol.rpc.Stopwatch;
 
 /**
  * Runs the {@link SampleJobs} until the JIT has compiled the scanners, which are dozens of times slower before that. It
- * gives way to every real scan. A node that starts with data meanwhile asks its site's mergers to prefer its twins. A node
+ * gives way to every real scan, and to a load. A node that starts with data meanwhile asks its site's mergers to prefer its twins. A node
  * with little data has only short scans, and does none of this. See {@code journal/decisions/scanner-warm-up.md}.
  */
 public final class WarmUp implements AutoCloseable {
@@ -28,17 +28,19 @@ public final class WarmUp implements AutoCloseable {
     /** No budget covers the samples, which must be a small part of the heap. */
     private static final long MIN_HEAP_BYTES = 480 << 20;
 
-    private static final Duration POLL = Duration.ofSeconds(2);
-    private static final Duration PAUSE_FOR_SCANS = Duration.ofMillis(200);
+    private static final Duration PAUSE = Duration.ofMillis(200);
 
-    /** A node that is being loaded waits for a lull, but no longer than this. */
-    private static final Duration MAX_WAIT_FOR_LULL = Duration.ofMinutes(2);
+    /** A load has gaps, and on one core the warm-up and its compiling would starve it. */
+    private static final Duration LULL = Duration.ofSeconds(10);
+
+    /** A node that stores more in that time is being loaded or refilled. Hourly ingests bring far less. */
+    private static final long MAX_BYTES_IN_A_LULL = 4 << 20;
 
     /** Rounds are slow until the compiler has caught up, so this suits any number of cores. */
     private static final int ROUNDS = 120;
 
-    /** A busy node is warmed by its real scans by then. */
-    private static final Duration MAX_TIME = Duration.ofSeconds(90);
+    /** A node that has been too busy to finish has been warmed by its real scans. */
+    private static final Duration MAX_AVOIDED = Duration.ofSeconds(90);
 
     private static final Duration BETWEEN_NOTICES = Duration.ofSeconds(5);
 
@@ -48,6 +50,9 @@ public final class WarmUp implements AutoCloseable {
     private final BooleanSupplier isScanning;
     private final Consumer<Duration> avoidThisNode;
     private final Thread thread;
+    private final IdleTimeout beforeLull = new IdleTimeout(LULL);
+    private long bytesSeen;
+    private boolean wasLoaded;
 
     /** @param avoidThisNode tells the site's mergers for how long, and replaces what it told them before */
     public WarmUp(
@@ -77,41 +82,46 @@ public final class WarmUp implements AutoCloseable {
     }
 
     private void run() {
-        if (bytesStored.getAsLong() < MIN_BYTES_STORED) {
-            awaitDataAndLull();
+        bytesSeen = bytesStored.getAsLong();
+        if (bytesSeen < MIN_BYTES_STORED) {
+            while (isBeingLoaded() || bytesSeen < MIN_BYTES_STORED) {
+                InterruptibleWaits.sleep(LULL.dividedBy(5));
+            }
             rehearse();
             return;
         }
+        IdleTimeout avoided = new IdleTimeout(MAX_AVOIDED);
         // Each notice lapses by itself, in case the last one is lost.
-        try (var _ = new PeriodicTask(
-                "warm-up-notices", BETWEEN_NOTICES, () -> avoidThisNode.accept(BETWEEN_NOTICES.multipliedBy(3)))) {
+        try (var _ = new PeriodicTask("warm-up-notices", BETWEEN_NOTICES, () -> {
+            if (!avoided.isOver()) {
+                avoidThisNode.accept(BETWEEN_NOTICES.multipliedBy(3));
+            }
+        })) {
             rehearse();
         }
         avoidThisNode.accept(Duration.ZERO);
     }
 
-    private void awaitDataAndLull() {
-        while (bytesStored.getAsLong() < MIN_BYTES_STORED) {
-            InterruptibleWaits.sleep(POLL);
+    private boolean isBeingLoaded() {
+        long bytes = bytesStored.getAsLong();
+        boolean hasGrown = bytes - bytesSeen > MAX_BYTES_IN_A_LULL;
+        if (hasGrown || beforeLull.isOver()) {
+            wasLoaded = hasGrown;
+            bytesSeen = bytes;
+            beforeLull.progressed();
         }
-        IdleTimeout wait = new IdleTimeout(MAX_WAIT_FOR_LULL);
-        for (long steps = -1; steps != cpu.steps() && !wait.isOver(); InterruptibleWaits.sleep(POLL)) {
-            steps = cpu.steps();
-        }
+        return wasLoaded;
     }
 
     private void rehearse() {
         Stopwatch taken = new Stopwatch();
-        IdleTimeout deadline = new IdleTimeout(MAX_TIME);
         SampleJobs jobs = new SampleJobs(step -> {
-            while (isScanning.getAsBoolean() && !deadline.isOver()) {
-                InterruptibleWaits.sleep(PAUSE_FOR_SCANS);
+            while (isBeingLoaded() || isScanning.getAsBoolean()) {
+                InterruptibleWaits.sleep(PAUSE);
             }
-            if (!deadline.isOver()) {
-                runAsAScan(step);
-            }
+            runAsAScan(step);
         });
-        for (int round = 0; round < ROUNDS && !deadline.isOver(); round++) {
+        for (int round = 0; round < ROUNDS; round++) {
             jobs.runAll();
         }
         LOG.info("The scanners are warm, after {} s.", taken.elapsed().toSeconds());

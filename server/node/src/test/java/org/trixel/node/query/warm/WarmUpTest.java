@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,6 +22,7 @@ class WarmUpTest {
 
     private final BlockingQueue<Duration> notices = new LinkedBlockingQueue<>();
     private final AtomicBoolean isScanning = new AtomicBoolean();
+    private final AtomicLong stored = new AtomicLong();
 
     @Test
     void aNodeWithLittleDataDoesNothing() {
@@ -46,8 +48,22 @@ class WarmUpTest {
         }
     }
 
+    @Test
+    void aNodeThatIsBeingLoadedDoesNothing() throws InterruptedException {
+        isScanning.set(true);
+        try (var _ = warmUpWith(1 << 30)) {
+            notices.take();
+            stored.addAndGet(100 << 20);
+            InterruptibleWaits.sleep(Duration.ofMillis(500));
+            isScanning.set(false);
+            InterruptibleWaits.sleep(Duration.ofSeconds(1));
+        }
+        assertThat(cpu.steps()).isZero();
+    }
+
     private WarmUp warmUpWith(long bytesStored) {
+        stored.set(bytesStored);
         JobMemory memory = JobMemory.within(new ParentBudget(1 << 30, () -> 0));
-        return new WarmUp(cpu, memory.scans(), () -> bytesStored, isScanning::get, notices::add);
+        return new WarmUp(cpu, memory.scans(), stored::get, isScanning::get, notices::add);
     }
 }
