@@ -36,3 +36,9 @@ a cold JVM a small result took 0.07 s as CSV, 0.15 s as NetCDF and 0.65 s as Zar
 - We took `zarr-java` 0.0.9 to run wholly on `cdm` 4.5.5. It writes floats, but for integers it calls a method that the
   old `cdm` lacks, so we encode the chunks of integer coordinates ourselves. It also cannot consolidate metadata.
 - We allowed spaces in entry names. The NetCDF library turned them into underscores without a word, so they are refused.
+
+## Later: no single order
+
+With blocks from thirty nodes at once, nine in ten came early. NetCDF blocks now go straight to their places, and a Zarr chunk is written when its own groups have come. A set of ranges notices gaps and repeats.
+Zarr's chunks shrank from 4 MiB to 1, so that few span two of a job's chunks. Blocks that must wait, as all early ones do for CSV, take up to 256 MiB of memory before any goes to a scratch file.
+A NetCDF file is synced in the background after each 64 MiB, so that the disk works while the result comes. That was not timed.

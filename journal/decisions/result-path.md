@@ -53,6 +53,8 @@ The means were not timed one by one. The evenness of the first table is the stri
 
 ## What was missed
 
+[A later page](even-flow.md) says what became of these, and times three sites.
+
 - The client spends about 110 ns a group, down from 145, where the aim was 50. With nothing to receive or unpack it spends 42.
 - Zarr and CSV still put early blocks in scratch files. If a stripe is lost, that may be most of the result.
 - Empty groups still take their full room in a NetCDF file.

@@ -18,7 +18,7 @@ import org.trixel.protocol.rpc.Stopwatch;
  * Least-outstanding-requests load balancing among a tile's holders. It counts the items that this node has asked of
  * each peer and not yet had answered, and a {@link ScatterGather} sends new items where fewest wait, so a slow node
  * gets less work. A peer also serves other nodes, so the time that it lately took to begin its answers counts too
- * ({@code journal/decisions/result-path.md}). For cache affinity, each item slightly favours one of its holders, so that
+ * ({@code journal/decisions/even-flow.md}). For cache affinity, each item slightly favours one of its holders, so that
  * they do not all keep it in memory. Thread-safe.
  */
 public final class OutstandingRequests {
