@@ -40,8 +40,11 @@ final class BulkIngest {
     /** Aborting only saves the federation from waiting for the lease to expire. */
     private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(2);
 
-    /** A lane also waits for its node, so more of them than cores keep the cores busy. */
-    private static final int LANES_A_CORE = 2;
+    /** One core of a client reads as fast as several nodes of one core cut and replicate. */
+    private static final int LANES_A_CORE = 8;
+
+    /** A lane that is silent for a moment is more often busy than lost, and to leave it means to send its part again. */
+    private static final Duration MAX_PATIENCE = Duration.ofSeconds(10);
 
     private static final long MIN_LANE_BYTES = 16 << 20;
     private static final long MAX_BAND_BYTES = 128 << 20;
@@ -174,12 +177,13 @@ final class BulkIngest {
     /** Empty if another lane may do better. */
     private Optional<IngestReply.Stored> tryLane(LanePool.Lane lane, int part) {
         boolean isAccepted = false;
+        Duration patience = Comparators.min(MAX_PATIENCE, timeout.dividedBy(4));
         try (DuplexCall<IngestRequest, IngestReply> call =
-                nodes.connectionTo(lane.host(), lane.port()).open(ClientsGrpc.getIngestMethod(), () -> {})) {
+                nodes.connectionTo(lane.host(), lane.port()).open(ClientsGrpc.getIngestMethod(), patience, () -> {})) {
             IngestReply.Accepted accepted = begin(call, start);
             isAccepted = true;
             IngestReply.Stored outcome = send(call, accepted, part, ProgressListener.NONE);
-            lanes.succeeded();
+            lanes.progressed();
             return Optional.of(outcome);
         } catch (TrixelException e) {
             TrixelException.throwIfInterrupted();

@@ -80,12 +80,8 @@ final class LanePool {
         }
     }
 
-    /** Some lane is taking cells, so those that are busy are worth waiting for. */
+    /** Some lane has got further, so the site is of use, and lanes that are busy are worth waiting for. */
     synchronized void progressed() {
-        idle.progressed();
-    }
-
-    synchronized void succeeded() {
         failures = 0;
         idle.progressed();
     }

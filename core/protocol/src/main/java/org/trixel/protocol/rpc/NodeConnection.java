@@ -125,7 +125,13 @@ public final class NodeConnection implements AutoCloseable {
 
     /** Begins a call that streams both ways. It runs {@code whenQuiet}, which may throw, after each half second of waiting. */
     public <Q, R> DuplexCall<Q, R> open(MethodDescriptor<Q, R> method, Runnable whenQuiet) {
+        return open(method, Duration.ZERO, whenQuiet);
+    }
+
+    /** Likewise, for a call that is costly to repeat: the node is given up on only once its pings have failed for so long. */
+    public <Q, R> DuplexCall<Q, R> open(MethodDescriptor<Q, R> method, Duration patience, Runnable whenQuiet) {
         LivenessCheck liveness = new LivenessCheck();
+        liveness.patience = patience;
         return new DuplexCall<>(node, calls.newCall(method, CallOptions.DEFAULT), () -> {
             liveness.run();
             whenQuiet.run();
@@ -193,6 +199,8 @@ public final class NodeConnection implements AutoCloseable {
     /** Runs each time a call has been quiet for a while: pings the node, and throws if the last ping failed. */
     private final class LivenessCheck implements Runnable {
         private @Nullable CompletableFuture<Pong> asked;
+        private Duration patience = Duration.ZERO;
+        private @Nullable Stopwatch sinceFailure;
 
         @Override
         public void run() {
@@ -201,7 +209,12 @@ public final class NodeConnection implements AutoCloseable {
                 return;
             }
             if (asked != null && asked.isCompletedExceptionally() && silentNanos > PING_DEADLINE.toNanos()) {
-                throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s has stopped answering.", node);
+                if (sinceFailure == null || sinceFailure.elapsed().toNanos() > silentNanos) {
+                    sinceFailure = new Stopwatch();
+                }
+                if (sinceFailure.elapsed().compareTo(patience) >= 0) {
+                    throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s has stopped answering.", node);
+                }
             }
             asked = ping();
         }

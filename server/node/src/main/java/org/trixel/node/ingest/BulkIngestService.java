@@ -37,6 +37,9 @@ final class BulkIngestService {
     /** Nodes that keep starting could void the count of copies for ever. */
     private static final int MAX_COUNTS = 4;
 
+    /** Voters are no lanes at a site that has this many times as many nodes. */
+    private static final int SPARE_VOTERS_FROM = 4;
+
     private static final Duration PAUSE_BEFORE_RECOUNT = Duration.ofSeconds(1);
 
     private final PeerNetwork network;
@@ -74,6 +77,11 @@ final class BulkIngestService {
             Collections.rotate(nodes, -nodes.indexOf(network.self()) - spacing * listings.getAndIncrement());
             nodes.removeIf(
                     node -> !node.equals(network.self()) && (network.isSuspect(node) || !federation.isActive(node)));
+            // A voter that is busy cutting would slow every write to the catalog.
+            List<Member> voters = catalog.view().voters();
+            if (nodes.stream().filter(voters::contains).count() * SPARE_VOTERS_FROM <= nodes.size()) {
+                nodes.removeAll(voters);
+            }
             for (int round = 0; round < lanesPerNode; round++) {
                 nodes.forEach(
                         node -> lanes.addLanesBuilder().setHost(node.host()).setPort(node.port()));

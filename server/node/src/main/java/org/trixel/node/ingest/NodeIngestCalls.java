@@ -29,6 +29,7 @@ final class NodeIngestCalls implements IngestCalls {
     private final IngestCommitter committer;
     private final LocalHealth health;
     private final Duration timeout;
+    private final boolean isBulk;
     private final Stopwatch age = new Stopwatch();
     private long seenVersion;
 
@@ -42,7 +43,9 @@ final class NodeIngestCalls implements IngestCalls {
             IngestCommitter committer,
             LocalHealth health,
             Duration timeout,
-            Duration waitedBefore) {
+            Duration waitedBefore,
+            boolean isBulk) {
+        this.isBulk = isBulk;
         this.health = health;
         this.catalog = catalog;
         this.verifier = verifier;
@@ -75,6 +78,7 @@ final class NodeIngestCalls implements IngestCalls {
     public Receipts replicate(ReplicateRequest request) {
         Receipts receipts = replicator.replicate(request.toBuilder()
                 .setTimeoutMillis(maxWait().toMillis())
+                .setIsPatient(isBulk)
                 .setStallTimeoutMillis(timeLeft.toMillis())
                 .build());
         timeLeft = timeout;

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -12,7 +13,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.view.CatalogView;
@@ -27,6 +27,7 @@ import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -73,6 +74,7 @@ final class ParcelReplicator {
     private final PieceTaskRunner work;
     private final AtomicInteger relayTurn = new AtomicInteger();
     private final AtomicLong kibibytesCrossing = new AtomicLong();
+    private final Absences<String> absences = new Absences<>();
 
     ParcelReplicator(PeerNetwork network, CatalogView catalog, DatasetLookup datasets, PieceTaskRunner work) {
         this.datasets = datasets;
@@ -89,11 +91,11 @@ final class ParcelReplicator {
                 .forEach(
                         () -> datasets.requireById(
                                 DatasetId.parse(request.getCut().getDataset()), timeout),
-                        parcel -> replicate(parcel, receipts, timeout, stallTimeout));
+                        parcel -> replicate(parcel, receipts, timeout, stallTimeout, request.getIsPatient()));
         return receipts.receipts();
     }
 
-    private void replicate(Parcel parcel, ParcelReceipts receipts, Duration timeout, Duration stallTimeout) {
+    private void replicate(Parcel parcel, ParcelReceipts receipts, Duration timeout, Duration stallTimeout, boolean isPatient) {
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
         StoreLimit storeLimit = new StoreLimit(stallTimeout);
         // Another node may reach the holders that this one cannot, and the client needs time left to try it.
@@ -102,18 +104,21 @@ final class ParcelReplicator {
         Duration pause = Duration.ZERO;
         for (int round = 0; ; round++) {
             List<TilePiece> pieces = lacking;
-            Set<String> failing = round == 0
-                    ? unreachableSites()
+            StoreLimit.Round limits = storeLimit.beginRound();
+            Duration patience = isPatient ? limits.store() : Duration.ZERO;
+            // The site that failed the first round may have been only slow.
+            Set<String> failing = round <= (isPatient ? 1 : 0)
+                    ? unreachableSites(patience)
                     : Set.copyOf(catalog.federation().sites());
             int turn = relayTurn.incrementAndGet();
-            StoreLimit.Round limits = storeLimit.beginRound();
             Queue<TrixelException> overloads = new ConcurrentLinkedQueue<>();
             TaskGroup.forEach(
                     catalog.federation().sites(),
                     site -> relay(
                                     site,
                                     turn,
-                                    limits.addTo(request(parcel, pieces, site, failing, receipts)),
+                                    limits.addTo(request(parcel, pieces, site, failing, receipts)
+                                            .setIsPatient(isPatient)),
                                     receipts,
                                     idleTimeout)
                             .ifPresent(overloads::add));
@@ -137,11 +142,23 @@ final class ParcelReplicator {
         }
     }
 
-    private Set<String> unreachableSites() {
-        return catalog.federation().sites().stream()
-                .filter(site -> !site.equals(network.self().site())
-                        && network.peersAt(site).isEmpty())
-                .collect(Collectors.toSet());
+    /** Waits for those that have only just fallen silent. */
+    private Set<String> unreachableSites(Duration patience) {
+        for (Stopwatch waited = new Stopwatch(); ; InterruptibleWaits.sleep(Absences.POLL)) {
+            Set<String> unreachable = new HashSet<>();
+            boolean isAnyBrief = false;
+            for (String site : catalog.federation().sites()) {
+                if (site.equals(network.self().site()) || !network.peersAt(site).isEmpty()) {
+                    absences.ended(site);
+                } else {
+                    unreachable.add(site);
+                    isAnyBrief |= absences.isBrief(site, waited, patience);
+                }
+            }
+            if (!isAnyBrief) {
+                return unreachable;
+            }
+        }
     }
 
     private RelayRequest.Builder request(

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
@@ -24,6 +26,8 @@ import org.trixel.node.scheduler.FairSemaphore;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.Parcel;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -48,6 +52,7 @@ final class SiteRelay {
     private final WriteOnceStore pieces;
     private final FairSemaphore outgoingKibibytes;
     private final AtomicLong sharesStored = new AtomicLong();
+    private final Absences<Member> absences = new Absences<>();
 
     /**
      * Creates the node's one relay.
@@ -71,13 +76,16 @@ final class SiteRelay {
         Set<Member> failed = ConcurrentHashMap.newKeySet();
         StoreLimit.Round limits = StoreLimit.Round.of(request);
         IdleTimeout time = new IdleTimeout(network.health().stretch(limits.whole()));
-        for (var shares = shares(request, receipts, failed);
+        Duration patience = request.getIsPatient() ? limits.store() : Duration.ZERO;
+        for (var shares = shares(request, receipts, failed, patience);
                 !shares.isEmpty() && !time.isOver();
-                shares = shares(request, receipts, failed)) {
+                shares = shares(request, receipts, failed, patience)) {
 
             TaskGroup.forEach(shares.entrySet(), share -> {
                 try {
-                    receipts.add(send(share.getKey(), share.getValue().build(), limits.store(), time));
+                    Parcel parcel = share.getValue().build();
+                    receipts.add(withPatience(
+                            share.getKey(), patience, () -> send(share.getKey(), parcel, limits.store(), time)));
                     time.progressed();
                     sharesStored.incrementAndGet();
                 } catch (TrixelException e) {
@@ -95,6 +103,21 @@ final class SiteRelay {
             });
         }
         return receipts.receipts();
+    }
+
+    private Receipt withPatience(Member holder, Duration patience, Supplier<Receipt> send) {
+        for (Stopwatch waited = new Stopwatch(); ; InterruptibleWaits.sleep(Absences.POLL)) {
+            try {
+                if (network.isSuspect(holder)) {
+                    throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s does not answer.", holder);
+                }
+                return send.get();
+            } catch (TrixelException e) {
+                if (e.code() != ErrorCode.NODE_UNREACHABLE || !absences.isBrief(holder, waited, patience)) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /**
@@ -123,14 +146,23 @@ final class SiteRelay {
         }
     }
 
-    private Map<Member, Parcel.Builder> shares(RelayRequest request, ParcelReceipts receipts, Set<Member> failed) {
+    private Map<Member, Parcel.Builder> shares(
+            RelayRequest request, ParcelReceipts receipts, Set<Member> failed, Duration patience) {
+        Set<Member> absent = new HashSet<>();
+        for (Member node : catalog.view().federation().membersAt(network.self().site())) {
+            if (!network.isSuspect(node)) {
+                absences.ended(node);
+            } else if (!absences.isBrief(node, new Stopwatch(), patience)) {
+                absent.add(node);
+            }
+        }
         Map<Member, Parcel.Builder> shares = new LinkedHashMap<>();
         for (int index = 0; index < request.getCopiesCount(); index++) {
             TilePiece piece = request.getParcel().getPieces(index);
             Tile tile = ModelWire.decode(piece.getTile());
             Set<Member> have = receipts.of(tile);
             catalog.view().tileMap().candidates(tile, network.self().site()).stream()
-                    .filter(node -> !have.contains(node) && !failed.contains(node) && !network.isSuspect(node))
+                    .filter(node -> !have.contains(node) && !failed.contains(node) && !absent.contains(node))
                     .limit(Math.max(0, request.getCopies(index) - have.size()))
                     .forEach(node -> shares.computeIfAbsent(
                                     node, _ -> request.getParcel().toBuilder().clearPieces())

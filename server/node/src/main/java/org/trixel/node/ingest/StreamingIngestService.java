@@ -43,6 +43,10 @@ import org.trixel.protocol.v1.IngestRequest.StepCase;
  */
 final class StreamingIngestService {
     private static final int PARCELS_IN_FLIGHT = 4;
+
+    /** On busy nodes a parcel takes seconds to reach all its holders. The memory plan bounds their bytes too. */
+    private static final int PARCELS_IN_FLIGHT_OF_A_PART = 8;
+
     private static final Duration START_TIMEOUT = Duration.ofSeconds(20);
 
     private final Catalog catalog;
@@ -93,7 +97,8 @@ final class StreamingIngestService {
                 committer,
                 health,
                 Duration.ofMillis(start.getTimeoutMillis()),
-                Duration.ofMillis(start.getWaitedMillis()));
+                Duration.ofMillis(start.getWaitedMillis()),
+                !start.getBulkIngest().isEmpty());
         if (!start.getBulkIngest().isEmpty()) {
             call.reply(IngestReply.newBuilder()
                     .setStored(storePart(start, call, calls))
@@ -237,7 +242,7 @@ final class StreamingIngestService {
                 memoryPlan.batchBytes(),
                 limitsOf(memoryPlan),
                 memoryPlan.manifestBytes(),
-                PARCELS_IN_FLIGHT,
+                pages.isPresent() ? PARCELS_IN_FLIGHT_OF_A_PART : PARCELS_IN_FLIGHT,
                 renewalPeriod,
                 calls.maxWait());
         return new IngestPipeline(calls, dataset, catalog.view().federation().tiling(), settings, pages);

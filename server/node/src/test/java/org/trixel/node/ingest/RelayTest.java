@@ -151,6 +151,43 @@ class RelayTest {
         assertThat(peak.get()).isLessThanOrEqualTo(4);
     }
 
+    @Test
+    @SuppressWarnings("NullAway") // The relay stores nothing itself, so it needs no pieces.
+    void aPatientRelayWaitsForAHolderThatHasJustFallenSilentButNotTwiceForADeadOne() {
+        CatalogView view = viewWithLargeSite("a");
+        Member holder = view.tileMap().candidates(TILE, "a").getFirst();
+        SiteRelay relay = new SiteRelay(network, Reflection.newProxy(Catalog.class, (_, _, _) -> view), null, 4 << 20);
+        RelayRequest request = RelayRequest.newBuilder()
+                .setParcel(PARCEL)
+                .addCopies(1)
+                .setIsPatient(true)
+                .setStoreLimitMillis(1000)
+                .setRoundLimitMillis(50_000)
+                .build();
+        AtomicInteger stores = new AtomicInteger();
+        network.routes.unary(PeersGrpc.getStoreMethod(), PEER, _ -> {
+            if (stores.incrementAndGet() == 1) {
+                throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Silent.");
+            }
+            return receiptOf(
+                    network.suspects.isEmpty()
+                            ? holder
+                            : view.tileMap().candidates(TILE, "a").get(1));
+        });
+        Stopwatch waited = new Stopwatch();
+        assertThat(relay.relay(request).getReceiptsList()).containsExactly(receiptOf(holder));
+        assertThat(waited.elapsed()).isGreaterThanOrEqualTo(Absences.POLL);
+
+        network.suspects.add(holder);
+        waited.restart();
+        assertThat(relay.relay(request).getReceiptsList()).hasSize(1).doesNotContain(receiptOf(holder));
+        assertThat(waited.elapsed()).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+        // So short a round would be over before any other node was asked, if it waited again.
+        assertThat(relay.relay(request.toBuilder().setRoundLimitMillis(900).build())
+                        .getReceiptsList())
+                .hasSize(1);
+    }
+
     /** This node is alone at its site, and so is asked for one copy. The far site is told which try each is. */
     @SuppressWarnings("NullAway") // No tile is split, so no dataset is looked up and no piece is cut.
     private ParcelReplicator replicator(IntConsumer farRelay) {
