@@ -2,6 +2,7 @@ package org.trixel.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.grpc.MethodDescriptor;
 import java.time.Duration;

@@ -21,7 +21,8 @@ final class Absences<T> {
      * @param sinceNoticed counts if the absence is new
      */
     boolean isBrief(T absent, Stopwatch sinceNoticed, Duration patience) {
-        return since.computeIfAbsent(absent, _ -> sinceNoticed).elapsed().compareTo(patience) < 0 && sinceNoticed.elapsed().compareTo(patience) < 0;
+        return since.computeIfAbsent(absent, _ -> sinceNoticed).elapsed().compareTo(patience) < 0
+                && sinceNoticed.elapsed().compareTo(patience) < 0;
     }
 
     void ended(T back) {

@@ -95,7 +95,8 @@ final class ParcelReplicator {
         return receipts.receipts();
     }
 
-    private void replicate(Parcel parcel, ParcelReceipts receipts, Duration timeout, Duration stallTimeout, boolean isPatient) {
+    private void replicate(
+            Parcel parcel, ParcelReceipts receipts, Duration timeout, Duration stallTimeout, boolean isPatient) {
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
         StoreLimit storeLimit = new StoreLimit(stallTimeout);
         // Another node may reach the holders that this one cannot, and the client needs time left to try it.
