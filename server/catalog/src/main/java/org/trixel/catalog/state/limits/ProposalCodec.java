@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.trixel.catalog.v1.Command;
@@ -37,6 +38,13 @@ public final class ProposalCodec {
 
     /** A command may quote a peer's message. What the proposer does not know of that would stop it in the log. */
     private static final Parser<Command> KNOWN_FIELDS = DiscardUnknownFieldsParser.wrap(Command.parser());
+
+    private static final class GzipAtLevel extends GZIPOutputStream {
+        GzipAtLevel(OutputStream target, int level) throws IOException {
+            super(target, 1 << 16);
+            def.setLevel(level);
+        }
+    }
 
     private ProposalCodec() {}
 
@@ -65,7 +73,13 @@ public final class ProposalCodec {
             throw malformed(e);
         }
         boolean gzipped = size >= GZIP_FROM_BYTES;
-        ByteString packed = gzipped ? gzip(bytes) : bytes;
+        // A job's user waits for this, and its regions gain little from more effort.
+        ByteString packed = gzipped
+                ? gzip(bytes, command.hasConfirm() ? Deflater.BEST_SPEED : Deflater.DEFAULT_COMPRESSION)
+                : bytes;
+        if (packed.size() > MAX_PACKED_BYTES && command.hasConfirm()) {
+            packed = gzip(bytes, Deflater.DEFAULT_COMPRESSION);
+        }
         if (packed.size() > MAX_PACKED_BYTES) {
             throw tooLarge(command, packed.size(), " once compressed", MAX_PACKED_BYTES);
         }
@@ -154,9 +168,9 @@ public final class ProposalCodec {
         budget.chargeHeap(command.size() + ParsedSize.of(Command.getDescriptor(), command.newInput()));
     }
 
-    private static ByteString gzip(ByteString command) {
+    private static ByteString gzip(ByteString command, int level) {
         ByteString.Output packed = ByteString.newOutput();
-        try (OutputStream bytes = new GZIPOutputStream(packed)) {
+        try (OutputStream bytes = new GzipAtLevel(packed, level)) {
             command.writeTo(bytes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
