@@ -384,14 +384,19 @@ class RestoredDisksTest {
     /** Stops both, and leaves the leader with the longer log. */
     private static void stopDuringAWrite(TestFederation nodes, String leader, String follower) throws Exception {
         RatisCatalog catalog = nodes.catalog(leader);
+        // Each gets an entry of its own at once. A barrier would wait for the one under way, which the follower may
+        // have.
+        Command write = Command.newBuilder()
+                .setConfirm(Command.Confirm.newBuilder().addRenewed("no job"))
+                .build();
         AtomicBoolean isStopped = new AtomicBoolean();
         Thread writer = Thread.ofPlatform().start(() -> {
             while (!isStopped.get()) {
-                var _ = catchThrowable(() -> catalog.sync(Duration.ofMillis(200)));
+                var _ = catchThrowable(() -> catalog.write(write, Duration.ofMillis(200)));
             }
         });
         nodes.stop(follower);
-        assertRefused(ErrorCode.CATALOG_UNAVAILABLE, () -> catalog.sync(Duration.ofSeconds(2)));
+        assertRefused(ErrorCode.CATALOG_UNAVAILABLE, () -> catalog.write(write, Duration.ofSeconds(2)));
         isStopped.set(true);
         writer.join();
         nodes.stop(leader);
