@@ -27,3 +27,16 @@ The last hop is the plain call. A first design wrapped it too, which would have 
 
 If all six gateways fail, all nodes of their site become suspect. Eight threads take a site's suspects in turn, and pause only after a failure, so a site that returns is cleared at eight nodes a round trip.
 The guess is not made for a node's own site, where it would send work to another.
+
+## False suspicions on one-core machines
+
+In four minutes of a load on 180 machines, nodes called others dead 6,341 times, and 2,894 stores were broken off and sent again. The logs showed the accuser at fault: one node would give up on all 59 of its
+neighbours within half a second, and the spell lasted 5 to 30 s. Its core was full of compilation and warm-up, and its socket thread, with megabytes to encrypt, got a small share.
+Lifeguard's stretch did not apply, since 97% of those pings were given up after the plain 2.5 s: the kernel runs a thread that has slept at once, so timers were on time.
+
+The evidence is now the pings themselves. Three late neighbours at once are more than a promised loss, so the node takes itself for congested, and each ping gets 2.5 s for each late neighbour, up to 20 s.
+A late far node has six neighbours pinged, as a control. Any reply from a node restarts its ping's deadline, and a node that says that it is starved gets longer too.
+A first version only tripled the deadline, which the length of the spells showed to be too little.
+
+The cost is that a rack that freezes, or a node's own isolation, is known only after up to 20 s. Scans are hedged after 3 s all the same, and stores have their own limits.
+This is tested with delayed sockets, and not yet on those machines.

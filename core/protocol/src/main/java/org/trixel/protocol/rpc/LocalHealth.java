@@ -5,7 +5,8 @@ import java.time.Duration;
 /**
  * Local health awareness, as in Lifeguard (Dadgar et al., 2018): a process whose own timers are late is short of
  * processor time, and must not blame its peers for late answers. So it stretches the timeouts by which it judges them.
- * On a machine that keeps up, they stay as they are. Thread-safe.
+ * So does one that many neighbours answer late at once: its own sockets are then the likelier cause, and timers do not
+ * show that. On a machine that keeps up, they stay as they are. Thread-safe.
  */
 public final class LocalHealth {
     /** The most by which a timeout is multiplied, so that a dead peer is noticed however busy this machine is. */
@@ -23,6 +24,9 @@ public final class LocalHealth {
 
     private static final int MAX_SAMPLES_AVERAGED = 32;
 
+    /** Bursts of traffic come back within this time. */
+    private static final Duration CONGESTION_LASTS = Duration.ofSeconds(15);
+
     private static final class ProcessHolder {
         static final LocalHealth HEALTH = new LocalHealth();
 
@@ -32,6 +36,8 @@ public final class LocalHealth {
     }
 
     private volatile long meanLatenessNanos;
+    private volatile IdleTimeout congestion = new IdleTimeout(Duration.ZERO);
+    private volatile int lateNeighbours;
     private int samplesAveraged = MIN_SAMPLES_AVERAGED;
 
     /** Healthy, until it is told of late timers. */
@@ -48,7 +54,24 @@ public final class LocalHealth {
 
     /** By how much timeouts are stretched: 1 while healthy. */
     public double factor() {
-        return Math.clamp((double) meanLatenessNanos / TOLERATED_LATENESS.toNanos(), 1, MAX_STRETCH);
+        return isCongested()
+                ? MAX_STRETCH
+                : Math.clamp((double) meanLatenessNanos / TOLERATED_LATENESS.toNanos(), 1, MAX_STRETCH);
+    }
+
+    /** @param count how many, at once */
+    public synchronized void neighboursAreLate(int count) {
+        lateNeighbours = Math.max(count, lateNeighbours());
+        congestion = new IdleTimeout(CONGESTION_LASTS);
+    }
+
+    /** The most that have been late at once during this spell of congestion, if there is one. */
+    int lateNeighbours() {
+        return isCongested() ? lateNeighbours : 0;
+    }
+
+    boolean isCongested() {
+        return !congestion.isOver();
     }
 
     public Duration stretch(Duration timeout) {

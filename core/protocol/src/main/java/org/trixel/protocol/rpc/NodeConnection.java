@@ -1,5 +1,6 @@
 package org.trixel.protocol.rpc;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
@@ -24,7 +25,8 @@ import org.trixel.protocol.v1.Pong;
  * deadline, since work may take any time, though they may have a {@link StallLimit}.
  * A call that has been quiet for half a second pings the node over a
  * second socket, and fails with {@code NODE_UNREACHABLE} if that goes unanswered. So a frozen node is noticed in
- * seconds, and an idle connection sends nothing. A ping's deadline is stretched by {@link LocalHealth}. Thread-safe.
+ * seconds, and an idle connection sends nothing. A ping's deadline is stretched by the {@link LocalHealth} of either
+ * end, and begins again with any reply of the node. Thread-safe.
  */
 public final class NodeConnection implements AutoCloseable {
     public static final int MAX_MESSAGE_BYTES = 64 << 20;
@@ -35,6 +37,12 @@ public final class NodeConnection implements AutoCloseable {
 
     static final Duration QUIET = Duration.ofMillis(500);
     private static final Duration PING_DEADLINE = Duration.ofMillis(2500);
+
+    /** However congested this node is, and however much else the other sends meanwhile. */
+    private static final Duration MAX_PING_WAIT = Duration.ofSeconds(20);
+
+    /** For how long a node's word that it is short of processor time is believed. */
+    private static final Duration STRETCH_LASTS = Duration.ofSeconds(30);
 
     /** A ping that has waited for this long is seldom answered. */
     private static final Duration SILENT_AFTER = Duration.ofSeconds(1);
@@ -52,6 +60,7 @@ public final class NodeConnection implements AutoCloseable {
     private @Nullable CompletableFuture<Pong> ping;
     private long pingedNanos;
     private volatile double calleesStretch = 1;
+    private volatile IdleTimeout calleesStretchLasts = new IdleTimeout(Duration.ZERO);
 
     /** @param onSuspicion told when the node is slow to answer a ping, before it is given up on */
     public NodeConnection(String node, String host, int port, Dialer dialer, Runnable onSuspicion) {
@@ -152,9 +161,13 @@ public final class NodeConnection implements AutoCloseable {
         long since = Math.max(pingedNanos, lastHeardNanos);
         return ping != null
                 && !ping.isDone()
-                && System.nanoTime() - since
-                        > LocalHealth.stretch(SILENT_AFTER, Math.max(health.factor(), calleesStretch))
-                                .toNanos();
+                && System.nanoTime() - since > stretch(SILENT_AFTER).toNanos();
+    }
+
+    /** Either end may be the slow one. */
+    private Duration stretch(Duration timeout) {
+        return LocalHealth.stretch(
+                timeout, Math.max(health.factor(), calleesStretchLasts.isOver() ? 1 : calleesStretch));
     }
 
     /** Always sends a new ping, so that its answer takes a whole round trip. */
@@ -171,6 +184,7 @@ public final class NodeConnection implements AutoCloseable {
                     pings, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), REPLIES_AHEAD, StallLimit.none());
             Consumer<Pong> heard = pong -> {
                 calleesStretch = pong.getTimeoutStretch();
+                calleesStretchLasts = new IdleTimeout(STRETCH_LASTS);
                 answer.complete(pong);
             };
             exchange(call, heard, () -> {
@@ -185,7 +199,10 @@ public final class NodeConnection implements AutoCloseable {
 
     /** Judged anew as the ping waits: a burst of handshakes may starve this process only after it was sent. */
     private void giveUpIfOverdue(Duration waited) {
-        if (waited.compareTo(health.stretch(PING_DEADLINE)) >= 0) {
+        Duration silence = Comparators.min(waited, Duration.ofNanos(System.nanoTime() - lastHeardNanos));
+        // The more nodes would be blamed at once, the less likely it is their fault. Hedges do not wait for this.
+        Duration deadline = Comparators.max(stretch(PING_DEADLINE), PING_DEADLINE.multipliedBy(health.lateNeighbours()));
+        if (silence.compareTo(deadline) >= 0 || waited.compareTo(MAX_PING_WAIT) >= 0) {
             throw RpcFailures.unreachable(node, "a ping has waited for %d ms".formatted(waited.toMillis()));
         }
     }
@@ -205,7 +222,8 @@ public final class NodeConnection implements AutoCloseable {
         @Override
         public void run() {
             long silentNanos = System.nanoTime() - lastHeardNanos;
-            if (silentNanos < pingBackoff.toleratedSilence().toNanos()) {
+            Duration tolerated = health.isCongested() ? PingBackoff.MAX_SILENCE : pingBackoff.toleratedSilence();
+            if (silentNanos < tolerated.toNanos()) {
                 return;
             }
             if (asked != null && asked.isCompletedExceptionally() && silentNanos > PING_DEADLINE.toNanos()) {

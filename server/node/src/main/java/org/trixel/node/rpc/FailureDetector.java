@@ -89,8 +89,12 @@ final class FailureDetector {
         // The site of a suspect was checked when that was first in doubt.
         if (!isSuspect(node)) {
             check(node);
-            sites.apply(node.site()).sample().forEach(this::check);
+            checkSampleOf(node.site());
         }
+    }
+
+    void checkSampleOf(String site) {
+        sites.apply(site).sample().forEach(this::check);
     }
 
     private void check(Member node) {

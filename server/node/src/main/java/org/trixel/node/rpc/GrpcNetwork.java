@@ -23,6 +23,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.rpc.NodeConnection;
@@ -44,6 +45,11 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private static final int MAX_GATEWAYS_TRIED = 3;
     private static final Duration FORWARDED_PING_LIMIT = Duration.ofSeconds(10);
 
+    /** More than fail together short of a whole site. If so many pings are late at once, this node is congested. */
+    private static final int MANY_NEIGHBOURS = 3;
+
+    private static final Duration LATE_TOGETHER = Duration.ofSeconds(1);
+
     private final Member self;
     private final Dialer dialer;
     private final RpcRoutes routes;
@@ -53,6 +59,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final FailureDetector failures = new FailureDetector(this::ping, this::siteFor, this::isOfInterest);
     private final Map<Member, NodeConnection> connections = new ConcurrentHashMap<>();
     private final Map<Member, Dialer.CloseableChannel> briefChannels = new ConcurrentHashMap<>();
+    private final Map<Member, IdleTimeout> lateNeighbours = new ConcurrentHashMap<>();
     private final AtomicInteger gatewayTurn = new AtomicInteger();
     private volatile Supplier<Federation> members;
     private volatile IntSupplier format = () -> 0;
@@ -343,8 +350,24 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private NodeConnection connection(Member member) {
         return connections.computeIfAbsent(
                 member,
-                _ -> new NodeConnection(
-                        member.name(), member.host(), member.port(), dialer, () -> failures.doubt(member)));
+                _ -> new NodeConnection(member.name(), member.host(), member.port(), dialer, () -> pingIsLate(member)));
+    }
+
+    /** The pings of this site's sample show whether the fault is this node's own. */
+    private void pingIsLate(Member member) {
+        failures.doubt(member);
+        if (failures.isSuspect(member)) {
+            return;
+        }
+        if (!isAtThisSite(member)) {
+            failures.checkSampleOf(self.site());
+        } else {
+            lateNeighbours.put(member, new IdleTimeout(LATE_TOGETHER));
+            lateNeighbours.values().removeIf(IdleTimeout::isOver);
+            if (lateNeighbours.size() >= MANY_NEIGHBOURS) {
+                health().neighboursAreLate(lateNeighbours.size());
+            }
+        }
     }
 
     /** A wrong guess about this node's own site would send its work to another, so none is made. */
