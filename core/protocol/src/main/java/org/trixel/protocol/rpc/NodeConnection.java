@@ -201,7 +201,8 @@ public final class NodeConnection implements AutoCloseable {
     private void giveUpIfOverdue(Duration waited) {
         Duration silence = Comparators.min(waited, Duration.ofNanos(System.nanoTime() - lastHeardNanos));
         // The more nodes would be blamed at once, the less likely it is their fault. Hedges do not wait for this.
-        Duration deadline = Comparators.max(stretch(PING_DEADLINE), PING_DEADLINE.multipliedBy(health.lateNeighbours()));
+        Duration deadline =
+                Comparators.max(stretch(PING_DEADLINE), PING_DEADLINE.multipliedBy(health.lateNeighbours()));
         if (silence.compareTo(deadline) >= 0 || waited.compareTo(MAX_PING_WAIT) >= 0) {
             throw RpcFailures.unreachable(node, "a ping has waited for %d ms".formatted(waited.toMillis()));
         }
