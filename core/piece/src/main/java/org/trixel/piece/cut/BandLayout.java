@@ -21,6 +21,7 @@ record BandLayout(List<PatchSelection> selections, List<PatchGroup> groups, long
             .maximumWeight(MAX_SHARED_BYTES)
             .<Object, BandLayout>weigher((_, layout) -> Ints.saturatedCast(layout.heapBytes()))
             .concurrencyLevel(1)
+            .softValues()
             .build();
 
     static BandLayout of(List<PatchSelection> selections, int layers) {
