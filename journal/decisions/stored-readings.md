@@ -49,3 +49,7 @@ So the Java readers grew by about 2,000 lines, where we had hoped to lose 1,650.
 | its ingest, without and with the check of its repeated columns | 9.3 to 9.6 s | 11.9 to 14.1 s |
 
 The check could run while the cells stream, and cost almost nothing. We kept the second pass, because one routine then serves both the sample and later files, and only such grids pay for it.
+
+**A second look at the word lists.** One more went: `TimeOffsets` had its own test of whether a time beside a lead is the valid one, which `RivalTimes` makes too. We also meant to delete the names of
+steps, such as `quantum` and `kelvin_per_count`, since a leftover covers them. But a dataset from before readings is asked about no leftovers, so its next file would have lost its scale in silence.
+The other lists judge described arrays and text, which structure does not see.

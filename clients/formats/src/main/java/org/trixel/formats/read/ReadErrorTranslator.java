@@ -2,6 +2,7 @@ package org.trixel.formats.read;
 
 import com.google.common.base.Throwables;
 import java.io.EOFException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.AccessDeniedException;
@@ -49,10 +50,13 @@ record ReadErrorTranslator(Path file) {
         }
     }
 
-    private static String explain(Throwable cause) {
+    private String explain(Throwable cause) {
         return switch (cause) {
             case UnreadableFile refusal -> refusal.getMessage();
             case AccessDeniedException _ -> "permission is denied. Make it readable";
+            // Some libraries take a file's name only as text.
+            case FileNotFoundException _
+            when file.toString().contains("\uFFFD") -> "its path is not text in this shell's locale. Rename it";
             case EOFException _ -> "it is truncated. Copy or download it again";
             case OutOfMemoryError _ ->
                 "it asks for more memory than there is. It may be damaged; if not, rewrite it with smaller chunks";

@@ -18,8 +18,6 @@ final class TimeOffsets {
     private static final Set<String> NAMES = Set.of("sstdtime", "dtime", "deltatime", "timeoffset");
     private static final Pattern LEAD_TIME =
             Pattern.compile("step|lead|leadtime|forecast(period|hour|time)|predictiontimedelta");
-    private static final Pattern VALID_TIME = Pattern.compile("(?i)valid|verif");
-    private static final Pattern START_TIME = Pattern.compile("(?i)ref|init");
 
     private final ArrayDirectory directory;
     private final CoordinateHints hints;
@@ -49,7 +47,6 @@ final class TimeOffsets {
             if (period.isPresent()) {
                 return TimeCoordinates.AfterReference.of(reference, period.get());
             }
-            checkNotForecastStart(reference.array(), variable);
         }
         return spatial.hasAxes() ? reference : withCellTimes(reference, variable, spatial);
     }
@@ -77,38 +74,10 @@ final class TimeOffsets {
         return likely.stream().findFirst();
     }
 
-    /** Beside a lead time, "time" is the forecast's start to cfgrib and WeatherBench, and the valid time to others. */
-    private void checkNotForecastStart(FileArray time, FileArray variable) {
-        Optional<FileArray> lead = directory
-                .listedBy(variable)
-                .filter(array -> isLeadTime(array) && time.dimensions().containsAll(array.dimensions()))
-                .findFirst();
-        if (lead.isPresent() && !isValidTime(time)) {
-            throw new UnreadableFile(
-                    "its time, %1$s, may be when the forecast began, with the lead time in %2$s. If so, give"
-                            + " `--time %1$s,%2$s`; if it is when the values hold, `--time %1$s`",
-                    time.path(), lead.get().path());
-        }
-    }
-
     static boolean isLeadTime(FileArray array) {
         return TimeUnits.isDuration(array.attributes().text("units"))
                 && (CoordinateRole.standardName(array).equals("forecast_period")
                         || LEAD_TIME.matcher(TimeWords.joined(array.name())).matches());
-    }
-
-    /** It says so, or the forecast's start is in another variable. */
-    private boolean isValidTime(FileArray time) {
-        return CoordinateRole.standardName(time).equals("time")
-                || VALID_TIME
-                        .matcher(time.name() + " " + time.attributes().text("long_name"))
-                        .find()
-                || directory.all().stream()
-                        .anyMatch(other -> !other.isSameAs(time)
-                                && CoordinateRole.TIME.fits(other)
-                                && START_TIME
-                                        .matcher(other.name() + " " + CoordinateRole.standardName(other))
-                                        .find());
     }
 
     private TimeCoordinates withCellTimes(

@@ -3,16 +3,20 @@ package org.trixel.formats.read.zarr;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,6 +32,9 @@ import org.trixel.formats.read.array.UnreadableFile;
  * too, since it may belong to other coordinates than those that were read.
  */
 final class ChunkFiles {
+    private static final Duration FRESH = Duration.ofHours(1);
+    private static final int MAX_FILES_TIMED = 100_000;
+
     private final Path folder;
     private final String prefix;
     private final String separator;
@@ -47,7 +54,7 @@ final class ChunkFiles {
         this.prefix = prefix;
         this.separator = separator;
         this.clock = clock;
-        openedAt = clock.instant();
+        openedAt = newestChange(clock.instant());
         identity = identityOf(folder);
     }
 
@@ -103,11 +110,31 @@ final class ChunkFiles {
         }
     }
 
-    private void checkUnchanged(Path path) throws IOException {
-        // A copy may bring any time of modification with it, but only the file system sets that of the last change.
+    /**
+     * A file server's clock may be ahead, and then a store that was just written seems to change later on. Its newest
+     * file tells how far that clock had come.
+     */
+    private Instant newestChange(Instant now) {
+        Instant newest = now;
+        try (Stream<Path> all = Files.walk(folder)) {
+            boolean isFresh = changeOf(folder).isAfter(now.minus(FRESH));
+            for (Iterator<Path> files = all.limit(MAX_FILES_TIMED).iterator(); isFresh && files.hasNext(); ) {
+                newest = Comparators.max(newest, changeOf(files.next()));
+            }
+        } catch (IOException | UncheckedIOException _) {
+            // Reading that chunk will say what is wrong with it.
+        }
+        return newest;
+    }
+
+    /** A copy may bring any time of modification with it, but only the file system sets that of the last change. */
+    private static Instant changeOf(Path path) throws IOException {
         boolean isUnix = path.getFileSystem().supportedFileAttributeViews().contains("unix");
-        Instant changedAt =
-                ((FileTime) Files.getAttribute(path, isUnix ? "unix:ctime" : "lastModifiedTime")).toInstant();
+        return ((FileTime) Files.getAttribute(path, isUnix ? "unix:ctime" : "lastModifiedTime")).toInstant();
+    }
+
+    private void checkUnchanged(Path path) throws IOException {
+        Instant changedAt = changeOf(path);
         // A time in the future is from a file server's clock.
         if (changedAt.isAfter(openedAt) && !changedAt.isAfter(clock.instant())) {
             throw changed();

@@ -2,8 +2,8 @@ package org.trixel.formats.read.zarr;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.trixel.testing.KnownBug;
 
 /** An absent chunk holds the fill value only if it was never written. */
 class ChunkFilesTest {
@@ -97,9 +96,17 @@ class ChunkFilesTest {
         var now = new AtomicReference<>(Instant.now().minus(Duration.ofDays(1)));
         files = new ChunkFiles(array, "", "/", now::get);
         now.set(Instant.now().plus(Duration.ofDays(1)));
-        Throwable refusal =
-                catchThrowable(() -> requireNonNull(files.open(WRITTEN)).close());
-        KnownBug.breaks("The cost of B46's fix", "a store that nobody changes is read", refusal == null);
+        assertThatCode(() -> requireNonNull(files.open(WRITTEN)).close()).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aChunkThatIsRewrittenOnSuchAServerIsRefused() throws Exception {
+        var now = new AtomicReference<>(Instant.now().minus(Duration.ofDays(1)));
+        files = new ChunkFiles(array, "", "/", now::get);
+        Thread.sleep(Duration.ofMillis(1100));
+        Files.write(array.resolve("0/0"), new byte[2]);
+        now.set(Instant.now().plus(Duration.ofDays(1)));
+        assertRefused("moved or changed");
     }
 
     @Test
