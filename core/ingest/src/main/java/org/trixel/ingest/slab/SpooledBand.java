@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import org.trixel.model.cells.LayerValues;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.piece.cut.ScratchSpace;
 import org.trixel.piece.cut.Spool;
 
@@ -21,6 +23,12 @@ final class SpooledBand implements AutoCloseable {
 
     SpooledBand(ScratchSpace scratch, int columns, int windowColumns, int cellBytes) {
         this.spool = new Spool(scratch, 0);
+        if (!spool.canHold(1)) {
+            // It would all stay on the heap. The next attempt finds the disk full from the start, and cuts lower bands.
+            throw new TrixelException(
+                    ErrorCode.OVERLOADED,
+                    "The disk of the node that cuts the cells has filled up. Nothing was ingested. Repeat the ingest.");
+        }
         this.columns = columns;
         this.windowColumns = windowColumns;
         this.cellBytes = cellBytes;

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -75,6 +76,15 @@ class WideRowsTest {
         assertThat(streamed.cells().equals(plain.cells())).isTrue();
         assertThat(streamed.patchSizes()).isEqualTo(plain.patchSizes());
         assertThat(files).hasSizeGreaterThanOrEqualTo(6).noneMatch(FileChannel::isOpen);
+    }
+
+    @Test
+    void aBandIsNotKeptOnTheHeapIfTheDiskHasFilledUpMeanwhile() {
+        SlabEncoder encoder = new SlabEncoder(grid(32, 1000), NODE);
+        Queue<Slab> slabs = new ArrayDeque<>();
+        encoder.forEachSlab(slabs::add);
+        SlabSource streamed = new SlabSource(encoder.header(), new Limits(GRID_BAND_BYTES, 0), slabs::remove);
+        assertThatThrownBy(() -> streamed.fetch(0, 0, 32, 0, 128)).hasMessageContaining("has filled up");
     }
 
     @Test
