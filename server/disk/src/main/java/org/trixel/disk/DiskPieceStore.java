@@ -215,6 +215,19 @@ public final class DiskPieceStore implements PieceStore {
     }
 
     @Override
+    public ScrubMark scrubMark() {
+        return inventory.scrubMark();
+    }
+
+    @Override
+    public void noteScrubMark(ScrubMark mark) {
+        change(() -> {
+            inventory.noteScrubMark(mark);
+            inventory.beginSaving();
+        });
+    }
+
+    @Override
     public void listen(Listener listener) {
         listeners.add(listener);
     }

@@ -32,9 +32,9 @@ import org.rocksdb.WriteOptions;
 final class PieceIndex implements AutoCloseable {
     private static final byte[] LAST_INDEXED = {0};
     private static final byte[] SEGMENTS_SEEN = {0, 0};
+    private static final byte[] SCRUB_MARK = {0, 0, 0};
     private static final int MEMTABLE_BYTES = 4 << 20;
     private static final int CACHE_BYTES = 16 << 20;
-    private static final int MAX_OPEN_FILES = 64;
 
     /** Where a piece lies, and whether it is in {@link PieceStore#doubt}. */
     record Entry(RecordLocation location, boolean isInDoubt) {}
@@ -55,7 +55,8 @@ final class PieceIndex implements AutoCloseable {
     private final Options options = new Options()
             .setCreateIfMissing(true)
             .setWriteBufferSize(MEMTABLE_BYTES)
-            .setMaxOpenFiles(MAX_OPEN_FILES)
+            // With a limit, two files that share a shard of the cache are opened again in turn, at every look-up.
+            .setMaxOpenFiles(-1)
             .setMaxFileOpeningThreads(1)
             // Preallocation would lessen fragmentation, which was not measured. Off since it takes room that a nearly
             // full disk needs. Turn it on only with a larger reserve. No journal entry weighs it.
@@ -115,6 +116,19 @@ final class PieceIndex implements AutoCloseable {
         ByteBuffer out = ByteBuffer.allocate(lengths.size() * (Integer.BYTES + Long.BYTES));
         lengths.forEach((segment, length) -> out.putInt(segment).putLong(length));
         run(() -> database.put(unlogged, SEGMENTS_SEEN, out.array()));
+    }
+
+    ScrubMark scrubMark() {
+        return call(() -> Optional.ofNullable(database.get(SCRUB_MARK)))
+                .map(ByteBuffer::wrap)
+                .map(in -> new ScrubMark(in.getLong(), in.getLong(), in.getLong()))
+                .orElse(ScrubMark.NONE);
+    }
+
+    void noteScrubMark(ScrubMark mark) {
+        ByteBuffer out = ByteBuffer.allocate(3 * Long.BYTES);
+        out.putLong(mark.serial()).putLong(mark.began()).putLong(mark.lastBegan());
+        run(() -> database.put(unlogged, SCRUB_MARK, out.array()));
     }
 
     /** The records must be synced, and later than all that came before. */

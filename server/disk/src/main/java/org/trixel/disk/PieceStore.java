@@ -78,6 +78,13 @@ public interface PieceStore extends AutoCloseable {
         reclaimSpace();
     }
 
+    /** The last that was noted, or an earlier one after a crash. A store need not keep any. */
+    default ScrubMark scrubMark() {
+        return ScrubMark.NONE;
+    }
+
+    default void noteScrubMark(ScrubMark mark) {}
+
     void listen(Listener listener);
 
     /** The bytes of each tile's pieces, as they are now. */

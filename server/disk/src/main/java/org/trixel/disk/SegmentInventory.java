@@ -160,6 +160,14 @@ final class SegmentInventory implements AutoCloseable {
         });
     }
 
+    ScrubMark scrubMark() {
+        return call(PieceIndex::scrubMark);
+    }
+
+    void noteScrubMark(ScrubMark mark) {
+        run(open -> open.noteScrubMark(mark));
+    }
+
     void beginSaving() {
         run(PieceIndex::beginSaving);
     }

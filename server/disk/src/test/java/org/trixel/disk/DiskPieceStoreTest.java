@@ -130,6 +130,19 @@ class DiskPieceStoreTest {
     }
 
     @Test
+    void theScrubsMarkOutlivesARestartAndIsNoPiece() {
+        ScrubMark mark = new ScrubMark(17, 2000, 1000);
+        try (PieceStore store = DiskPieceStore.open(folder)) {
+            assertThat(store.scrubMark()).isEqualTo(ScrubMark.NONE);
+            store.noteScrubMark(mark);
+        }
+        try (PieceStore store = DiskPieceStore.open(folder)) {
+            assertThat(store.scrubMark()).isEqualTo(mark);
+            assertThat(store.ingests()).isEmpty();
+        }
+    }
+
+    @Test
     void aFolderServesOneStoreAtATime() {
         PieceStore store = DiskPieceStore.open(folder);
         put(store, 0, 1);

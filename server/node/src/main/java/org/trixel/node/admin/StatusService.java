@@ -113,6 +113,7 @@ final class StatusService {
         BitSet slots = missing.map(MissingPieces.Total::slots).orElseGet(BitSet::new);
         NodeStatus.Builder status = named(network.self());
         pieceFetcher.report(status);
+        repairService.scrubAge().ifPresent(age -> status.setScrubAgeSeconds(age.toSeconds()));
         return status.setUp(true)
                 .setCaughtUp(catalog.isReady() && missing.isPresent())
                 .setMissingPieces(missing.map(MissingPieces.Total::pieces).orElse(0L))

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.disk.PieceStore;
+import org.trixel.disk.ScrubMark;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.tile.PieceKey;
@@ -182,6 +183,14 @@ public final class LocalPieces {
 
     public long bytesStored() {
         return store.bytesStored();
+    }
+
+    public ScrubMark scrubMark() {
+        return store.scrubMark();
+    }
+
+    public void noteScrubMark(ScrubMark mark) {
+        store.noteScrubMark(mark);
     }
 
     private void trust(PieceKey key) {

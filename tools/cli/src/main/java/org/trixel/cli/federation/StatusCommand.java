@@ -1,10 +1,14 @@
 package org.trixel.cli.federation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.MembersClient;
@@ -71,6 +75,7 @@ public final class StatusCommand extends ClientCommand {
             boolean diskFull,
             String diskFault,
             Repaired repaired,
+            @Nullable Long scrubAgeSeconds,
             String vectorLoops) {
         static NodeRow of(NodeStatus node) {
             return new NodeRow(
@@ -91,6 +96,7 @@ public final class StatusCommand extends ClientCommand {
                     node.getDiskFault(),
                     new Repaired(
                             node.getRepairedPieces(), node.getRepairBytesWithinSite(), node.getRepairBytesCrossSite()),
+                    node.hasScrubAgeSeconds() ? node.getScrubAgeSeconds() : null,
                     nameOf(node.getVectorLoops()));
         }
 
@@ -177,6 +183,21 @@ public final class StatusCommand extends ClientCommand {
                     .collect(Collectors.joining("; "));
         }
 
+        private String describeScrub() {
+            List<NodeRow> up = nodes.stream().filter(NodeRow::up).toList();
+            long unfinished =
+                    up.stream().filter(node -> node.scrubAgeSeconds() == null).count();
+            if (unfinished > 0) {
+                return "no whole pass yet on " + HumanFormat.count(unfinished, "node");
+            }
+            long oldest = up.stream()
+                    .mapToLong(node -> requireNonNull(node.scrubAgeSeconds()))
+                    .max()
+                    .orElse(0);
+            return "every piece was read or written within "
+                    + HumanFormat.count(Duration.ofSeconds(oldest).toDays() + 1, "day");
+        }
+
         private String describeWaits() {
             return nodes.stream()
                     .filter(node -> !node.waitsFor().isEmpty())
@@ -211,6 +232,7 @@ public final class StatusCommand extends ClientCommand {
                             List.of("promised", promised),
                             List.of("at risk", atRisk.describe()),
                             List.of("rebalancing", rebalancing.describe()),
+                            List.of("scrub", describeScrub()),
                             List.of("vector loops", describeVectorLoops())));
         }
     }

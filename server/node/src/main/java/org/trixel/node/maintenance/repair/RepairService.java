@@ -50,6 +50,7 @@ public final class RepairService implements AutoCloseable {
     private final HaloBackfills backfills;
     private final AntiEntropyScan antiEntropyScan;
     private final LogReplayBarrier replay;
+    private final Scrubber scrubber;
     private final Semaphore fetchDue = new Semaphore(0);
 
     /**
@@ -83,7 +84,7 @@ public final class RepairService implements AutoCloseable {
         replay = new LogReplayBarrier(catalog::isReady, () -> catalog.view().index(), LogReplayBarrier.MAX_HOLD);
         catalog.onChange(antiEntropyScan::request);
         pieces.onLoss(antiEntropyScan::noteLoss);
-        Scrubber scrubber = new Scrubber(expectedPieces, pieces, replay, this::review);
+        scrubber = new Scrubber(expectedPieces, pieces, replay, this::review);
         threads = List.of(
                 loop("anti-entropy-scan", delay, () -> whenDue(antiEntropyScan.due(), antiEntropyScan::run)),
                 loop("re-replication", delay, () -> whenDue(fetchDue, this::fetch)),
@@ -102,6 +103,11 @@ public final class RepairService implements AutoCloseable {
         return antiEntropyScan.await(basis -> basis.index() >= index, timeout)
                 ? Optional.of(missingPieces.slotsThrough(index))
                 : Optional.empty();
+    }
+
+    /** How long ago the scrub's last whole pass began, if there has been one. */
+    public Optional<Duration> scrubAge() {
+        return scrubber.age();
     }
 
     /** How many pieces this node lacks that only pending splits and moves need. */

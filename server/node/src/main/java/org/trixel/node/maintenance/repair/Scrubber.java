@@ -4,7 +4,9 @@ import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.view.StoredBatch;
+import org.trixel.disk.ScrubMark;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -14,15 +16,14 @@ import org.trixel.protocol.rpc.Stopwatch;
  * Background scrubbing: reads every piece of this node and verifies its checksums, at a low rate, so that bit rot is
  * repaired before the other copies have rotted too. A piece that fails is put in doubt, and its batch reported to
  * {@link RepairService}. Between passes it rests twenty times as long as the last pass took, from 20 seconds to a day.
+ * It notes its progress on the disk, so that a pass of weeks goes on after a restart.
  */
 final class Scrubber {
-    /** About a percent of a core, and a terabyte in three days. */
-    private static final long BYTES_PER_SECOND = 4 << 20;
-    /** A seek is charged as this many bytes. */
-    private static final long SEEK_BYTES = 4 << 10;
-
     /** Waking up costs more than reading a small piece does. */
-    private static final long MIN_BYTES_BETWEEN_PAUSES = 256 << 10;
+    private static final Duration MIN_BETWEEN_PAUSES = Duration.ofMillis(60);
+
+    /** Noting how far it has come writes a file. */
+    private static final Duration BETWEEN_MARKS = Duration.ofMinutes(10);
 
     private static final int REST_TO_PASS_RATIO = 20;
     private static final Duration MIN_REST = Duration.ofSeconds(20);
@@ -36,7 +37,14 @@ final class Scrubber {
     private final LogReplayBarrier replay;
     private final BiConsumer<DatasetId, StoredBatch> onAbsent;
     private Duration rest = FIRST_REST;
+    private final Stopwatch sinceMark = new Stopwatch();
+    private final Stopwatch sincePause = new Stopwatch();
+    private long piecesSincePause;
     private long bytesSincePause;
+    private long bytesStored;
+
+    /** Null until it has been read from the disk. */
+    private volatile @Nullable ScrubMark mark;
 
     Scrubber(
             ExpectedPieces expectedPieces,
@@ -50,12 +58,46 @@ final class Scrubber {
     }
 
     void restAndScrub() {
+        mark();
         InterruptibleWaits.sleep(rest);
         replay.awaitOpen();
         Stopwatch pass = new Stopwatch();
-        expectedPieces.forEachBatchAfter(0, this::scrub);
+        ScrubMark resumed = mark();
+        long began = resumed.began() == 0 ? System.currentTimeMillis() : resumed.began();
+        bytesStored = pieces.bytesStored();
+        sincePause.restart();
+        expectedPieces.forEachBatchAfter(resumed.serial(), (dataset, batch) -> {
+            advance(new ScrubMark(batch.serial() - 1, began, resumed.lastBegan()));
+            scrub(dataset, batch);
+        });
+        advance(new ScrubMark(0, 0, began));
         rest = Comparators.min(
                 MAX_REST, pass.elapsed().multipliedBy(REST_TO_PASS_RATIO).plus(MIN_REST));
+    }
+
+    /** How long ago the last whole pass began. Every piece that was here then has been read since. */
+    Optional<Duration> age() {
+        return Optional.ofNullable(mark)
+                .filter(known -> known.lastBegan() != 0)
+                .map(known -> Duration.ofMillis(Math.max(0, System.currentTimeMillis() - known.lastBegan())));
+    }
+
+    private ScrubMark mark() {
+        ScrubMark known = mark;
+        if (known == null) {
+            known = pieces.scrubMark();
+            mark = known;
+        }
+        return known;
+    }
+
+    private void advance(ScrubMark reached) {
+        mark = reached;
+        if (sinceMark.elapsed().compareTo(BETWEEN_MARKS) >= 0 && pieces.hasRoom()) {
+            sinceMark.restart();
+            bytesStored = pieces.bytesStored();
+            pieces.noteScrubMark(reached);
+        }
     }
 
     private void scrub(DatasetId dataset, StoredBatch batch) {
@@ -71,9 +113,13 @@ final class Scrubber {
 
     private boolean isIntact(ExpectedPiece expected) {
         Optional<Integer> length = pieces.verify(expected.key());
-        bytesSincePause += SEEK_BYTES + length.orElse(0);
-        if (bytesSincePause >= MIN_BYTES_BETWEEN_PAUSES) {
-            InterruptibleWaits.sleep(Duration.ofSeconds(bytesSincePause).dividedBy(BYTES_PER_SECOND));
+        piecesSincePause++;
+        bytesSincePause += length.orElse(0);
+        Duration allowed = ScrubPace.timeFor(piecesSincePause, bytesSincePause, bytesStored);
+        if (allowed.compareTo(MIN_BETWEEN_PAUSES) >= 0) {
+            InterruptibleWaits.sleep(Comparators.max(Duration.ZERO, allowed.minus(sincePause.elapsed())));
+            sincePause.restart();
+            piecesSincePause = 0;
             bytesSincePause = 0;
         }
         return length.isPresent();
