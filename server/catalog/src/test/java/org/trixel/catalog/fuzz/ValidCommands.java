@@ -60,6 +60,9 @@ final class ValidCommands {
                             (it, command) -> command.setDelete(Samples.deleteHours(0, 1).toBuilder()
                                     .setId(it.newId())
                                     .setSeenVersion(it.view.version())))
+                    .put("stage a page", (it, command) -> command.setStagePage(it.page(it.newId())))
+                    .put("commit pages", ValidCommands::commitPages)
+                    .put("discard pages", ValidCommands::discardPages)
                     .put("create", ValidCommands::create)
                     .put("drop", ValidCommands::drop)
                     .put("begin widening", (it, command) -> command.setBeginWidening(it.widen()))
@@ -172,6 +175,31 @@ final class ValidCommands {
                 .addBatches(batch().addOwnedTimes(
                                 ModelWire.encode(new OwnedTimes(TILES.getFirst().period(), TIMES)))
                         .addReceipts(Samples.receipt(view, handoffNode(), TILES)));
+    }
+
+    private Command.StagePage.Builder page(String ingest) {
+        return Command.StagePage.newBuilder()
+                .setIngest(ingest)
+                .setPart(newId())
+                .setPagesOfPart(1)
+                .setPage(manifest(RAIN).addSteps(0));
+    }
+
+    private void commitPages(Command.Builder command) {
+        String ingest = newId();
+        replicas.apply(Command.newBuilder().setStagePage(page(ingest)));
+        command.getCommitPagesBuilder()
+                .setIngest(ingest)
+                .setPages(ByteString.copyFrom(new byte[] {1}))
+                .setSeenVersion(view.version())
+                .addWitnesses(Samples.receipt(view, handoffNode(), List.of()));
+    }
+
+    private void discardPages(Command.Builder command) {
+        String ingest = newId();
+        replicas.apply(Command.newBuilder().setStagePage(page(ingest)));
+        replicas.apply(Command.newBuilder().setAbort(Command.Abort.newBuilder().setIngest(ingest)));
+        command.getAdvancePagesBuilder().setIngest(ingest);
     }
 
     private BatchManifest.Builder batch() {

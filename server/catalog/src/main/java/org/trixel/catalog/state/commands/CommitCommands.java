@@ -198,7 +198,13 @@ final class CommitCommands {
 
     /** Records a batch that no snapshot sees and no total counts, but whose pieces are kept, repaired and moved. */
     void stage(BatchRecord.Builder batch) {
-        record(batch.setSerial(serial()).setVersion(BatchTable.STAGED).build());
+        BatchRecord staged =
+                batch.setSerial(serial()).setVersion(BatchTable.STAGED).build();
+        if (!(dataset.schema().geometry() instanceof Geometry.Swath)) {
+            // A trial, which is not written. Once its installation has begun, a batch can no longer be refused.
+            new BucketStatisticsTable(transition, dataset.id()).count(staged, 1);
+        }
+        record(staged);
         new HintedCopyCommands(transition).index(batch);
     }
 
@@ -268,24 +274,26 @@ final class CommitCommands {
         lose(lost);
     }
 
-    /** Returns how many batches lose a unit for the first time in this entry. */
-    int lose(UnitRecord unit) {
+    /** Returns its places in those batches that lose their first unit in this entry. */
+    List<UnitRecord.Place> lose(UnitRecord unit) {
         unitsLost++;
         totals.setUnits(totals.getUnits() - 1);
         return lose(unit.getPlacesList());
     }
 
     /** Likewise, for some of a unit's places. */
-    int lose(List<UnitRecord.Place> places) {
-        int batches = 0;
+    List<UnitRecord.Place> lose(List<UnitRecord.Place> places) {
+        List<UnitRecord.Place> firstLosses = new ArrayList<>();
         for (UnitRecord.Place place : places) {
             List<Integer> lost = losses.computeIfAbsent(place.getSerial(), _ -> new TreeMap<>())
                     .computeIfAbsent(place.getBatch(), _ -> new ArrayList<>());
             transition.budget().chargeHeap(lost.isEmpty() ? HEAP_BYTES_A_LOSING_BATCH : HEAP_BYTES_A_LOSS);
-            batches += lost.isEmpty() ? 1 : 0;
+            if (lost.isEmpty()) {
+                firstLosses.add(place);
+            }
             lost.add(place.getUnit());
         }
-        return batches;
+        return firstLosses;
     }
 
     private void hide(long serial, int number, List<Integer> units, long version) {

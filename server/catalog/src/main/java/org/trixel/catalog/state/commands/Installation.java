@@ -39,7 +39,6 @@ import org.trixel.protocol.ModelWire;
  */
 final class Installation {
     private static final int WORK_A_BATCH = 24;
-    private static final int WORK_A_LOSING_BATCH = 48;
     private static final int WORK_A_PERIOD = 4;
     private static final int BYTES_A_WORK = 128;
     private static final int MAX_PLACES_LOST_AT_ONCE = 64;
@@ -185,14 +184,31 @@ final class Installation {
     }
 
     private void installBatch(long serial, int number) {
-        BatchRecord staged = transition
+        BatchRecord staged = batchAt(serial, number);
+        commits.put(staged.toBuilder().setVersion(state.getVersion()).build());
+        work += workOf(staged);
+    }
+
+    private BatchRecord batchAt(long serial, int number) {
+        return transition
                 .store()
                 .get(BatchTable.keyOf(serial, number), BatchRecord.parser())
                 .orElseThrow();
-        commits.put(staged.toBuilder().setVersion(state.getVersion()).build());
-        work += WORK_A_BATCH
-                + WORK_A_PERIOD * staged.getFootprint().getPeriodsCount()
-                + staged.getSerializedSize() / BYTES_A_WORK;
+    }
+
+    /** That of writing its record, and of counting it. */
+    private static int workOf(BatchRecord batch) {
+        return WORK_A_BATCH
+                + WORK_A_PERIOD * batch.getFootprint().getPeriodsCount()
+                + batch.getSerializedSize() / BYTES_A_WORK;
+    }
+
+    /** Each batch that loses a unit is taken out of the counts, and put back, when the entry ends. */
+    private void lose(UnitRecord older) {
+        for (UnitRecord.Place place : commits.lose(older)) {
+            work += 2 * workOf(batchAt(place.getSerial(), place.getBatch()));
+        }
+        work += older.getPlacesCount() / 4;
     }
 
     /** Returns false if the unit that it replaces is in so many batches that it has only been hidden in some. */
@@ -213,7 +229,9 @@ final class Installation {
                     .put(key, older.toBuilder().clearPlaces().addAllPlaces(rest).build());
             return false;
         } else {
-            work += older == null ? 0 : WORK_A_LOSING_BATCH * commits.lose(older) + older.getPlacesCount() / 4;
+            if (older != null) {
+                lose(older);
+            }
             commits.countIngested(1, state.getVersion());
         }
         written.put(key.toByteString(), record);
