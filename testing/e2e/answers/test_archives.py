@@ -157,6 +157,10 @@ def test_files_that_overlap_need_a_rule(mirror, load, tmp_path):
         load("runs", tmp_path, keep_last=True)
         assert ask(mirror, "runs", "mean(@.v)", hours=7) == [1, 1, 2, 2, 3, 3, 3]
     assert counts(load("runs", tmp_path, keep_last=True)) == (0, 3, [])
+    (tmp_path / "run2.nc").unlink()
+    mirror.cluster.json("delete", "runs", "--time", "2020-01-01T04:00", "2020-01-02")
+    assert counts(load("runs", tmp_path, keep_last=True)) == (1, 1, [])
+    assert ask(mirror, "runs", "mean(@.v)", hours=5) == [1, 1, 2, 2, 2]
 
 
 def test_what_only_a_node_refuses_is_found_among_granules(mirror, load, tmp_path):

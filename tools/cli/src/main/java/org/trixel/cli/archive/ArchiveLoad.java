@@ -34,8 +34,14 @@ import org.trixel.protocol.rpc.TaskGroup;
  * header shows. Then it ingests them as one version, or a group at a time. Each instance serves one load.
  */
 public final class ArchiveLoad {
-    /** Opening a file also waits for its disk. */
-    static final int READERS = 2 * Runtime.getRuntime().availableProcessors();
+    /** A reader may hold a large grid's positions, or a few chunks. */
+    private static final long READER_BYTES = 128 << 20;
+
+    /** More than the cores, since opening a file also waits for its disk. */
+    static final int READERS = Math.clamp(
+            Runtime.getRuntime().maxMemory() / READER_BYTES,
+            1,
+            2 * Runtime.getRuntime().availableProcessors());
 
     /** The first group is small, so that a load shows early that it works, and how fast. */
     private static final long FIRST_GROUP_WORK = 1L << 27;
@@ -237,11 +243,10 @@ public final class ArchiveLoad {
     private void remember(List<InspectedFile> files, IngestRecord record) {
         client.snapshotId(dataset.name(), report.version())
                 .ifPresent(id -> record.append(files.stream()
-                        .flatMap(file ->
-                                file
-                                        .fingerprint()
-                                        .map(known -> new IngestRecord.Entry(known, id, file.keys()))
-                                        .stream())
+                        .flatMap(file -> file
+                                .fingerprint()
+                                .map(known -> new IngestRecord.Entry(known, id, file.keys(), file.keysLeftToOthers()))
+                                .stream())
                         .toList()));
     }
 

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -24,12 +23,13 @@ import org.trixel.model.error.TrixelException;
  * stored only while the catalog says that this very version wrote all of its units. So a record that is lost, torn, stale
  * or from another federation costs a second ingest, and never a wrong skip.
  *
- * <p>Each line has a {@link FileFingerprint}, the version's full name, the keys of the file's units, and a full stop.
+ * <p>Each line has a {@link FileFingerprint}, the version's full name, the keys of the file's units, a slash, those of
+ * any that it left to other files, and a full stop.
  */
 public final class IngestRecord {
-    private static final Splitter WORDS = Splitter.on(' ');
+    private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
 
-    record Entry(String fingerprint, String snapshotId, ImmutableLongArray units) {}
+    record Entry(String fingerprint, String snapshotId, ImmutableLongArray units, ImmutableLongArray leftToOthers) {}
 
     private final Path file;
 
@@ -59,6 +59,7 @@ public final class IngestRecord {
             lines.flatMap(line -> parse(line).stream())
                     .filter(entry -> entry.units().stream()
                             .allMatch(unit -> entry.snapshotId().equals(origins.get(unit))))
+                    .filter(entry -> entry.leftToOthers().stream().allMatch(origins::containsKey))
                     .forEach(entry -> stored.put(entry.fingerprint(), entry.units()));
         } catch (IOException e) {
             throw unusable(e);
@@ -69,11 +70,12 @@ public final class IngestRecord {
     /** Each begins with a new line, so that one which a crash cut short spoils no other. */
     void append(List<Entry> entries) {
         String text = entries.stream()
-                .map(entry -> "\n%s %s %s ."
+                .map(entry -> "\n%s %s %s / %s ."
                         .formatted(
                                 entry.fingerprint(),
                                 entry.snapshotId(),
-                                Longs.join(" ", entry.units().toArray())))
+                                Longs.join(" ", entry.units().toArray()),
+                                Longs.join(" ", entry.leftToOthers().toArray())))
                 .collect(Collectors.joining());
         try {
             MoreFiles.createParentDirectories(file);
@@ -85,15 +87,23 @@ public final class IngestRecord {
 
     private static Optional<Entry> parse(String line) {
         List<String> words = WORDS.splitToList(line);
-        if (words.size() < 4 || !words.getLast().equals(".")) {
+        int slash = words.indexOf("/");
+        if (slash < 3 || !words.getLast().equals(".")) {
             return Optional.empty();
         }
         try {
-            LongStream units = words.subList(2, words.size() - 1).stream().mapToLong(Long::parseLong);
-            return Optional.of(new Entry(words.get(0), words.get(1), ImmutableLongArray.copyOf(units)));
+            return Optional.of(new Entry(
+                    words.get(0),
+                    words.get(1),
+                    keysOf(words.subList(2, slash)),
+                    keysOf(words.subList(slash + 1, words.size() - 1))));
         } catch (NumberFormatException _) {
             return Optional.empty();
         }
+    }
+
+    private static ImmutableLongArray keysOf(List<String> words) {
+        return ImmutableLongArray.copyOf(words.stream().mapToLong(Long::parseLong));
     }
 
     private TrixelException unusable(IOException cause) {

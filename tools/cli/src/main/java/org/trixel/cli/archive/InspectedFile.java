@@ -75,6 +75,12 @@ record InspectedFile(
         return ImmutableLongArray.copyOf(units.stream().mapToLong(IngestUnit::key));
     }
 
+    ImmutableLongArray keysLeftToOthers() {
+        Set<IngestUnit> kept = Set.copyOf(units);
+        return ImmutableLongArray.copyOf(
+                inFile.stream().filter(unit -> !kept.contains(unit)).mapToLong(IngestUnit::key));
+    }
+
     /** Empty for a granule. */
     LongSummaryStatistics steps() {
         return units.stream()
