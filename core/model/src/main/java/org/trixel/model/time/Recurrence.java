@@ -13,7 +13,7 @@ import org.trixel.model.error.TrixelException;
  * @param millis zero for months
  */
 public record Recurrence(int months, long millis, long offset) {
-    private static final Pattern MONTHS = Pattern.compile("([1-9]\\d{0,2})? ?(month|year)s?");
+    private static final Pattern MONTHS = Pattern.compile("([1-9]\\d{0,5})? ?(month|year)s?");
 
     public static Recurrence parse(String text) {
         String[] parts = text.split("\\+", 2);
