@@ -74,6 +74,10 @@ public abstract class LoggedCatalog implements Catalog {
                                     .setAdvancePages(Command.AdvancePages.getDefaultInstance())
                                     .build(),
                             timeout);
+                    if (command.hasCommitPages()) {
+                        // To give up would throw a whole bulk ingest away.
+                        blocked.progressed();
+                    }
                 } while (replica().head().hasInstallation());
             }
         }
