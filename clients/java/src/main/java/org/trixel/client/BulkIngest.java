@@ -19,6 +19,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.DuplexCall;
 import org.trixel.protocol.rpc.EarlierRelease;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Empty;
@@ -47,6 +48,9 @@ final class BulkIngest {
     /** A lane that is silent for a moment is more often busy than lost, and to leave it means to send its part again. */
     private static final Duration MAX_PATIENCE = Duration.ofSeconds(10);
 
+    private static final Duration RELISTING_PERIOD = Duration.ofSeconds(30);
+    private static final Duration RELISTING_TIMEOUT = Duration.ofSeconds(5);
+
     private static final long MIN_LANE_BYTES = 16 << 20;
     private static final long MAX_BAND_BYTES = 128 << 20;
 
@@ -58,6 +62,7 @@ final class BulkIngest {
     private final LanePool lanes;
     private final int width;
     private final ProgressListener progress;
+    private final IdleTimeout untilRelisting = new IdleTimeout(RELISTING_PERIOD);
 
     /** By the index of a part. */
     private final Map<Integer, IngestReply.Stored> stored = new ConcurrentSkipListMap<>();
@@ -137,6 +142,7 @@ final class BulkIngest {
             try (TaskGroup senders = new TaskGroup(width)) {
                 for (int part : toSend) {
                     checkpoint.run();
+                    relistIfDue();
                     senders.start(() -> stored.put(part, sendUntilStored(part)));
                 }
                 senders.awaitAll();
@@ -153,6 +159,19 @@ final class BulkIngest {
                 ErrorCode.TOO_FEW_COPIES,
                 "Nodes keep failing, and with them the copies of the ingest's cells. Nothing was ingested. See 'trixel"
                         + " status', bring nodes back, and repeat the ingest.");
+    }
+
+    /** Nodes come back, and so does the client to its own site, if it has had to leave that. */
+    private void relistIfDue() {
+        if (untilRelisting.isOver()) {
+            try {
+                lanes.relist(listLanes(nodes, RELISTING_TIMEOUT));
+            } catch (TrixelException _) {
+                // The lanes may work all the same.
+                TrixelException.throwIfInterrupted();
+            }
+            untilRelisting.progressed();
+        }
     }
 
     private IngestReply.Stored sendUntilStored(int part) {

@@ -189,8 +189,9 @@ final class StreamingIngestService {
                 catalog.view().federation().tiling());
         IngestMemoryPlan memoryPlan =
                 IngestMemoryPlan.of(dataset, start.getMaxCells(), (int) halo.copies(), memory.maxBytes());
-        try (IngestMemory.Reservation reservation =
-                        memory.reserve(start.getUser(), memoryPlan.bytes(), calls.maxWait());
+        try (IngestMemory.Reservation reservation = pages.isPresent()
+                        ? memory.reserveForPart(start.getUser(), memoryPlan.bytes(), calls.maxWait())
+                        : memory.reserve(start.getUser(), memoryPlan.bytes(), calls.maxWait());
                 IngestPipeline pipeline = newPipeline(dataset, memoryPlan, calls, pages)) {
             call.reply(IngestReply.newBuilder()
                     .setAccepted(IngestReply.Accepted.newBuilder().setTakesCompactLayers(true))

@@ -8,7 +8,8 @@ import org.trixel.node.scheduler.FairSemaphore;
 /**
  * Admission control for streamed ingests, whose cells this node buffers and cuts into pieces. Each ingest reserves its
  * memory before its client sends a cell. Small ingests have a pool of their own, since a large one may hold its
- * reservation for an hour. Thread-safe.
+ * reservation for an hour. So have the parts of bulk ingests, since one of those keeps every node of a site at work.
+ * Thread-safe.
  */
 public final class IngestMemory {
     private static final int UNIT_BYTES = 1 << 10;
@@ -16,6 +17,7 @@ public final class IngestMemory {
 
     private final FairSemaphore small;
     private final FairSemaphore large;
+    private final FairSemaphore parts;
     private final ParentBudget.Child inParent;
 
     public IngestMemory(long bytes, ParentBudget parent) {
@@ -23,6 +25,7 @@ public final class IngestMemory {
         int units = (int) (Math.max(MIN_BYTES, bytes) / UNIT_BYTES);
         small = new FairSemaphore(units / 4);
         large = new FairSemaphore(units - small.capacity());
+        parts = new FairSemaphore(large.capacity());
     }
 
     /** The most that one ingest can reserve. */
@@ -32,8 +35,20 @@ public final class IngestMemory {
 
     /** Fails with {@link ErrorCode#OVERLOADED} if there is no room in time. */
     public Reservation reserve(String user, long bytes, Duration wait) {
-        int units = (int) (Math.min(bytes, maxBytes()) / UNIT_BYTES);
-        FairSemaphore pool = units <= small.capacity() / 2 ? small : large;
+        return reserve(unitsOf(bytes) <= small.capacity() / 2 ? small : large, user, bytes, wait);
+    }
+
+    /** Likewise, for a part of a bulk ingest. */
+    public Reservation reserveForPart(String user, long bytes, Duration wait) {
+        return reserve(parts, user, bytes, wait);
+    }
+
+    private int unitsOf(long bytes) {
+        return (int) (Math.min(bytes, maxBytes()) / UNIT_BYTES);
+    }
+
+    private Reservation reserve(FairSemaphore pool, String user, long bytes, Duration wait) {
+        int units = unitsOf(bytes);
         Reservation reservation = new Reservation(pool, pool.join(user, units), inParent.newLease());
         try {
             if (!reservation.ticket.await(wait)) {

@@ -38,6 +38,16 @@ class ParentBudgetTest {
     }
 
     @Test
+    void aPartOfABulkIngestLeavesRoomForAnyOtherIngestButNotForAnotherPart() {
+        IngestMemory memory = new IngestMemory(HEAP / 8, new ParentBudget(HEAP, () -> 0));
+        try (var _ = memory.reserveForPart("loader", HEAP, Duration.ZERO);
+                var _ = memory.reserve("feed", HEAP, Duration.ZERO)) {
+            assertThatThrownBy(() -> memory.reserveForPart("other", HEAP, Duration.ZERO))
+                    .hasMessageContaining("busy with other ingests");
+        }
+    }
+
+    @Test
     void theLargestJobFitsAnIdleNode() {
         assertThat(jobs.plans().tryHold("plan", HEAP / 12)).isPresent();
         jobs.merges().with(LARGE, HEAP, () -> jobs.scans().with(LARGE, HEAP, () -> {}));
