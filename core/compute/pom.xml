@@ -41,6 +41,7 @@
           <!-- So that small jobs meet the fast paths as well as the plain ones. -->
           <systemPropertyVariables>
             <trixel.vectors>${trixel.vectors}</trixel.vectors>
+            <trixel.differences>true</trixel.differences>
             <trixel.cellsBeforeCompiling>2000</trixel.cellsBeforeCompiling>
           </systemPropertyVariables>
         </configuration>

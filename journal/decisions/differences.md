@@ -7,7 +7,7 @@ They ignore that neighbours are alike. And a field that came through GRIB has on
 
 ## The choice
 
-A dense block is stored as the errors of the Lorenzo predictor (left + above - diagonal), with a width for each 16, if that saves a tenth. Floats that lie on a grid of `offset + multiple x step` are first turned back into their multiples.
+With the switch below, a dense block is stored as the errors of the Lorenzo predictor (left + above - diagonal), with a width for each 16, if that saves a tenth. Floats that lie on a grid of `offset + multiple x step` are first turned back into their multiples.
 Opening the block expands it to plain frames with offsets of whole bytes, as decompressing does. So no scan kernel, slicer or verifier knows of differences. A block with more than a quarter of zeros is left alone, so the main job's rain and mask have the bytes that they had.
 
 Bits a cell, without piece headers, on rectangles of 32 x 64. The other codec is zstd at level 3 on the whole shuffled array, in the file's own type. The fields were chosen before any was measured.
@@ -30,8 +30,22 @@ Bits a cell, without piece headers, on rectangles of 32 x 64. The other codec is
 | radar reflectivity* | 4.58 | 5.27 | 4.79 |
 | **geometric mean of the ratios** | 1 | **1.19** | **0.99** |
 
-The starred fields are swaths or projected grids, which an ingest stores as points. Points have no row above, so they get differences from the left alone.
+The starred fields are swaths or projected grids, which an ingest stores as points. Points have no row above, so they get differences from the left alone. Stored so, in clusters of 45 x 45, the mean over all fields was 1.06 against 1.20, with a threshold of 15%.
 With a threshold of 15% the mean was 1.00.
+
+## The trade, and why they are off
+
+| | without | with |
+|---|---|---|
+| The synthetic packed field; the dense one, MB for a day | 260; 383 | 173; 296 |
+| `ScanBenchmark`, million cells/s on a busy core: packed; dense masked. One run each, before the last two gains below. | 844; 964 | 689; 612 |
+| `bench peers` on 8 quiet cores, dense, seconds, after a warm-up of only 6 s. The peer takes 0.12 to 0.14. | 0.13 to 0.15 | 0.30 to 0.33 |
+| `reads.py`, packed sum from a cold disk, MB read | 144 | 94 |
+
+We had expected a third more time, from loops that take 0.3 to 0.45 ns a cell alone. On a node, fully warm, expanding is about half of a packed scan: 0.85 ns a cell on a very busy machine. For its first 10 to 20 seconds the scalar loops serve, at over 2 ns.
+A cold scan reads half a byte a cell less. That saves 2.5 ns at 200 MB/s, and as much as expanding costs at 600 to 1,000 MB/s a core. These two are estimates: this machine's disk is faster than that, and cold times on it differed by less than their noise.
+
+So the size meets its target, but a warm dense scan falls from level with its peer to well behind. Writing differences is therefore off unless the nodes have `-Dtrixel.differences=true`. Every node reads them. The way to have both is to add straight from the running sums, without writing the expanded frame.
 
 ## The expanding loops
 

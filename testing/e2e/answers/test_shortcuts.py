@@ -14,7 +14,7 @@ from harness.mirror import Mirror
 pytestmark = pytest.mark.usefixtures("one_jvm")
 
 # Left alone, a node would use plain loops for far longer than these tests take.
-NODE_OPTIONS = "-Dtrixel.vectors=always -Dtrixel.cellsBeforeCompiling=1"
+NODE_OPTIONS = "-Dtrixel.vectors=always -Dtrixel.cellsBeforeCompiling=1 -Dtrixel.differences=true"
 
 
 @pytest.fixture(scope="module")

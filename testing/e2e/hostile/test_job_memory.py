@@ -89,7 +89,7 @@ def test_64_joins_are_computed(mirror, assert_healthy):
 
 
 def test_a_small_job_on_a_very_fine_timeless_grid_is_computed(mirror, assert_healthy):
-    """The grid is so wide that it is cut into patches of one row: 810,000 of them, all in one tile."""
+    """The grid has 40,500 patches, all in one tile. Even a job on all of them fits."""
     lat, lon = 10 + 2e-6 * np.arange(40), 10 + 2e-6 * np.arange(1_296_000)
     values = np.broadcast_to((np.arange(len(lon)) // 7 % 2).astype(np.int8), (len(lat), len(lon)))
     path = write_grid(mirror.folder / "fine.nc", lat, lon, None, {"v": Stored(values)})
@@ -101,7 +101,9 @@ def test_a_small_job_on_a_very_fine_timeless_grid_is_computed(mirror, assert_hea
     for report in concurrently(lambda _: mirror.run(job | {"region": region}, ".csv"), range(3)):
         assert report["cells_scanned"] == 2500
         assert float(report["output"].read_text().split()[-1]) == 2 * values[:25, 500_000:500_100].sum()
-    assert_too_large(mirror, job, "'region'")
+    whole = mirror.run(job, ".csv")
+    assert whole["cells_scanned"] == values.size
+    assert float(whole["output"].read_text().split()[-1]) == 2 * values.sum()
     assert_healthy()
 
 

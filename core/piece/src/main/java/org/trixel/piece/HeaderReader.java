@@ -22,6 +22,9 @@ final class HeaderReader {
     /** Some thousands of patches. A shorter directory is read whole, so that it can be kept for other jobs. */
     private static final int MAX_BYTES_READ_WHOLE = 64 << 10;
 
+    /** Its header also has the length of every block. */
+    private static final int MAX_BYTES_OF_FORMAT_3_READ_WHOLE = 256 << 10;
+
     /** The least that an entry takes in format 3. One that shares its shape takes less, but as much heap. */
     private static final int RECTANGLE_BYTES = 11;
 
@@ -79,7 +82,7 @@ final class HeaderReader {
         int end = PieceHeader.PREFIX_BYTES + bodyLength;
         switch (format) {
             case V3 -> {
-                isLong = bodyLength > MAX_BYTES_READ_WHOLE;
+                isLong = bodyLength > MAX_BYTES_OF_FORMAT_3_READ_WHOLE;
                 LayoutByPatch.read(in, stepLists, end, bytes.length(), this::add);
             }
             case V4 -> readPages(in, end);

@@ -87,10 +87,6 @@ public final class MemoryAccount {
         }
     }
 
-    public synchronized long bytesOf(MemoryUse use) {
-        return bytesByUse[use.ordinal()];
-    }
-
     /** All that is charged now. */
     public synchronized long total() {
         return total;

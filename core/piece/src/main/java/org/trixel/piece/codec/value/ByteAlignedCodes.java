@@ -22,10 +22,21 @@ public final class ByteAlignedCodes {
 
     private static final int MAX_WIDTH = Integer.SIZE;
 
+    /**
+     * {@link Differences} save a fifth to a half of a smooth field's bytes, and so speed up scans that wait for a disk.
+     * They are off because a scan of such a field in memory takes up to twice as long. Turn them on, at all nodes alike,
+     * if the data is far beyond memory and disks give under about 500 MB/s a core (journal/decisions/differences.md).
+     */
+    private static final boolean WRITES_DIFFERENCES = Boolean.getBoolean("trixel.differences");
+
     private ByteAlignedCodes() {}
 
-    /** As {@link FrameEncoder#toBlockParts}, with the codes padded, as {@link Differences} if the format has those, or as they are, whichever is shortest. */
+    /** As {@link FrameEncoder#toBlockParts}, with the codes padded, as {@link Differences} if those are on, or as they are, whichever is shortest. */
     public static BlockParts toBlock(List<byte[]> frames, CellMask cells, PieceFormat format) {
+        return toBlock(frames, cells, format, WRITES_DIFFERENCES);
+    }
+
+    static BlockParts toBlock(List<byte[]> frames, CellMask cells, PieceFormat format, boolean triesDifferences) {
         BlockParts block = FrameEncoder.toBlockParts(frames);
         boolean isCompressed = ChecksummedBlock.isCompressed(block);
         if (!isCompressed && format == PieceFormat.V3) {
@@ -33,7 +44,7 @@ public final class ByteAlignedCodes {
         }
         FrameReader stored = new FrameReader(block.join(), frames.size(), cells);
         Optional<BlockParts> widened = isCompressed ? widenedIfShorter(block, frames, stored) : Optional.empty();
-        Optional<BlockParts> differenced = format == PieceFormat.V3
+        Optional<BlockParts> differenced = format == PieceFormat.V3 || !triesDifferences
                 ? Optional.empty()
                 : DifferenceEncoder.ifShorter(
                         frames, stored, cells, widened.orElse(block).length());

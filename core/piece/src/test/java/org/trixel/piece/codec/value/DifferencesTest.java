@@ -46,7 +46,10 @@ class DifferencesTest {
             FrameEncoder encoder = new FrameEncoder(CellMask.MAX_CELLS);
             int[] all = IntStream.range(0, cells.count()).toArray();
             return ByteAlignedCodes.toBlock(
-                    steps.stream().map(step -> encoder.encode(step, all, cells)).toList(), cells, format);
+                    steps.stream().map(step -> encoder.encode(step, all, cells)).toList(),
+                    cells,
+                    format,
+                    /* triesDifferences= */ true);
         }
     }
 

@@ -62,6 +62,13 @@ final class Scrubber {
         InterruptibleWaits.sleep(rest);
         replay.awaitOpen();
         Stopwatch pass = new Stopwatch();
+        finishPass();
+        rest = Comparators.min(
+                MAX_REST, pass.elapsed().multipliedBy(REST_TO_PASS_RATIO).plus(MIN_REST));
+    }
+
+    /** Goes on with the pass that is under way, or else makes a new one. */
+    void finishPass() {
         ScrubMark resumed = mark();
         long began = resumed.began() == 0 ? System.currentTimeMillis() : resumed.began();
         bytesStored = pieces.bytesStored();
@@ -71,8 +78,6 @@ final class Scrubber {
             scrub(dataset, batch);
         });
         advance(new ScrubMark(0, 0, began));
-        rest = Comparators.min(
-                MAX_REST, pass.elapsed().multipliedBy(REST_TO_PASS_RATIO).plus(MIN_REST));
     }
 
     /** How long ago the last whole pass began. Every piece that was here then has been read since. */

@@ -8,8 +8,9 @@ import java.util.function.IntFunction;
 import org.trixel.compute.task.TileInput;
 import org.trixel.disk.DiskWaits;
 import org.trixel.job.group.Chunk;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
 
 /**
  * Read-ahead across the tiles of one {@code Scan} request, so that the disk works while the cores do. It is a pipeline
@@ -20,6 +21,9 @@ final class TileReadAhead {
     private static final int TILES_OF_HEADERS = 24;
     private static final int TILES_OF_BLOCKS = 8;
     private static final long BYTES_OF_BLOCKS = 6 << 20;
+
+    /** Some thousands of patches. */
+    private static final long MAX_HEAP_BYTES = 3 << 20;
 
     private final Chunk chunk;
     private final IntFunction<TileInputLoader> loaders;
@@ -58,15 +62,24 @@ final class TileReadAhead {
         return isCold;
     }
 
+    /** It has a small account of its own, so that mere advice never makes a job wait for memory, or fail. */
     private long fetchBlocks(int item, TileInputLoader like) {
-        MemoryAccount account = MemoryAccount.current();
-        long patchBytes = account.bytesOf(MemoryUse.PATCHES);
-        TileInputLoader loader = loaders.apply(item);
-        isAheadCold = DiskWaits.happenDuring(() -> loader.attempt(() -> {
-            loader.prefetchBlocksLike(like, chunk);
-            return true;
-        }));
-        account.add(MemoryUse.PATCHES, patchBytes - account.bytesOf(MemoryUse.PATCHES));
+        var account = new MemoryAccount(
+                MAX_HEAP_BYTES, _ -> MAX_HEAP_BYTES, MemoryAccount.current().caches());
+        TileInputLoader loader = account.call(() -> loaders.apply(item));
+        try {
+            isAheadCold = DiskWaits.happenDuring(() -> account.run(() -> loader.attempt(() -> {
+                loader.prefetchBlocksLike(like, chunk);
+                return true;
+            })));
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
+                throw e;
+            }
+            // So large a tile keeps the disk busy by itself.
+            bytesByTile.put(item, BYTES_OF_BLOCKS);
+            return BYTES_OF_BLOCKS;
+        }
         bytesByTile.put(item, loader.bytesRead());
         return loader.bytesRead();
     }
