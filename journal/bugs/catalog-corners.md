@@ -22,3 +22,6 @@
   across crashes too. A slip there spreads a false history, where the bug costs one emptied folder.
 
 **Cost.** A first node without a permit stops 10 s later. `Survey` has a new field.
+
+**A third look** mended the founder. The folder of its configuration outlives its disk, as the permit does. So it keeps a file there while the federation has later members (`GrowthMark`), and a founder that finds that file waits.
+The test is `BootstrapTest.aWipedFounderWithAnOldConfigurationWaitsForLaterNodesThatAreDown`. A founder that has lost that folder too, or may not write there, still stops.

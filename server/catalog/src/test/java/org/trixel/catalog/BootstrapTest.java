@@ -25,7 +25,6 @@ import org.trixel.catalog.v1.DescribePeerRequest;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.security.TlsContexts;
-import org.trixel.testing.KnownBug;
 
 /**
  * Initial members with empty disks cannot know whether later nodes, of which they were never told, carry the federation
@@ -164,18 +163,24 @@ class BootstrapTest {
         }
     }
 
-    /** It cannot tell that from a first start without a permit, which must end with an error. */
     @Test
-    void aWipedFounderWithAnOldConfigurationShouldWaitForLaterNodesThatAreDown() throws Exception {
+    void aWipedFounderWithAnOldConfigurationWaitsForLaterNodesThatAreDown() throws Exception {
         try (TestFederation nodes = new TestFederation(root, 1)) {
             nodes.found();
-            nodes.join("b1");
-            each(List.of("a1", "b1"), nodes::stop);
+            each(List.of("b1", "c1"), nodes::join);
+            await("all three vote", () -> nodes.voters("b1").size() == 3);
+            nodes.ingest("b1", 0);
+            await("a1 has noted them", () -> Files.exists(root.resolve("a1.has-grown")));
+            each(List.of("a1", "b1", "c1"), nodes::stop);
             nodes.wipe("a1");
 
-            String error = String.valueOf(nodes.start("a1").awaitFatal().getMessage());
+            TestNode founder = nodes.start("a1");
+            await("it waits or has stopped", () -> !founder.catalog.waitsFor().isEmpty() || founder.fatal.isDone());
+            assertThat(founder.catalog.waitsFor()).contains("waits for one of them to call");
 
-            KnownBug.breaks("The stop of a wiped first voter", "it waits", !error.contains("give it the current one"));
+            each(List.of("b1", "c1"), nodes::start);
+            nodes.awaitReady(List.of("a1"));
+            assertThat(nodes.ingest("a1", 1)).isEqualTo(2);
         }
     }
 }

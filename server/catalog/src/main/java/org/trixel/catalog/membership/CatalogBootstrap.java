@@ -28,6 +28,7 @@ import org.trixel.catalog.v1.Bootstrap;
 import org.trixel.catalog.v1.Description;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.IdleTimeout;
 
@@ -51,6 +52,9 @@ final class CatalogBootstrap {
     static final String CATALOG_IS_LOST =
             "There are pieces, but no node that answers has their catalog. It keeps them, and waits for a node with the catalog or a backup of it";
 
+    private static final String AWAITS_LATER_MEMBERS =
+            "Its disk is empty, and nodes have joined that its configuration does not list. It waits for one of them to call, or for the current configuration";
+
     private static final Logger LOG = LoggerFactory.getLogger(CatalogBootstrap.class);
     /** For nodes that joined later, and have the catalog now. Their leader calls the initial voters every second. */
     private static final Duration TIME_TO_BE_CALLED = Duration.ofSeconds(10);
@@ -66,11 +70,14 @@ final class CatalogBootstrap {
     private final CatalogNodeContext node;
     private final BootstrapPermit permit;
     private final List<Member> voters;
+    private final GrowthMark growth;
     private volatile boolean findsCatalogLost;
+    private volatile boolean awaitsLaterMembers;
 
     CatalogBootstrap(CatalogNodeContext node, BootstrapPermit permit) {
         this.node = node;
         this.permit = permit;
+        this.growth = new GrowthMark(permit);
         this.voters = InitialVoters.of(node.seedMembers().initialMembers());
     }
 
@@ -113,10 +120,24 @@ final class CatalogBootstrap {
         return node.identity().bootstrap().isEmpty() && !mayBootstrap();
     }
 
-    /** Whether this node waits for a catalog that once existed. For any thread. */
-    boolean awaitsLostCatalog() {
-        return node.identity().bootstrap().isEmpty()
-                && (findsCatalogLost || node.pieces().exist());
+    /** Why this node waits for a catalog that once existed, if it does. For any thread. */
+    Optional<String> waitsFor() {
+        if (node.identity().bootstrap().isPresent()) {
+            return Optional.empty();
+        }
+        return findsCatalogLost || node.pieces().exist()
+                ? Optional.of(CATALOG_IS_LOST)
+                : Optional.of(AWAITS_LATER_MEMBERS).filter(_ -> awaitsLaterMembers);
+    }
+
+    /** For a node whose replica is up to date. */
+    void noteMembers() {
+        if (node.self().equals(voters.getFirst())) {
+            Federation initial = node.seedMembers().initialMembers();
+            // Members are listed in the order in which they joined.
+            growth.set(
+                    initial.find(node.federation().members().getLast().name()).isEmpty());
+        }
     }
 
     /** Whether a peer knows of a bootstrap, or has a configuration that would prevent one. */
@@ -192,6 +213,17 @@ final class CatalogBootstrap {
         }
         checkNoLog(allAnswers.values());
         if (isCatalogLost(allAnswers.values())) {
+            return Optional.empty();
+        }
+        if (!permit.isValid() && growth.exists()) {
+            if (!awaitsLaterMembers) {
+                LOG.warn(
+                        "{} founds no new catalog. {}. To bootstrap a new, empty federation instead, make {} an empty file.",
+                        node.self(),
+                        AWAITS_LATER_MEMBERS,
+                        permit.file());
+            }
+            awaitsLaterMembers = true;
             return Optional.empty();
         }
         checkPermit();

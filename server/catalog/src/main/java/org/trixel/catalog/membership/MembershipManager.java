@@ -97,10 +97,9 @@ public final class MembershipManager implements AutoCloseable {
 
     /** Why this node does not use its seat yet, and for whom it waits. Empty if it does not wait. */
     public String waitsFor() {
-        if (catalogBootstrap.awaitsLostCatalog()) {
-            return CatalogBootstrap.CATALOG_IS_LOST;
-        }
-        return node.voters().contains(node.self()) ? supervisor.waitsFor() : "";
+        return catalogBootstrap
+                .waitsFor()
+                .orElseGet(() -> node.voters().contains(node.self()) ? supervisor.waitsFor() : "");
     }
 
     /** Grants the {@link ResumePermit}, and says how far this node has come. For any thread. */
@@ -150,6 +149,9 @@ public final class MembershipManager implements AutoCloseable {
         boolean shouldStart = node.voter().isEmpty() && (hasSeatOrOffer() || mayHaveUnknownSeat());
         if (!ready || shouldStart) {
             join(shouldStart);
+        }
+        if (ready) {
+            catalogBootstrap.noteMembers();
         }
         node.identity().raiseFormat(node.replica().view().format());
         Thread.sleep(ready ? SETTLED_PAUSE : JOINING_PAUSE);
