@@ -11,14 +11,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.placement.InitialVoters;
 import org.trixel.model.federation.Member;
-import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * A federation in which most nodes have no seat. Every node is a real catalog with TLS, and all share this process.
- * With {@code -DnodesPerSite=333} the first test is the benchmark of founding, and prints its times.
+ * A federation in which most nodes have no seat. {@link LargeFoundingTest} has one of 999.
  */
 class CrowdTest {
-    private static final int SIZE = Integer.getInteger("nodesPerSite", 18);
+    private static final int SIZE = 18;
 
     @TempDir
     Path root;
@@ -31,17 +29,11 @@ class CrowdTest {
                     nodes.allBut(voters.stream().map(Member::name).toArray(String[]::new));
             each(nodes.allBut("c5"), nodes::start);
 
-            Stopwatch clock = new Stopwatch();
             nodes.start("c5");
-            nodes.awaitReady(List.of("a1"));
-            System.out.printf("The first node is ready %s after the last voter began to start.%n", clock.elapsed());
             nodes.awaitReady(nodes.names());
-            System.out.printf("All %d nodes are ready after %s.%n", 3 * SIZE, clock.elapsed());
 
-            clock.restart();
             nodes.stop(nodes.leaderKnownTo("a1"));
             each(learners, name -> nodes.catalog(name).sync(TIMEOUT));
-            System.out.printf("Every learner has written %s after the leader began to stop.%n", clock.elapsed());
 
             double votersCalled = learners.stream()
                     .mapToLong(name -> voters.stream()
@@ -49,7 +41,6 @@ class CrowdTest {
                             .count())
                     .average()
                     .orElseThrow();
-            System.out.printf("A learner has called %.1f voters.%n", votersCalled);
             assertThat(votersCalled)
                     .as("the voters that a learner has called, of 15")
                     .isLessThan(10);
