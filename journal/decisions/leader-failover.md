@@ -1,0 +1,35 @@
+# A second opinion on a silent leader
+
+## The problem
+
+When the leader's site died under load, the slowest jobs took 5 to 13 s. A voter that is short of processor time [stretches its election timeout](starved-catalog.md) up to three times, to between 3 and 6 s,
+since it cannot tell a dead leader from its own lateness. On one-core machines at peak load, all voters are so. Then each learner asked all 15 voters who led, and shook hands with the new leader.
+
+## The options
+
+| option | verdict |
+|---|---|
+| Stretch less | It brings back the needless elections of a starved machine. |
+| Elect when the leader's socket closes | It does nothing for a machine that is frozen, cut off or without power. |
+| **Call the leader and three other voters, after 0.8 s of silence** (`LeaderWatch`) | Chosen. If another answers within 0.6 s and the leader does not, this voter is not the one that is late. If nobody answers, the stretched timer decides as before. |
+
+Such a voter forgets its leader, and so grants pre-votes. The voters then stand 0.3 s apart, with the sites taking turns. That is only what Ratis's timer would do later, and a pre-vote still comes first, so safety is untouched.
+
+A learner stays with its voter during the election, which tells it the outcome at once. Its writes go through that voter, so it needs no new socket.
+
+## Measurements
+
+The runs are those of [the shared entries](shared-confirmations.md#measurements). Each node shares its core with six busy loops, and the six nodes of the leader's site are killed. Jobs arrive at 20 a second through the others, for 10 s.
+
+| s | before | after |
+|---|---|---|
+| p99 | 6.80, 7.18, 6.28 | **3.48, 4.76, 2.50** |
+| p50 | 1.99, 1.81, 1.36 | 0.39, 0.36, 0.31 |
+
+No job failed. The second opinion, the learners' changes and the cheaper leader were timed only together. These are tiny jobs beside busy loops, and not the mix. A killed process refuses calls at once; a frozen one takes 0.6 s more.
+
+## What is left
+
+- A candidate shakes hands with every voter before it can ask for a vote, since followers have no Raft sockets to each other.
+- A leader that pauses for 1.4 s is now replaced even on a busy machine, as it always was on an idle one.
+- After all nodes lose power, the voters' disks are unproven. They wait for every seat, and then 6 s more for a leader's call ([why](../bugs/b01-restored-disk-votes.md)). With a JVM's start and an election, that cannot take under 10 s. Nothing here shortens it.
