@@ -88,8 +88,14 @@ public final class WarmUp implements AutoCloseable {
                 InterruptibleWaits.sleep(LULL.dividedBy(5));
             }
             rehearse();
-            return;
+        } else {
+            rehearseWhileAvoided();
         }
+        // Even if it was not avoided, since this opens the connections that its first large job needs.
+        avoidThisNode.accept(Duration.ZERO);
+    }
+
+    private void rehearseWhileAvoided() {
         IdleTimeout avoided = new IdleTimeout(MAX_AVOIDED);
         // Each notice lapses by itself, in case the last one is lost.
         try (var _ = new PeriodicTask("warm-up-notices", BETWEEN_NOTICES, () -> {
@@ -99,7 +105,6 @@ public final class WarmUp implements AutoCloseable {
         })) {
             rehearse();
         }
-        avoidThisNode.accept(Duration.ZERO);
     }
 
     private boolean isBeingLoaded() {
