@@ -34,5 +34,6 @@ A round took 4 s at first, 0.5 s after 18 rounds, and about 0.1 s from the 60th 
 
 - The first version left the first job at four times a warm one, even after 90 s. The JVM's log of deoptimisations showed why: code had been compiled for the warm-up's surroundings, and was discarded in the real ones.
   There was no memory account, no yield point, one kind of piece bytes, and no step before a tile's first. With those mended, about twenty of our methods are still compiled again in the first job.
+- The `nearest` job searched only in the first round, and then found its matches in the cache. Its distance now changes every third round.
 - **It starved a load on 180 one-core machines.** A lull was 2 s without work in the scheduler, or else two minutes had passed. But storing pieces needs no turn on a core, so nearly all nodes warmed up in the middle of the load, on half of their core.
   Now a node is busy while what it stores grows by over 4 MiB in 10 s, the warm-up pauses for that too, and nothing forces it to begin.

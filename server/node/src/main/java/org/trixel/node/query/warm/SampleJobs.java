@@ -1,5 +1,6 @@
 package org.trixel.node.query.warm;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
@@ -56,13 +57,13 @@ final class SampleJobs {
             text("hundredths", BY_CELL, "classes.v == 0", "degrees: 1, time: day"),
             text("dense", BY_CELL, "classes.v <= 1 and dense.v < 300", "degrees: 2, time: day") + SOME_PLACES,
             text("packed", BY_CELL, "classes.v == 0", "degrees: 2"),
-            text("fine", BY_CELL, "classes.v <= 1 and fine.v < 300", "degrees: 1"),
-            text("fine", "coarse: {match: nearest, km: 25, within: 5m}", "coarse.v > 260", "degrees: 1"));
+            text("fine", BY_CELL, "classes.v <= 1 and fine.v < 300", "degrees: 1"));
 
     private final Map<String, Dataset> datasets = new HashMap<>();
     private final Map<String, ListMultimap<Tile, byte[]>> pieces = new HashMap<>();
     private final Executor steps;
     private int piecesOpened;
+    private int rounds;
 
     /** @param steps runs each step of the work, and waits for it */
     SampleJobs(Executor steps) {
@@ -96,7 +97,9 @@ final class SampleJobs {
 
     /** Runs each job once, and returns how many cells each scanned. */
     List<Long> runAll() {
-        return TEXTS.stream()
+        // A search's matches are kept for its distance, so only a new distance has it run again.
+        String nearest = "coarse: {match: nearest, km: %s, within: 5m}".formatted(25 + rounds++ / 3 / 64.0);
+        return Stream.concat(TEXTS.stream(), Stream.of(text("fine", nearest, "coarse.v > 260", "degrees: 1")))
                 .map(text -> Job.bind(JobSpec.parse(text), "", name -> Optional.ofNullable(datasets.get(name))))
                 .map(job -> job.chunks(Tiling.DEFAULT).stream()
                         .mapToLong(chunk -> run(job, chunk))
