@@ -7,12 +7,12 @@ The client's link needs 9.6 s for the packed result. So the job ends at about 10
 
 | found by reading | change |
 |---|---|
-| With 60 owners and 32 stripes, each stripe had chunks of many owners, and began up to 16 of its 29 at its own site before another site had answered. | 30 stripes of two owners each. Each keeps two chunks at each site, through two fixed gateways. A site never begins more than its share at once. |
+| With 60 owners and 32 stripes, each stripe had chunks of many owners, and began up to 16 of its 29 at its own site before another site had answered. | 30 stripes of two owners each. Each keeps three chunks at its site and four at each other, through fixed gateways. A site never begins more than its share at once. |
 | A holder served its calls as they came, so all chunks under way ended together, and a merge waited behind all scans three times. | Within a job, merges go first, and then the earliest chunk. |
 | Every chunk waits for its slowest holder, and a merger knew only its own requests. The machines' speeds differ twofold. | A merger counts each 0.25 s that a holder lately took to begin its answer as one more tile. |
 | Sixty scans would wait for the disk at once. Reads hold carrier threads, of which there are 16, and would queue 1.4 s of reads before a small job's. | `DiskTurns` lets four read at once on one core. |
 | A chunk was sent as 60 blocks, one for each band and day, and as a partial for each tile. | Only a job of up to 8 chunks does that. Others send 16 blocks, and a partial for each call. |
-| A node with eight cores kept two chunks under way, which left six idle on a map of each cell. | One chunk for each two cores. |
+| A node with eight cores kept two chunks under way, which left six idle on a map of each cell. | One chunk for each two cores, if it merges them itself. At first that held for all, and sixteen relays did not fit a small heap, so kept chunks were computed again. |
 | A submitted job stayed at its site. | A chunk's owner has another site compute it, and keeps it. Keeping it at that site would have made every later call find out where it is. |
 
 ## A model of one site
@@ -40,7 +40,7 @@ A fifth of a core was nearly its share there, so that run decides nothing. `Disk
 ## Measurements
 
 3 x 10 one-processor nodes shared 32 busy cores, 40, 80 and 120 ms apart on links of 1 Gbit/s. The job had 1.5e9 cells, 15.6 million groups and 60 chunks. Its grid was of half a degree, so the thresholds for using other sites were lowered for these runs.
-They are the last four of fourteen, and both builds wrote the same file. The second had the first two rows of the table above, the waits and the larger blocks.
+They are the last four of fourteen, and both builds wrote the same file. The second had the first two rows of the table above, with two chunks at each site, the waits and the larger blocks.
 
 | | before | after | aim |
 |---|---|---|---|
@@ -60,6 +60,13 @@ Two nodes with a core each, and calls of two tiles, took 0.9 ns of processor a c
 | Zarr | 3.5 to 5.3 | 13.0, 16.0 | 8.6, 9.1 | 4.7, 6.3 |
 
 The machine's load halved between the first and the last. Against the command in the same minute, Python took 1.7 to 2.0 times as long for NetCDF and now takes 1.6; for Zarr it was 2.5 to 3.4, and is 1.3 to 1.4.
+
+## On 178 machines
+
+One run had one-core machines, of which two were dead. It had two chunks of each stripe at each site, and no `DiskTurns`. Two thirds of the ten years took 15.2 s from cold disks, and the answer was exact. So ten years would take about 22 s, and miss the 15.
+
+Nothing was saturated. The median machine was busy for 10.3 s at the job's site, and for 7.6 and 6.4 s at the others, and the client used 1.7 cores. Some 250 tasks were retried, and live nodes left pings unanswered for 2.5 s, which fits carrier threads held by reads.
+The model had been wrong to give a chunk only 0.3 s away from its holders. So a stripe now keeps three chunks at its own site and four at each other. That has not been timed. With all machines always busy, ten years would take about 12 s, and 2 s pass before the first chunk.
 
 ## What was missed
 

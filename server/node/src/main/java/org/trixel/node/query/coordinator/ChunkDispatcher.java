@@ -134,7 +134,7 @@ final class ChunkDispatcher {
     }
 
     /**
-     * Enough to keep the owners' cores busy while one more is sent. With more, the first blocks of all would be late. Stripes
+     * Enough to keep the owners' cores busy while others are sent. With more, the first blocks of all would be late. Stripes
      * are many, so each counts as one owner.
      */
     private int chunksAtOnceAtASite(ChunkSelection chunks) {
@@ -144,7 +144,10 @@ final class ChunkDispatcher {
                 .map(chunk -> chunk % owners)
                 .distinct()
                 .count();
-        long busy = ownersUsed * Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_A_CHUNK) + 1;
+        // Chunks that other nodes merge need memory for their relay, and without it would be computed again here.
+        boolean mergesHere = isStripe || placement.owners().equals(List.of(network.self()));
+        int ofAnOwner = mergesHere ? Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_A_CHUNK) : 1;
+        long busy = ownersUsed * ofAnOwner + (isStripe ? 2 : 1);
         // This site begins first, and must not take the others' chunks before they have answered.
         long own = chunks.missingCount() - otherSites.size() * chunksOfAnotherSite(chunks);
         return Math.clamp(Math.min(busy, own), 1, MAX_CHUNKS_A_SITE);

@@ -33,11 +33,12 @@ final class ChunkSlots implements AutoCloseable {
 
     private final BlockingQueue<Slot> free = new LinkedBlockingQueue<>();
     private final TaskGroup pings = new TaskGroup(1);
-    private final int slotsASite;
+    private final int slotsElsewhere;
 
-    ChunkSlots(int slotsASite) {
-        this.slotsASite = slotsASite;
-        free.addAll(Collections.nCopies(slotsASite, new Slot(Optional::empty, new AtomicLong(Long.MAX_VALUE))));
+    /** Another site gets one more, for the chunk that is crossing the link. */
+    ChunkSlots(int slotsHere) {
+        slotsElsewhere = slotsHere + 1;
+        free.addAll(Collections.nCopies(slotsHere, new Slot(Optional::empty, new AtomicLong(Long.MAX_VALUE))));
     }
 
     /** Returns at once. */
@@ -47,7 +48,7 @@ final class ChunkSlots implements AutoCloseable {
             if (mergerOf(0, network.peersAt(site))
                     .filter(node -> isIdle(network, node))
                     .isPresent()) {
-                IntStream.range(0, slotsASite)
+                IntStream.range(0, slotsElsewhere)
                         .forEach(slot -> free.add(new Slot(() -> mergerOf(slot, network.peersAt(site)), chunksLeft)));
             }
             return true;
@@ -56,7 +57,9 @@ final class ChunkSlots implements AutoCloseable {
 
     /** A slot keeps to one gateway, since a new connection between sites takes as long as a chunk does. */
     private Optional<Member> mergerOf(int slot, List<Member> gateways) {
-        return gateways.isEmpty() ? Optional.empty() : Optional.of(gateways.get(slot * gateways.size() / slotsASite));
+        return gateways.isEmpty()
+                ? Optional.empty()
+                : Optional.of(gateways.get(slot * gateways.size() / slotsElsewhere));
     }
 
     private static boolean isIdle(PeerNetwork network, Member node) {

@@ -1,6 +1,5 @@
 package org.trixel.node.query.warm;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.trixel.compute.ChunkMerge;
 import org.trixel.compute.ChunkScan;
 import org.trixel.compute.task.TileInput;
