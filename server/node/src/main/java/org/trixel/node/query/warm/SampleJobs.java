@@ -98,7 +98,7 @@ final class SampleJobs {
     /** Runs each job once, and returns how many cells each scanned. */
     List<Long> runAll() {
         // A search's matches are kept for its distance, so only a new distance has it run again.
-        String nearest = "coarse: {match: nearest, km: %s, within: 5m}".formatted(25 + rounds++ / 3 / 64.0);
+        String nearest = "coarse: {match: nearest, km: 25.%s, within: 5m}".formatted(rounds++ / 3);
         return Stream.concat(TEXTS.stream(), Stream.of(text("fine", nearest, "coarse.v > 260", "degrees: 1")))
                 .map(text -> Job.bind(JobSpec.parse(text), "", name -> Optional.ofNullable(datasets.get(name))))
                 .map(job -> job.chunks(Tiling.DEFAULT).stream()
