@@ -18,6 +18,7 @@ def cluster_options():
 def absurd_values(field):
     return {
         field.CPPTYPE_INT32: [-(2**31), -1, 0, 2**31 - 1],
+        field.CPPTYPE_UINT32: [0, 1, 3, 2**31, 2**32 - 1],
         field.CPPTYPE_INT64: [-(2**63), -1, 0, 2**50, 2**63 - 1],
         field.CPPTYPE_DOUBLE: [float("nan"), float("inf"), -1.0],
         field.CPPTYPE_BOOL: [True],

@@ -96,7 +96,7 @@ def test_what_is_malformed_is_refused_and_changes_nothing(mirror, bare, cluster)
         "beyond a pole": (track, [point, slab(one, lat=[90_000_001], lon=[0], times=[T0])], "BAD_ARGUMENT"),
         "not wrapped": (track, [point, slab(one, lat=[0], lon=[180_000_000], times=[T0])], "BAD_ARGUMENT"),
         "a point without a time": (track, [point, slab(one, lat=[0], lon=[0])], "BAD_ARGUMENT"),
-        "a vast row": (track, [swath_source(track, "g", 2**30, columns=2**30)], "LIMIT_EXCEEDED"),
+        "a vast row": (track, [swath_source(track, "g", 2**30, columns=2**30)], "BAD_ARGUMENT"),
         "vastly many rows": (track, [swath_source(track, "g", 2**31 - 1)], "BAD_ARGUMENT"),
     }
     version = cluster.status()["version"]

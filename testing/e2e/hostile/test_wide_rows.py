@@ -57,6 +57,13 @@ def test_a_row_may_be_larger_than_the_memory_for_a_band(mirror, tmp_path, assert
     assert_healthy()
 
 
+def test_a_curvilinear_grid_may_be_one_long_row(mirror, tmp_path):
+    cells = 500_000
+    lat, lon = np.linspace(-60, 60, cells)[None], np.linspace(-170, 170, cells)[None]
+    mirror.load("line", write_grid(tmp_path / "line.nc", lat, lon, [0], {"v": np.ones((1, 1, cells), np.float32)}))
+    mirror.check(total_of("line"))
+
+
 def test_a_file_may_have_more_steps_than_one_stream_takes(mirror, tmp_path):
     hours = np.arange(120_000) / 60
     values = np.float32(np.arange(4 * len(hours)).reshape(-1, 2, 2))

@@ -79,6 +79,13 @@ final class BenchCommand extends StagedCommand {
     @Option(names = "--atomic", description = "Loads a part's days of a dataset in one ingest, and not day by day.")
     boolean atomic;
 
+    @Option(
+            names = "--only",
+            paramLabel = "DATASET",
+            split = ",",
+            description = "Loads only these, such as rain,cloud.")
+    List<String> only = List.of();
+
     @Option(names = "--repeats", paramLabel = "N", description = "Timed runs of the main job, or points (default: 5).")
     int repeats = 5;
 
@@ -205,13 +212,25 @@ final class BenchCommand extends StagedCommand {
             throws IOException {
         ArchiveLoader loader = new ArchiveLoader(share);
         List<ArchiveLoader.Report> reports = new ArrayList<>();
-        for (SyntheticProduct product : archive.products()) {
+        for (SyntheticProduct product : toLoad(archive)) {
             TrixelClient client = clients.of(share.number() + reports.size());
             reports.add(stage(
                     "Loading " + product.name(),
                     () -> atomic ? loader.loadAtomically(product, client) : loader.load(product, client)));
         }
         return reports;
+    }
+
+    private List<SyntheticProduct> toLoad(SyntheticArchive archive) {
+        List<SyntheticProduct> products = archive.products().stream()
+                .filter(product -> only.isEmpty()
+                        || only.stream().anyMatch(name -> product.name().endsWith("_" + name)))
+                .toList();
+        if (products.size() < only.size()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "--only takes rain, cloud, temperature, imager and sounder, not %s.", only);
+        }
+        return products;
     }
 
     private MainJob.Report main(SyntheticArchive archive, ClientPool clients, List<JobAnswer> answers)
