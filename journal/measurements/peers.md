@@ -90,3 +90,25 @@ broadcast join, lz4 and as many partitions as cores; we compared no alternatives
 - **That processor time was guide enough.** On the quiet machine the direct reader kept only three of eight cores busy
   on the main job, which the overloaded one had hidden. See above.
 - **That decoding held Python's global lock.** It does not.
+
+## The shapes next to the main job
+
+The peer to beat has a kernel for each, built as its first was. It adds a packed field's integers and scales only the totals, and it is given the polygon of each cell untimed.
+Its result is now also divided in its tasks, and its fold has explicit loops, which matters for hourly groups. These kernels were not tuned further.
+
+Four days on 8 cores of a quiet EPYC, at `ee0f0c9e`. Each figure is a median in seconds, and every answer of Trixel's was exact. Trixel warmed up for 6 s a job, and for 9 s at `bc7d2647`, which has the scan as it was before.
+
+| job | at `bc7d2647` | Trixel | the peer | Trixel's speed over the peer's |
+|---|---|---|---|---|
+| main | 0.076, 0.096, 0.085 | 0.068, 0.076, 0.062 | 0.100, 0.096, 0.090 | 1.47, 1.26, 1.45 |
+| real | | 0.054, 0.059, 0.051 | 0.109, 0.110, 0.095 | 2.02, 1.86, 1.86 |
+| dense | 0.145, 0.147, 0.131 | 0.304, 0.326, 0.304 | 0.139, 0.126, 0.118 | 0.46, 0.39, 0.39 |
+| packed | | 0.312, 0.317, 0.232 | 0.102, 0.099, 0.096 | 0.33, 0.31, 0.41 |
+| difference | | 0.440 | 0.139 | 0.32 |
+| finer | | 0.157 | 0.069 | 0.44 |
+| hourly | | 0.578 | 0.120 | 0.21 |
+| each cell | | 0.344 | 0.142 | 0.41 |
+| 196 polygons | | 0.169 | 0.105 | 0.62 |
+| 10,000 polygons | | 0.730 | 0.108 | 0.15 |
+
+Between the two commits, dense and packed fields also came to be stored as [differences](../decisions/differences.md), which a scan must expand.
