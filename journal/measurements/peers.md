@@ -112,3 +112,6 @@ Four days on 8 cores of a quiet EPYC, at `ee0f0c9e`. Each figure is a median in 
 | 10,000 polygons | | 0.730 | 0.108 | 0.15 |
 
 Between the two commits, dense and packed fields also came to be stored as [differences](../decisions/differences.md), which a scan must expand.
+So those four rows (dense, packed, difference and finer) are of such frames. They were also not fully warm: on a busy machine, two days of `packed` took 1.31 processor seconds after 6 s of warming up,
+and 0.65 after 22 s. We first guessed that the expanding loops never became vector code, and a profile showed that they do. Fully warm, dense took 0.48 processor seconds against the peer's 0.35,
+and packed 0.63 against 0.29, of which expanding was half of the scan.

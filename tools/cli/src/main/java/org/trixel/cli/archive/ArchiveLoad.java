@@ -102,7 +102,7 @@ public final class ArchiveLoad {
      *
      * @param interval about how long each group should take, which is the work that an interruption loses
      */
-    public ArchiveReport incrementally(List<Listed> files, IngestRecord record, Duration interval) {
+    public ArchiveReport incrementally(List<Listed> files, IngestedFiles record, Duration interval) {
         survey(files, Optional.of(record.stillStored(client.unitOrigins(dataset.name()))));
         CommitGroups groups = new CommitGroups(survey.toIngest, layout.bucketMillis());
         long work = Math.min(FIRST_GROUP_WORK, FIRST_GROUP_WORK / 10_000 * interval.toMillis());
@@ -158,7 +158,7 @@ public final class ArchiveLoad {
      * A damaged file often has company, and reading is far cheaper than ingesting, so one failure has the whole group
      * read through. What only a node refuses is found by halving.
      */
-    private void ingestWhatFits(List<InspectedFile> group, IngestRecord record) {
+    private void ingestWhatFits(List<InspectedFile> group, IngestedFiles record) {
         Deque<List<InspectedFile>> tries = new ArrayDeque<>(List.of(group));
         for (boolean isVerified = false; !tries.isEmpty(); isVerified = true) {
             List<InspectedFile> files = tries.pop();
@@ -240,12 +240,12 @@ public final class ArchiveLoad {
         };
     }
 
-    private void remember(List<InspectedFile> files, IngestRecord record) {
+    private void remember(List<InspectedFile> files, IngestedFiles record) {
         client.snapshotId(dataset.name(), report.version())
                 .ifPresent(id -> record.append(files.stream()
                         .flatMap(file -> file
                                 .fingerprint()
-                                .map(known -> new IngestRecord.Entry(known, id, file.keys(), file.keysLeftToOthers()))
+                                .map(known -> new IngestedFiles.Entry(known, id, file.keys(), file.keysLeftToOthers()))
                                 .stream())
                         .toList()));
     }

@@ -12,7 +12,7 @@ import org.trixel.cli.archive.ArchiveReader;
 import org.trixel.cli.archive.ArchiveReport;
 import org.trixel.cli.archive.FileListing;
 import org.trixel.cli.archive.FileListing.Listed;
-import org.trixel.cli.archive.IngestRecord;
+import org.trixel.cli.archive.IngestedFiles;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.cli.terminal.ProgressLine;
 import org.trixel.client.IngestReport;
@@ -144,7 +144,7 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
                     line::show);
             return incremental
                     ? load.incrementally(
-                            files, new IngestRecord(IngestRecord.usualPath(name, System.getenv())), commitEvery)
+                            files, new IngestedFiles(IngestedFiles.usualPath(name, System.getenv())), commitEvery)
                     : load.atOnce(files);
         }
     }

@@ -26,7 +26,7 @@ import org.trixel.model.error.TrixelException;
  * <p>Each line has a {@link FileFingerprint}, the version's full name, the keys of the file's units, a slash, those of
  * any that it left to other files, and a full stop.
  */
-public final class IngestRecord {
+public final class IngestedFiles {
     private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
 
     record Entry(String fingerprint, String snapshotId, ImmutableLongArray units, ImmutableLongArray leftToOthers) {}
@@ -34,7 +34,7 @@ public final class IngestRecord {
     private final Path file;
 
     /** Refuses a file that cannot be written, before any work depends on it. */
-    public IngestRecord(Path file) {
+    public IngestedFiles(Path file) {
         this.file = file;
         append(List.of());
     }
