@@ -66,4 +66,5 @@ Nanoseconds a cell with AVX-512 on a busy EPYC, for a whole rectangle and for a 
 - We blamed the first design's speed on `compress` and `expand`. Taking both out gained a tenth. The real cost was that a vector in a `static final` field is loaded again after every store to an `int[]`, since its lanes are in one too.
 - Helper methods that take vectors made the loop four to seven times as slow: the JIT did not inline them, and boxed every vector. One loop whose four registers go round needs none.
 - Parsing the widths in a loop of their own took over half as long as unpacking all the errors. They are now read in the vector loop.
+- The loop that turns multiples of a step into floats first used half vectors of ints and bytes, since it goes through doubles. The loops of the brute-force `nearest` then never took over: in 3 runs of 3, and in none of 2 without ours. Taking out that one loop cured it. We suppose that a second shape of vector spoils the type profiles that all loops share inside the Vector API. It is scalar now, so fields from GRIB expand more slowly than others.
 - CORDEX's temperature lies on a grid too, with a step of 1/384. Only powers of two times powers of ten are tried. Fitting any step would save about 6 of its 16.6 bits, and is the next thing to try.

@@ -57,8 +57,11 @@ class DifferenceLoops {
         }
     }
 
-    /** Replaces ints, which are multiples of a step, by the offsets of their floats' codes, in {@code size} bytes each. */
-    void toOffsets(Quantiser quantiser, int count, int base, int shift, int size, byte[] bytes, int at) {
+    /**
+     * Replaces ints, which are multiples of a step, by the offsets of their floats' codes, in {@code size} bytes each. It
+     * has no SIMD version: one on half vectors kept the JIT from optimising other loops (journal/decisions/differences.md).
+     */
+    final void toOffsets(Quantiser quantiser, int count, int base, int shift, int size, byte[] bytes, int at) {
         for (int i = 0; i < count; i++) {
             float number = quantiser.numberOf(LittleEndian.intAt(bytes, at + i * Integer.BYTES));
             int code = Integer.rotateLeft(Float.floatToRawIntBits(number), 1);
@@ -71,13 +74,11 @@ class DifferenceLoops {
         long[] ragged = Arrays.copyOf(new long[] {-1L << 20, 0, -1, 0x7FF0F0F5L << 9, -1L >>> 30, 2}, BitStreams.WORDS);
         long[][] cells = {full, ragged, ragged};
         Differences[] frames = {sample(full, true), sample(ragged, true), sample(ragged, false)};
-        Quantiser quantiser = new Quantiser(0.3, 0.1);
         byte[] out = new byte[1 << 12];
         return () -> {
             for (int kind = 0; kind < frames.length; kind++) {
                 loops.sum(frames[kind]);
                 loops.addRows(frames[kind], cells[kind], 0, kind + 1, out, 0);
-                loops.toOffsets(quantiser, 100 + 37 * kind, 5, 1, kind + 1, out, 0);
             }
         };
     }

@@ -2,22 +2,14 @@ package org.trixel.piece.codec.value;
 
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
-import static jdk.incubator.vector.VectorOperators.D2F;
-import static jdk.incubator.vector.VectorOperators.I2D;
 import static jdk.incubator.vector.VectorOperators.LSHL;
-import static jdk.incubator.vector.VectorOperators.LSHR;
-import static jdk.incubator.vector.VectorOperators.ROL;
 import static org.trixel.piece.simd.PreferredSpecies.BYTES;
-import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
-import static org.trixel.piece.simd.PreferredSpecies.HALF_FLOATS;
 import static org.trixel.piece.simd.PreferredSpecies.INTS;
 
 import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorSpecies;
 import org.trixel.piece.codec.bitmap.BitStreams;
 
 /**
@@ -29,7 +21,6 @@ final class VectorDifferenceLoops extends DifferenceLoops {
     private static final int GROUP_BITS = Integer.numberOfTrailingZeros(Differences.GROUP);
     private static final int ALL_LANES = (1 << LANES) - 1;
     private static final boolean IS_IN_REGISTERS = 4 * LANES == Long.SIZE;
-    private static final VectorSpecies<Byte> HALF_BYTES = HALF_FLOATS.withLanes(byte.class);
 
     /** By width: the four bytes that each error lies in, and the factor that moves it to their top. */
     private static final byte[] SOURCES = new byte[(Integer.SIZE + 1) * BYTES.length()];
@@ -148,26 +139,6 @@ final class VectorDifferenceLoops extends DifferenceLoops {
                     numbers.intoArray(above, column);
                 }
             }
-        }
-    }
-
-    @Override
-    void toOffsets(Quantiser quantiser, int count, int base, int shift, int size, byte[] bytes, int at) {
-        ByteVector lowBytes = ByteVector.fromArray(HALF_BYTES, LOW_BYTES, (size - 1) * BYTES.length());
-        DoubleVector step = DoubleVector.broadcast(DOUBLES, quantiser.step());
-        DoubleVector offset = DoubleVector.broadcast(DOUBLES, quantiser.offset());
-        for (int i = 0; i < count; i += LANES / 2) {
-            IntVector multiples = ByteVector.fromArray(HALF_BYTES, bytes, at + i * Integer.BYTES)
-                    .reinterpretAsInts();
-            IntVector offsets = ((DoubleVector) multiples.convertShape(I2D, DOUBLES, 0))
-                    .mul(step)
-                    .add(offset)
-                    .convertShape(D2F, HALF_FLOATS, 0)
-                    .reinterpretAsInts()
-                    .lanewise(ROL, 1)
-                    .sub(base)
-                    .lanewise(LSHR, shift);
-            lowBytes.selectFrom(offsets.reinterpretAsBytes()).intoArray(bytes, at + i * size);
         }
     }
 }
