@@ -84,8 +84,9 @@ final class OverloadCommand extends StagedCommand {
 
     private boolean measure(Map<String, String> environment, List<Phase> parsed) {
         List<Window> windows;
-        try (ClientPool clients = new ClientPool(environment, timeout)) {
-            windows = new OverloadBenchmark(clients)
+        try (ClientPool clients = new ClientPool(environment, timeout);
+                ClientPool scriptsClients = new ClientPool(environment, timeout)) {
+            windows = new OverloadBenchmark(clients, scriptsClients)
                     .run(
                             parsed,
                             every,

@@ -53,12 +53,15 @@ public final class OverloadBenchmark {
     private record Request(String kind, double began, double ended, String outcome) {}
 
     private final ClientPool clients;
+    private final ClientPool scriptsClients;
     private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final AtomicInteger hours = new AtomicInteger();
     private final Stopwatch clock = new Stopwatch();
 
-    public OverloadBenchmark(ClientPool clients) {
+    /** @param scriptsClients apart from the others', since a client's users share its budget of retries */
+    public OverloadBenchmark(ClientPool clients, ClientPool scriptsClients) {
+        this.scriptsClients = scriptsClients;
         this.clients = clients;
     }
 
@@ -94,7 +97,7 @@ public final class OverloadBenchmark {
         Arrivals script = new Arrivals(
                 phase.scriptRate(),
                 user -> start(
-                        "script", open, () -> TinyJobs.runOne(clientOf(user).forUser("script"))));
+                        "script", open, () -> TinyJobs.runOne(scriptsClients.of(user).forUser("script"))));
         Arrivals ingests = new Arrivals(
                 1,
                 user -> start("ingest", open, () -> {
