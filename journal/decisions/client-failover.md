@@ -24,6 +24,14 @@ A ping's answer says whether the node knows a leader. A client that has waited f
 | Signs of progress for ingests, splits and widenings, and so one hard deadline for all | Not built. On a slow link an ingest's bytes wait in buffers for a minute, and the node has no evidence to send. Such calls trust their node's own limits, but end when it has had no catalog for the timeout. |
 | Share the table with `ParcelReplicator` and `SiteRelay` | Dropped after reading them. They pass over a node for any error but a bad piece, even one that is final for a client. One table would need a second column for three comparisons. |
 
+## Leaving a frozen node early
+
+A call noticed a frozen node after 3.5 s. The search then took 0.6 s for each step down the list, and the next coordinator took 3.5 s more to notice the same node.
+Now a node whose ping has waited for a second is *silent*. A client whose call is under 10 s old searches at once, in steps of 0.2 s, and leaves only if another node answers first. A merger hedges a silent holder's scans.
+
+With 24 nodes, 20 tiny jobs and one ingest a second, the slowest job took 2.8 s after a node froze, 4.1 s after the leader's site froze, and 3.3 s after that site was killed. None failed.
+That is one run on a shared machine, without large jobs. The three changes were not measured apart.
+
 ## Costs
 
 - A request that fails over with little of its timeout left has less patience than before.

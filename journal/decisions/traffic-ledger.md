@@ -23,7 +23,18 @@ A node that restarts begins a new row, so its bytes from before and after add up
 
 ## What is left of the flags
 
-One bit in a row says that a call was broken off, which tells the coordinator to take a tally. It no longer decides between two counts.
+One bit in a row says that a call was broken off, which tells the coordinator to ask for the missing rows. It no longer decides between two counts.
+
+## Tallies that grew with the federation
+
+A broken call cost a tally of the site, and a commit breaks the calls of every job that began speculatively, so 30% of tiny jobs took one. A client's retry tallied all nodes, even after a refusal.
+Each sender tallied all nodes after every 9.5 MB that it sent between sites among 180 nodes, and after every 1.7 MB among 1,000.
+
+- **A row names its broken calls**, up to 32, and the coordinator asks those callees alone. In the simulation such a job's busiest node makes 2, 8 and 9 calls among 18, 180 and 999 nodes, where a tally of the site takes 5, 59 and 332.
+- **One bookkeeper for each job** takes the senders' rows and answers with the total, in one call. It tallies at first and every 5 s, so it may die or restart. From half the limit on, it tallies for every entry.
+- **A resumed job's tally runs beside the job**, since the node that has just failed may keep it waiting for 2 s.
+
+One idea failed on paper: to let each sender go on for its share of what is left of the limit. An old, large allowance is still valid after another node has used up the rest, so a job could reach twice its limit.
 
 ## Costs
 

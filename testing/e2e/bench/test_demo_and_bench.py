@@ -57,6 +57,14 @@ def test_the_tail_checks_the_answers_of_a_phase_and_logs_its_waits(cluster, tmp_
     assert "local nodes" in cluster.call("bench", "tail", phases="kill", **options).failed()
 
 
+def test_tiny_jobs_are_offered_at_their_rates_and_checked(cluster):
+    windows = cluster.json("bench", "overload", "5+10/2")["windows"]
+
+    done = {kind: sum(each["done"]["count"] for each in windows if each["kind"] == kind) for kind in ["job", "script"]}
+    assert done == {"job": 10, "script": 20}
+    assert "no phase" in cluster.call("bench", "overload", "fast").failed()
+
+
 def test_an_archive_that_is_not_loaded_is_refused(cluster, tmp_path):
     assert "bench7_rain" in cluster.call("bench", "main", seed=7, output=tmp_path, **TINY).failed()
 

@@ -4,6 +4,7 @@ import random
 import threading
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -137,9 +138,11 @@ class Federation:
     def _replace_silent(self, node: Node) -> bool:
         """The silent node is asked first, so it keeps its place if it answers before another does."""
         with self._choosing:
-            if node is self._current:
-                found = self._best_to_answer(self.nodes.index(node), _HURRIED_HEDGE_SECONDS)
-                self._current, self._chosen_at = self._spread_from(found), time.monotonic()
+            if node is self._current and len(self.nodes) > 1:
+                # If none answers, the call's own ping decides.
+                with suppress(Error):
+                    found = self._best_to_answer(self.nodes.index(node), _HURRIED_HEDGE_SECONDS)
+                    self._current, self._chosen_at = self._spread_from(found), time.monotonic()
             return self._current not in (None, node)
 
     def _spread_from(self, node: Node) -> Node:

@@ -149,7 +149,8 @@ final class FailureDetector {
             ping.accept(node);
             answered(node);
             return true;
-        } catch (TrixelException e) {
+        } catch (RuntimeException e) {
+            // Whatever it was, the node must be pinged again, or it would stay suspect for good.
             if (warnedOf.add(node)) {
                 LOG.warn("{}", e.getMessage());
             }

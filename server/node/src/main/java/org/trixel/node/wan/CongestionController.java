@@ -1,5 +1,8 @@
 package org.trixel.node.wan;
 
+import java.util.Locale;
+import java.util.Optional;
+
 /**
  * Sets the rate at which one {@link TrafficClass} may send from this node to one site, and paces its slices to that
  * rate. The rate grows ever faster while the link's queueing delay is short, and is cut multiplicatively when the delay
@@ -39,6 +42,8 @@ final class CongestionController {
     private boolean hasSent;
     private boolean wasHeld;
     private boolean wasCut;
+    private long bytesSinceReport;
+    private long pacedNanosSinceReport;
 
     /** @param siteSize how many nodes share the link at this end */
     CongestionController(TrafficClass trafficClass, int siteSize) {
@@ -60,6 +65,8 @@ final class CongestionController {
     long reserve(int bytes, long nowNanos, double stretch) {
         long start = Math.max(freeAtNanos, nowNanos - CREDIT_NANOS);
         freeAtNanos = start + (long) (bytes * 1e9 / Math.max(minRate, rate / stretch));
+        bytesSinceReport += bytes;
+        pacedNanosSinceReport += freeAtNanos - start;
         if (bytes <= SMALL_BYTES && start - nowNanos < MAX_DEBT_NANOS) {
             return 0;
         }
@@ -87,6 +94,19 @@ final class CongestionController {
         }
         hasSent = false;
         wasHeld = false;
+    }
+
+    /** In words, if the pace has taken up over a quarter of the time since the last report. */
+    Optional<String> report(long periodNanos) {
+        Optional<String> words = Optional.of("%s traffic: %.1f MB/s, paced for %d%% of the time"
+                        .formatted(
+                                trafficClass.name().toLowerCase(Locale.ROOT),
+                                1e3 * bytesSinceReport / periodNanos,
+                                Math.min(100, 100 * pacedNanosSinceReport / periodNanos)))
+                .filter(_ -> 4 * pacedNanosSinceReport > periodNanos);
+        bytesSinceReport = 0;
+        pacedNanosSinceReport = 0;
+        return words;
     }
 
     private void cut(double stretch) {

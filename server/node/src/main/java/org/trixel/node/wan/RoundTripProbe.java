@@ -1,5 +1,8 @@
 package org.trixel.node.wan;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.protocol.rpc.Stopwatch;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -21,13 +24,16 @@ import org.trixel.protocol.v1.Pong;
  * congested link.
  */
 final class RoundTripProbe implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RoundTripProbe.class);
     private static final int NODES_ASKED = 3;
+    private static final Duration BETWEEN_REPORTS = Duration.ofMinutes(1);
 
     private final Supplier<List<Member>> site;
     private final WanLink link;
     private final LocalLatency lag;
     private final Dialer dialer;
     private final Map<Member, NodeConnection> connections = new HashMap<>();
+    private final Stopwatch sinceReport = new Stopwatch();
     private final Thread thread;
     private int firstAsked;
 
@@ -44,6 +50,7 @@ final class RoundTripProbe implements AutoCloseable {
         try {
             while (true) {
                 measure();
+                reportIfDue();
                 while (!link.isPingDue()) {
                     link.awaitPingDue();
                 }
@@ -69,6 +76,15 @@ final class RoundTripProbe implements AutoCloseable {
             firstAsked = (firstAsked + NODES_ASKED) % Math.max(1, nodes.size());
         } else {
             link.answered(lag.read(), Duration.ofNanos(first.getLagNanos()));
+        }
+    }
+
+    /** Tells an operator whether it is the link that a slow load or repair waits for. */
+    private void reportIfDue() {
+        if (sinceReport.elapsed().compareTo(BETWEEN_REPORTS) >= 0) {
+            String name = site.get().stream().map(Member::site).findFirst().orElse("");
+            link.report(sinceReport.elapsed()).forEach(words -> LOG.info("The link to {} holds back {}", name, words));
+            sinceReport.restart();
         }
     }
 

@@ -2,6 +2,7 @@ package org.trixel.node.wan;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import com.google.common.collect.EvictingQueue;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -125,6 +126,15 @@ final class WanLink {
                 .forEach(congestionController -> congestionController.adjust(standing, stretch(standing), queueNanos));
         bytesThisRound = 0;
         isPinging = false;
+    }
+
+    /** Says which classes the pace has held back during so long a time, which ends now. */
+    synchronized List<String> report(Duration period) {
+        return controllers.values().stream()
+                .flatMap(controller -> controller.report(period.toNanos()).stream())
+                .map(words -> "%s, with a round trip of %d ms and a queue of %d ms"
+                        .formatted(words, usualNanos / 1_000_000, queueNanos / 1_000_000))
+                .toList();
     }
 
     private CongestionController controllerOf(TrafficClass trafficClass) {

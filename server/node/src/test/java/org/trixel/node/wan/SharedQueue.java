@@ -123,6 +123,10 @@ final class SharedQueue {
             busy = false;
         }
 
+        List<String> report(Duration period) {
+            return link.report(period);
+        }
+
         /** Of the link, during the last run. */
         double share() {
             return share;
