@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * A gRPC channel without reconnection backoff: every call really tries to connect. Our callers pace their own retries,
@@ -25,6 +26,7 @@ final class EagerChannel extends Dialer.CloseableChannel {
     private final ManagedChannelBuilder<?> builder;
     private ManagedChannel current;
     private @Nullable ManagedChannel watched;
+    private boolean wasStuck;
 
     EagerChannel(NettyChannelBuilder builder) {
         this(builder, Duration.ofMinutes(10));
@@ -64,14 +66,18 @@ final class EagerChannel extends Dialer.CloseableChannel {
             return;
         }
         watched = null;
-        if (current.getState(false) == ConnectivityState.CONNECTING) {
-            LOG.warn(
-                    "A connection to {} was not made in {} s, and is tried anew.",
-                    authority(),
-                    MAX_CONNECT.toSeconds());
+        boolean isStuck = current.getState(false) == ConnectivityState.CONNECTING;
+        if (isStuck) {
+            // A dead machine is tried for as long as it is dead.
+            LOG.atLevel(wasStuck ? Level.DEBUG : Level.WARN)
+                    .log(
+                            "A connection to {} was not made in {} s, and is tried anew.",
+                            authority(),
+                            MAX_CONNECT.toSeconds());
             current.shutdownNow();
             current = builder.build();
         }
+        wasStuck = isStuck;
     }
 
     @Override

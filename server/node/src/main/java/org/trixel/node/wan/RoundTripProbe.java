@@ -1,8 +1,5 @@
 package org.trixel.node.wan;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.trixel.protocol.rpc.Stopwatch;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -11,11 +8,14 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.NodeConnection;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.Pong;
 
 /**

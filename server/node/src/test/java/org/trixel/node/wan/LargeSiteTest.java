@@ -1,8 +1,8 @@
 package org.trixel.node.wan;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +23,9 @@ class LargeSiteTest {
         SharedQueue.Outcome outcome = link.run(20);
         assertThat(nodes.stream().mapToDouble(Sender::share).sum()).isBetween(0.75, 1.05);
         assertThat(outcome.waitMillis(0.99)).isLessThan(250);
-        assertThat(nodes.getFirst().report(Duration.ofSeconds(60))).singleElement(STRING).startsWith("job traffic");
+        assertThat(nodes.getFirst().report(Duration.ofSeconds(60)))
+                .singleElement(STRING)
+                .startsWith("job traffic");
         assertThat(nodes.getFirst().report(Duration.ofSeconds(60))).isEmpty();
     }
 }

@@ -97,7 +97,9 @@ public final class OverloadBenchmark {
         Arrivals script = new Arrivals(
                 phase.scriptRate(),
                 user -> start(
-                        "script", open, () -> TinyJobs.runOne(scriptsClients.of(user).forUser("script"))));
+                        "script",
+                        open,
+                        () -> TinyJobs.runOne(scriptsClients.of(user).forUser("script"))));
         Arrivals ingests = new Arrivals(
                 1,
                 user -> start("ingest", open, () -> {
