@@ -37,14 +37,14 @@ and still run. Before, all the others had to be silent too.
 | 180 one-core machines, from the start until `fully_replicated`, one run each | 95 s | 47 s |
 | An idle node there | 6% of a core | 1.4% |
 | 180 real catalogs on ten busy cores (`LargeFoundingTest`), from the last voter's start until all are ready | not run | 38 s |
-| 999 on about ten cores, at a load average of 300 | Not founded in 180 s, with stand-ins that only polled | **The first node was not ready in 90 s** |
+| 999 on a shared machine, twice, at load averages of 200 to 300 | Not founded in 180 s, with stand-ins that only polled | **The first node was not ready in 90 s, in either run** |
 
 The first two rows include all else that changed between those releases.
 
-**The target of 30 s for 999 nodes is not shown.** In that run Ratis had started on the voters, so the bootstrap had been made. But the 15 voters had 2.4 cores between them, and most learners were queued on one lock of their shared process:
+**The target of 30 s for 999 nodes is missed.** In the first run Ratis had started on the voters, so the bootstrap had been made. But the 15 voters had 2.4 cores between them, and most learners were queued on one lock of their shared process:
 gRPC looks for optional classes whenever it builds a channel. In an earlier run the bootstrap node heard of all 999 by the last voter's first answer. The benchmark has yet to run on an idle machine.
 
-One way to a collapse remains. A starting node that gets fewer than three answers in five tries still asks all its contacts, which adds handshakes to voters that may only be late.
+One way to a collapse remains, and may be the cause. A starting node that gets fewer than three answers in five tries still asks all its contacts, which adds handshakes to voters that may only be late.
 
 ## What went wrong
 

@@ -33,3 +33,6 @@ No job failed. The second opinion, the learners' changes and the cheaper leader 
 - A candidate shakes hands with every voter before it can ask for a vote, since followers have no Raft sockets to each other.
 - A leader that pauses for 1.4 s is now replaced even on a busy machine, as it always was on an idle one.
 - After all nodes lose power, the voters' disks are unproven. They wait for every seat, and then 6 s more for a leader's call ([why](../bugs/b01-restored-disk-votes.md)). With a JVM's start and an election, that cannot take under 10 s. Nothing here shortens it.
+  On 18 nodes that shared ten busy cores, the first answer came 21 s after the start, in one run. When 176 one-core machines with 7 GB each were killed and started at once, the catalog took writes only after about 80 s:
+  every node dialled its whole site as well as the voters, and handshakes missed their limit of 12 s and began again. The catalog's handshakes should go first, and the voters should stand in turn in a first election too.
+- `SeatChangesTest.theLeaderIsLostHalfWayThroughADrain` once timed out under load, and left no log. It passed 100 of 100 further runs on an overloaded machine, the slowest in 45 s. Reading found no cause.
