@@ -115,3 +115,6 @@ Between the two commits, dense and packed fields also came to be stored as [diff
 So those four rows (dense, packed, difference and finer) are of such frames. They were also not fully warm: on a busy machine, two days of `packed` took 1.31 processor seconds after 6 s of warming up,
 and 0.65 after 22 s. We first guessed that the expanding loops never became vector code, and a profile showed that they do. Fully warm, dense took 0.48 processor seconds against the peer's 0.35,
 and packed 0.63 against 0.29, of which expanding was half of the scan.
+
+Differences are now written only on request. Without them, in one run on two days at a load of 165 and after 20 s of warming up, dense took 0.094 s against the peer's 0.072 (0.43 processor seconds against 0.38).
+Packed took 0.102 s against 0.108 (0.36 against 0.26). They have not been timed so on a quiet machine, and `difference` and `finer` have not been timed again.
