@@ -15,6 +15,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
@@ -55,6 +56,7 @@ public final class CrashGuard {
     private static final class Call {
         final Thread thread = Thread.currentThread();
         boolean isStopped;
+        boolean hasRunOutOfMemory;
     }
 
     private final ActiveJobTable table;
@@ -95,10 +97,19 @@ public final class CrashGuard {
         try {
             work.run();
         } catch (RuntimeException e) {
+            call.hasRunOutOfMemory = isOutOfMemory(e);
             throw wasStopped(call) ? refusal(key) : e;
+        } catch (OutOfMemoryError e) {
+            call.hasRunOutOfMemory = true;
+            throw e;
         } finally {
             leave(key, call);
         }
+    }
+
+    /** It allocates nothing. */
+    private static boolean isOutOfMemory(@Nullable Throwable failure) {
+        return failure != null && (failure instanceof OutOfMemoryError || isOutOfMemory(failure.getCause()));
     }
 
     static long keyOf(String job) {
@@ -155,7 +166,11 @@ public final class CrashGuard {
         ActiveJob job = requireNonNull(active.get(key));
         job.calls().remove(call);
         if (job.calls().isEmpty()) {
-            job.slots().forEach(table::remove);
+            // Other threads run on while the crash is reported, and their jobs fail too. The report must still name
+            // them.
+            if (!call.hasRunOutOfMemory) {
+                job.slots().forEach(table::remove);
+            }
             active.remove(key);
         }
         if (call.isStopped) {

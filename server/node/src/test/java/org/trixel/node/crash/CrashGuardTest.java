@@ -30,6 +30,18 @@ class CrashGuardTest {
     }
 
     @Test
+    void aJobThatFailsAsTheHeapRunsOutStaysListedForTheReport(@TempDir Path files) throws IOException {
+        CrashGuard listing = new CrashGuard(ActiveJobTable.inFolder(files));
+        assertThatThrownBy(() -> listing.run("starved", () -> {
+            throw new IllegalStateException(new OutOfMemoryError("Java heap space"));
+        }));
+        assertThatThrownBy(() -> listing.run("failed", () -> {
+            throw new IllegalStateException();
+        }));
+        assertThat(ActiveJobTable.read(files)).containsExactly(CrashGuard.keyOf("starved"));
+    }
+
+    @Test
     void onlyAJobInTwoDifferentCrashesIsRefused() {
         guard.learn(crash("a1", "poison", "bystander"));
         guard.learn(crash("a1", "poison", "bystander"));
