@@ -40,3 +40,14 @@ A first version only tripled the deadline, which the length of the spells showed
 
 The cost is that a rack that freezes, or a node's own isolation, is known only after up to 20 s. Scans are hedged after 3 s all the same, and stores have their own limits.
 This is tested with delayed sockets, and not yet on those machines.
+
+## Results
+
+| | 18 nodes | 54 | 180 | 999 |
+|---|---|---|---|---|
+| Cross-site sockets of the median node, after jobs and ingests through every node | 76 to 80 | 83 | | |
+| Its threads | 102 to 113 | 78 | | |
+| Simulated: the most calls by one node for a `status` | 17 | | 10 | 10 |
+| Simulated: the most pings of a dead site in a minute | 97 | | 116 | 117 |
+
+The first two rows are single runs, under different loads. In a model of the link, 333 nodes that start together offered 8.8 times its capacity for good, until a site of over 60 shared out its initial rates as well as its minimum ones.
