@@ -25,10 +25,13 @@ import org.trixel.catalog.Samples;
 import org.trixel.catalog.state.limits.CostClasses;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.federation.Member;
+import org.trixel.model.result.SnapshotName;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.RetentionPolicy;
@@ -224,6 +227,73 @@ class BulkIngestTest {
         log.leaderMillis += 10_000;
         retention().collect(SOON);
         assertThat(log.view.ingestsOf(Samples.RAIN.id(), Long.MAX_VALUE)).hasSize(40);
+    }
+
+    @Test
+    void aNumberThatWasPassedOverIsNamedByItsHistory() {
+        log.commit(steps(0, 1));
+        stage(0, 40_000);
+        commitAll();
+
+        long version = outcome().getVersion();
+        assertThat(version).isGreaterThan(3);
+        SnapshotName name = SnapshotName.parse(log.view.snapshotId(version - 1));
+        assertThat(name.history())
+                .isEqualTo(SnapshotName.parse(log.view.snapshotId(version)).history());
+        log.view.checkSnapshotId(name, List.of(Samples.RAIN.id()));
+        assertRefused(
+                ErrorCode.UNKNOWN_SNAPSHOT,
+                () -> log.view.checkSnapshotId(SnapshotName.full(version - 1, 0), List.of()));
+    }
+
+    @Test
+    void anInstallationThatARecoveryInterruptsGivesItsUnitsAVersionThatExists() {
+        log.commit(steps(0, 100));
+        stage(50, 10_000);
+        betweenEntries = () -> {
+            betweenEntries = () -> {};
+            log.replica.apply(Entry.newBuilder()
+                    .setTerm(++log.term)
+                    .setIndex(log.replica.index() + 1)
+                    .setRecovery(1)
+                    .build());
+        };
+        commitAll();
+
+        long version = outcome().getVersion();
+        assertThat(version).isGreaterThan(1_000_000);
+        assertThat(hoursAt(1)).isEqualTo(hours(0, 100));
+        assertThat(hoursAt(version)).isEqualTo(hours(0, 10_000));
+        assertThat(log.view.batches(Samples.RAIN.id(), TimeRange.ALWAYS, version).stream()
+                        .flatMap(batch -> batch.unitsAt(version).stream())
+                        .map(StoredBatch.Unit::version)
+                        .distinct())
+                .containsExactlyInAnyOrder(1L, version);
+    }
+
+    @Test
+    void replacingTheUnitsOfOneLargeBatchTakesFewEntries() {
+        registry.stage(ingest, UUID.randomUUID(), seconds(16_000), 1, SOON);
+        commitAll();
+        UUID second = UUID.randomUUID();
+        registry.stage(second, UUID.randomUUID(), seconds(16_000), 1, SOON);
+        AtomicInteger entries = new AtomicInteger();
+        betweenEntries = () -> assertThat(entries.incrementAndGet()).isLessThan(50);
+        registry.commit(second, BitSet.valueOf(new long[] {1}), log.view.version(), List.of(), SOON);
+
+        assertThat(ingests().outcomeOf(second).orElseThrow().getReplaced()).isEqualTo(16_000);
+    }
+
+    private IngestManifest seconds(int count) {
+        long start = log.federation.tiling().bucketOf(1_500_000_000_000L).start();
+        TimeRange times = new TimeRange(start, start + 1000L * count);
+        return Samples.manifest(Samples.RAIN)
+                .addAllSteps(LongStream.range(0, count)
+                        .map(step -> start + 1000 * step)
+                        .boxed()
+                        .toList())
+                .addBatches(Samples.batch(log.view, times, List.of(Samples.tile(start)), IntStream.range(0, count)))
+                .build();
     }
 
     @Test

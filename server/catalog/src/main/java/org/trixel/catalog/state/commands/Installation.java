@@ -205,9 +205,12 @@ final class Installation {
 
     /** Each batch that loses a unit is taken out of the counts, and put back, when the entry ends. */
     private void lose(UnitRecord older) {
+        int ofBatches = 0;
         for (UnitRecord.Place place : commits.lose(older)) {
-            work += 2 * workOf(batchAt(place.getSerial(), place.getBatch()));
+            ofBatches += 2 * workOf(batchAt(place.getSerial(), place.getBatch()));
         }
+        // However large the first unit's batches are, the entry must get on with their other units.
+        work += commits.unitsLost() == 1 ? Math.min(workOfEntry() / 4, ofBatches) : ofBatches;
         work += older.getPlacesCount() / 4;
     }
 

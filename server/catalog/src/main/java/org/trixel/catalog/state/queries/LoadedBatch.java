@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.state.tables.TileRuns;
+import org.trixel.catalog.state.tables.VersionGaps;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.view.StoredBatch;
@@ -209,7 +210,7 @@ public final class LoadedBatch implements StoredBatch {
                         record.getOriginsCount() > 0
                                 ? record.getOrigins(place).getCells()
                                 : (cells + place) / units.length,
-                        record.getOriginsCount() > 0 ? record.getOrigins(place).getVersion() : record.getVersion()))
+                        VersionGaps.atOrAfter(view.head(), addedAt.length == 0 ? version : addedAt[place])))
                 .toList();
     }
 

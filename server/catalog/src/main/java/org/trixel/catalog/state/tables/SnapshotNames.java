@@ -6,6 +6,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.CreationRecord;
 import org.trixel.catalog.v1.Head;
@@ -47,13 +49,27 @@ public final class SnapshotNames {
 
     /** @param datasets those whose definitions the name must cover */
     public static SnapshotName of(StoreReader store, long version, Collection<DatasetId> datasets) {
-        // No entry made version 0, which is empty in every history.
         long history = lastCreation(store, version, datasets)
                 .map(CreationRecord::getHistory)
-                .or(() -> store.get(CatalogTable.VERSION_HISTORIES.key.and(version))
-                        .map(Longs::fromByteArray))
-                .orElse(0L);
+                .orElseGet(() -> historyOf(store, version));
         return SnapshotName.full(version, history);
+    }
+
+    /**
+     * A number that an installation passed over has the history of the version that did so. That of the version before
+     * it would not cover the datasets that were created in between.
+     */
+    private static long historyOf(StoreReader store, long version) {
+        // No entry made version 0, which is empty in every history.
+        AtomicLong history = new AtomicLong();
+        if (version > 0) {
+            StoreKey histories = CatalogTable.VERSION_HISTORIES.key;
+            store.scan(histories.and(version), histories.end(), (_, row) -> {
+                history.set(Longs.fromByteArray(row));
+                return false;
+            });
+        }
+        return history.get();
     }
 
     /** Refuses a full name that is from another history, or that does not cover the datasets. */

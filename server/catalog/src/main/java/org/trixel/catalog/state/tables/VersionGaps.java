@@ -47,6 +47,15 @@ public final class VersionGaps {
         return head.getVersionGapsOrDefault(version, version + 1);
     }
 
+    /** The version that shows an installation's rows: the one that it reserved, unless a recovery led past that. */
+    public static long atOrAfter(HeadOrBuilder head, long version) {
+        return head.getVersionGapsMap().entrySet().stream()
+                .filter(gap -> gap.getKey() < version && version < gap.getValue())
+                .map(Map.Entry::getValue)
+                .findAny()
+                .orElse(version);
+    }
+
     /** The last version that the latest recovery kept; 0 if there was none. */
     public static long lastKept(HeadOrBuilder head) {
         return head.getVersionGapsMap().keySet().stream().reduce(0L, Math::max);
