@@ -41,3 +41,22 @@ The narrowest margin is the live heap of `test_mixed_overload.py`: about 290 MiB
 
 `hostile/test_lasting_memory.py` fills every text field of every client's call with a megabyte, anew each time, and sends large jobs, regions, sources and grids. After six rounds the live heap
 had grown by 9 MiB: the last entries of the log and one grid, both in bounded caches. It found no leak. With [B31's fix](../bugs/b31-keys-of-jobs-kept.md) taken out, it grows by 21 MiB, of 15 allowed.
+
+## From `043677c8` to `18e99e20`
+
+An independent check read every modified test of this range that injects a fault. None was deleted, and no limit, timeout or seed was changed.
+
+| test | verdict |
+|---|---|
+| `test_streamed_ingests.py` | **Weaker, and restored.** Its 24 steps have become one batch, so the node was lost only after the client had sent everything. A new case has 128 steps in one stream, and asserts by the client's count of written bytes that it was still sending. |
+| Chaos's `entry@mid-stream` | Unchanged, but its 24 steps are one batch too. It strikes at 40% to 95% of the ingest's time, so no longer while one batch is read and another is sent. The case above covers that, though not under load. |
+| `RestoredDisksTest.stopDuringAWrite` | As strict. It must leave the leader with the longer log. A barrier now waits for the shared entry under way, so only a renewal is sure to do that. What the test then asserts is unchanged. |
+| `IngestPipelineTest` | The same three faults and assertions. Valid pieces of a batch of several parcels may now be sent before a later one is refused. That is by design, and these cases, of one parcel each, do not show it. |
+| `MappedReadsTest` | As strict. Without the prefetch, its reads would no longer go through the mapping. |
+| `test_large_results.py`, `ReplicaPair`, `PieceFuzzTest` | Stricter: a further case, more commands applied, and more checksums repaired. |
+| `test_wide_rows.py` | A row that was refused is now loaded, and its answer checked. |
+| `test_long_tracks.py` | Compaction is off, so that the job still meets the many batches that it is about. |
+| `TurnsTest`, `ParentBudgetTest`, `PieceVerifierTest`, `WideHaloMemoryTest`, `SlabMemoryTest`, `TestFederation` | They follow renamed calls, with the same bounds. |
+| `CallLimitsTest` | `Forward` and `AskAll` join the calls without a limit of their own. |
+| The simulation | Old scripts make the same draws. New ones have their own entry points, and the audit has two more checks. |
+| The planted bugs | No patch changed. By reading, each still alters the only path that does its work. They were not run again. |

@@ -1,13 +1,15 @@
 """A streamed ingest outlives the node that cuts it, and takes effect once."""
 
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
 
 from harness.bare import BareClient
-from harness.cluster import eventually
+from harness.cluster import PATIENCE_SECONDS, Outcome, eventually
 from harness.files import write_grid, write_swath
+from harness.known import running
 from harness.streams import Stream, describe, slab, swath_source
 
 JOB = {
@@ -44,6 +46,43 @@ def test_the_node_that_cuts_is_lost_in_mid_stream(federation, random, fault):
     cluster.await_full_replication()
     assert version == cluster.status()["version"] == before + 1
     federation.check(JOB, node=entry)
+
+
+def bytes_written(process):
+    counters = dict(line.split(": ") for line in Path(f"/proc/{process.pid}/io").read_text().splitlines())
+    return int(counters["wchar"])
+
+
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
+def test_the_node_that_cuts_is_lost_while_the_client_still_sends(federation, random, fault):
+    """So many steps make several batches, and so few values make one stream."""
+    cluster = federation.cluster
+    lat, lon = np.arange(-89.75, 90, 0.5), np.arange(-179.75, 180, 0.5)
+    values = random.random((128, len(lat), len(lon)), np.float32)
+    file = write_grid(federation.folder / "field.nc", lat, lon, np.arange(128), {"v": values})
+    federation.create("field", file)
+    entry = cluster.names()[0]
+    before = cluster.status()["version"]
+
+    with running(cluster, "ingest", "field", file, "--json") as ingest:
+        eventually(
+            lambda: ingest.poll() is not None or cluster.segment_bytes() > 1 << 20, "some pieces are stored", pause=0.02
+        )
+        getattr(cluster, fault)(entry)
+        # Each value has 24 random bits.
+        assert bytes_written(ingest) < 3 * values.size, "the client has sent all its cells"
+        stdout, stderr = ingest.communicate(timeout=PATIENCE_SECONDS)
+    receipt = Outcome(ingest.args[1:], ingest.returncode, stdout, stderr).json()
+    expected = federation.reference.ingest("field", file, version=receipt["version"])
+    assert {key: receipt[key] for key in expected} == expected
+
+    if fault == "freeze":
+        cluster.thaw(entry)
+    else:
+        cluster.start(entry)
+    cluster.await_full_replication()
+    assert receipt["version"] == cluster.status()["version"] == before + 1
+    federation.check(JOB | {"time": ["2016-01-01", "2016-01-07"]}, node=entry)
 
 
 def test_the_receipts_of_nodes_that_died_before_the_commit_do_not_count(federation):
