@@ -60,3 +60,12 @@ An independent check read every modified test of this range that injects a fault
 | `CallLimitsTest` | `Forward` and `AskAll` join the calls without a limit of their own. |
 | The simulation | Old scripts make the same draws. New ones have their own entry points, and the audit has two more checks. |
 | The planted bugs | No patch changed. By reading, each still alters the only path that does its work. They were not run again. |
+
+Four later changes were read too.
+
+| test | verdict |
+|---|---|
+| `BootstrapTest`, the wiped founder | An expected failure became a test that must pass, and it also demands that the founder rejoins. It first waits until the founder has noted its later nodes, so a wipe before that is not tested. |
+| `test_job_memory.py`, the very fine grid | **Weaker, and not restored.** The whole grid now fits, and its answer is checked. So this file no longer shows that a job on too many patches is refused. |
+| `test_streams.py`, the vast row | It is still refused, with another code, since rows have no limit of their own now. |
+| `test_oversized_files.py` | Both of its expected failures are now passing cases of `test_wide_rows.py`, whose answers are checked. |
