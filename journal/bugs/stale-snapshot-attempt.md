@@ -27,6 +27,7 @@ and partial ingests, for confirmations at a site that is cut off, and for second
 | run | faults | small ingests | long ingests | jobs answered | read again | broken promises |
 |---|---|---|---|---|---|---|
 | Before the fixes | The leader's site and another were cut off, and the leader frozen. | 244, and 12 failed | 1, and 1 was stuck | 1,650, and 7 failed | 120 | 0 |
+| After them | The leader was killed, and four voters of another site frozen. | 161 | 2, of which the replacement took 114 s | 702, and 9 failed | 120 | 0 |
 
 All 21 nodes shared 8 busy cores, so few faults fitted into a run. In the first, only two requests began at a site while it was cut off. The judge was not tried against a planted bug.
 
