@@ -20,19 +20,27 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Cutting a piece down, and reading split tiles](decisions/cutting-down.md)
 - [Memory accounting for pieces made from pieces](decisions/cutting-memory.md)
 - [Scanning a dense field](decisions/dense-scan.md)
+- [Differences for smooth fields](decisions/differences.md)
 - [How values are encoded](decisions/encodings.md)
 - [Means that are stamped at their end](decisions/end-stamps.md)
 - [Bounding what one log entry costs](decisions/entry-limits.md)
+- [Keeping 180 cores, their disks and one link busy](decisions/even-flow.md)
 - [Sums that are the same in any order](decisions/exact-sums.md)
 - [Why the executor is ours, and why it pulls](decisions/executor.md)
 - [Empty disks that found again, and a node with nobody to ask](decisions/founding.md)
+- [Six gateways at each other site](decisions/gateways.md)
 - [Limits on halos, and cancelling a widening](decisions/halo-limits.md)
 - [Stored halos against exchanged ones](decisions/halos.md)
 - [Hot tiles](decisions/hot-tiles.md)
 - [Accounting for a job's memory](decisions/job-memory.md)
+- [Lanes: one ingest on many nodes, committed by reference](decisions/lanes.md)
+- [The index and the scrub of a large disk](decisions/large-disks.md)
+- [Founding a federation of 1,000 nodes](decisions/large-founding.md)
 - [A write that was given up on overwrites nothing newer](decisions/late-writes.md)
 - [The launcher: building on demand, and starting in a second](decisions/launcher.md)
+- [A second opinion on a silent leader](decisions/leader-failover.md)
 - [Who gets a full link](decisions/link-priority.md)
+- [Loading an archive with one command](decisions/loading-archives.md)
 - [A federation on one machine](decisions/local-cluster.md)
 - [Steps with long bounds are kept once for each trixel](decisions/long-bounds.md)
 - [Taking memory back from scans](decisions/memory-preemption.md)
@@ -40,7 +48,9 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Opening the folders of catalog formats 2 and 5](decisions/migrations.md)
 - [Granules that only share a name](decisions/namesake-granules.md)
 - [Finding partners by distance](decisions/nearest.md)
+- [Refusing overload at the door](decisions/overload.md)
 - [A parent budget for all memory pools](decisions/parent-budget.md)
+- [Pieces by layer](decisions/pieces-by-layer.md)
 - [Stopping a poison job](decisions/poison-jobs.md)
 - [The Python client](decisions/python-client.md)
 - [Exact quantiles without moving values](decisions/quantiles.md)
@@ -54,11 +64,15 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Writing result files](decisions/result-files.md)
 - [A large result, from many nodes and all sites](decisions/result-path.md)
 - [An operator's word after a reboot, and no empty catalog over pieces](decisions/resume.md)
+- [Scanning a run of steps at a time](decisions/run-scan.md)
 - [Making the grid scan faster](decisions/scan-speed.md)
+- [Warming the scanners](decisions/scanner-warm-up.md)
 - [Scanning a tile](decisions/scanning.md)
 - [Scheduling](decisions/scheduling.md)
+- [One log entry for all the jobs of a tick](decisions/shared-confirmations.md)
 - [Removals are signed by the authority](decisions/signed-removals.md)
 - [Simulating the real code](decisions/simulation.md)
+- [What a cell costs between the file and its piece](decisions/slab-coding.md)
 - [The main job's scan, a third time](decisions/sparse-scan.md)
 - [Stages and running values](decisions/stages.md)
 - [A catalog whose voters are alive but starved](decisions/starved-catalog.md)
@@ -71,6 +85,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [The size of a tile](decisions/tiles.md)
 - [When a file's cells were observed](decisions/times-of-observation.md)
 - [Counting a job's bytes once](decisions/traffic-ledger.md)
+- [Transposing an ingest through a scratch file](decisions/transposing.md)
 - [Loading the Vector API](decisions/vector-module.md)
 - [Verifying what a loader sends](decisions/verifying-loaders.md)
 - [The version gate, and a history that covers effects](decisions/version-gate.md)
@@ -101,6 +116,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [The test suite on four and eight cores](measurements/small-machines.md)
 - [Are the changed fault tests as strict as they were?](measurements/strictness-of-fault-tests.md)
 - [Scheduling the test suite](measurements/suite-time.md)
+- [Ten years on 180 machines](measurements/ten-years-on-180.md)
 
 ## Bugs
 
@@ -238,3 +254,4 @@ How each bug showed, what caused it, and how it was fixed.
 - [S8: the pieces that nodes made were not verified](bugs/s8-pieces-not-verified.md)
 - [S9: oversized pieces stayed unavailable](bugs/s9-oversized-pieces.md)
 - [Two lapses of determinism in the simulation](bugs/simulation-determinism.md)
+- [An attempt to read a stale or partial snapshot](bugs/stale-snapshot-attempt.md)
