@@ -70,3 +70,22 @@ Below the compilers no method of the transport has more than 1.5 s.
 
 We parsed parcels and slices in place, which saves two copies, and raised the bytes that a socket writes at once from 64 to 256 KiB. The time outside the compilers went from 65 to 63 s, and parsing from 2.7 to 2.5 s,
 which is within the noise. What looks like copying is probably the first touch of fresh heap. The change is in the history, and was reverted. A real gain would need parcels to bypass gRPC and the heap.
+
+## Evenness and memory
+
+Three clients, one at each site of two one-core nodes, left the busiest node at 1.29 times the mean processor time. One client left it at 1.35 and 1.46 on that federation, and at 2.05 on three sites of three, since only its own site cuts.
+From 0.3 to 3 billion cells, the largest live heap that we sampled on a node went from 78 to 83 MB. The client's went from 34 to 82 MB, in 7 and 21 samples. Each figure is of one run on a busy machine.
+
+## Cutting's share of the cores
+
+Cutting now has the weight of verification, 8, where it had that of maintenance, 1. We timed that change alone, in turn with the commit before, on 32 cores:
+`./trixel bench --days 2 --swath-days 1 --temperature-days 1 --round-trip-ms 40,80,120 --warm-up 10s --duration 25s --processors 7`.
+
+| | before | after |
+|---|---|---|
+| An hour's ingest, s | 28.2, 18.7, 18.7 | 20.5, 20.8, 19.6 |
+| Small jobs' median, s | 0.86, 0.38, 0.48 | 0.45, 0.62, 0.44 |
+| Small jobs' p99, s | 36.1, 3.9, 6.0 | 7.0, 4.5, 3.6 |
+
+**It shows no gain, and no cost.** Each run had one ingest, on nodes that were still compiling, and 105 scheduled cores shared 32 real ones, so the kernel may have divided the time and not our scheduler.
+An earlier run on another mix had cut the wait from 4.9 to 1.3 times. The target of 3 s is not shown to be met.
