@@ -76,3 +76,5 @@ The model had been wrong to give a chunk only 0.3 s away from its holders. So a 
   Running a slice on its caller's thread would save the waking, but a virtual thread has no clock of processor time, by which hot tiles are found.
 - **Empty groups in NetCDF** cost half of what they did, since counts of zero are left as holes in a file of up to 2 GiB a variable. A hole cannot read as NaN, so the rest needs NetCDF-4, which the Java library cannot write.
 - A job with stages stays at its site, since each site would compute the stages again.
+
+On the whole ten years, more chunks under way [gained nothing that could be seen](../measurements/ten-years-on-180.md#the-main-job).
