@@ -24,6 +24,7 @@ import org.trixel.catalog.v1.ResumeRequest;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.rpc.StageTimer;
 
 /**
  * The control loop for a node's place in the catalog. From whatever the node's disk holds, it finds the catalog
@@ -54,6 +55,7 @@ public final class MembershipManager implements AutoCloseable {
     private final RecoveryParticipant recovery;
     private final RollCall rollCall;
     private final LaggingVoterMonitor laggingVoterMonitor = new LaggingVoterMonitor();
+    private final StageTimer joining = new StageTimer();
     private Set<String> revoked;
     private volatile boolean ready;
 
@@ -273,13 +275,16 @@ public final class MembershipManager implements AutoCloseable {
             Thread.sleep(peers.isInCrowd() ? CROWD_PAUSE : Duration.ZERO);
             return;
         }
+        joining.ended("waiting");
         Map<Member, Description> answers = askPeers(shouldStart);
+        joining.ended("asking peers");
         if (!catalogBootstrap.joinOrBootstrap(answers)
                 || node.recovery().successor().isPresent()) {
             return;
         }
         supervisor.examineDisk();
         VoterSupervisor.Verdict verdict = shouldStart ? supervisor.start(answers) : VoterSupervisor.Verdict.SOUND;
+        joining.ended("starting Raft");
         switch (verdict) {
             case UNDECIDED -> {}
             case SOUND -> register();
@@ -312,9 +317,13 @@ public final class MembershipManager implements AutoCloseable {
 
     private void register() {
         Registration start = node.identity().registration();
-        if (joinMemberRegistry() && write(Command.newBuilder().setRegister(start))) {
+        boolean isWritten = joinMemberRegistry() && write(Command.newBuilder().setRegister(start));
+        joining.ended(writer.knowsLeader() ? "registering" : "finding the leader");
+        if (isWritten) {
             ready = node.replica().isRegistered(start);
-            if (!ready) {
+            if (ready) {
+                LOG.info("{} has joined the catalog, after {}.", node.self(), joining);
+            } else {
                 LOG.warn("The disk of {} was rolled back. It counts as a new one from now on.", node.self());
                 renewDisk();
             }

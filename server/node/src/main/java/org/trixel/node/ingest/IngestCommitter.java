@@ -21,6 +21,7 @@ import org.trixel.model.tile.BatchId;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.Witnesses;
 import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.rpc.StageTimer;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.GiveReceiptsRequest;
@@ -56,8 +57,15 @@ final class IngestCommitter {
     }
 
     /** Returns the ingest's version. It is safe to repeat. */
-    long commit(IngestManifest manifest, Duration timeout) {
-        return propose(() -> withoutDeadNodes(manifest), sent -> catalog.commit(sent, timeout));
+    long commit(IngestManifest manifest, Duration timeout, StageTimer stages) {
+        return propose(() -> withoutDeadNodes(manifest), sent -> {
+            stages.ended("witnesses");
+            try {
+                return catalog.commit(sent, timeout);
+            } finally {
+                stages.ended("catalog");
+            }
+        });
     }
 
     /** Likewise stages a page of a bulk ingest. Nodes that have died are left to the {@link CopyAudit} at its end. */

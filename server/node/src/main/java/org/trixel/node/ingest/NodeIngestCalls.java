@@ -10,6 +10,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
 import org.trixel.piece.cut.Batch;
 import org.trixel.protocol.rpc.LocalHealth;
+import org.trixel.protocol.rpc.StageTimer;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.IngestManifest;
@@ -31,6 +32,7 @@ final class NodeIngestCalls implements IngestCalls {
     private final Duration timeout;
     private final boolean isBulk;
     private final Stopwatch age = new Stopwatch();
+    private final StageTimer stages = new StageTimer();
     private long seenVersion;
 
     /** Of the client's timeout, which begins again only when some cells have been stored. */
@@ -62,6 +64,10 @@ final class NodeIngestCalls implements IngestCalls {
      */
     Duration maxWait() {
         return Comparators.min(timeLeft, Comparators.max(health.stretch(MIN_WAIT), age.elapsed()));
+    }
+
+    StageTimer stages() {
+        return stages;
     }
 
     /** The next commit may replace only what was written up to this version. */
@@ -97,7 +103,7 @@ final class NodeIngestCalls implements IngestCalls {
 
     @Override
     public Committed commit(IngestManifest manifest) {
-        committer.commit(manifest.toBuilder().setSeenVersion(seenVersion).build(), maxWait());
+        committer.commit(manifest.toBuilder().setSeenVersion(seenVersion).build(), maxWait(), stages);
         return catalog.ingests()
                 .outcomeOf(UUID.fromString(manifest.getIngest()))
                 .orElseThrow();

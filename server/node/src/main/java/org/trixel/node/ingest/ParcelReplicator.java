@@ -195,11 +195,17 @@ final class ParcelReplicator {
     /** A site that is only busy is waited for, since a third copy elsewhere would add to the load. */
     private Optional<TrixelException> relay(
             String site, int turn, RelayRequest request, ParcelReceipts receipts, IdleTimeout idleTimeout) {
+        Stopwatch taken = new Stopwatch();
         Optional<TrixelException> overload = tryRelays(site, turn, request, receipts);
         while (overload.isPresent() && !idleTimeout.isOver()) {
             InterruptibleWaits.sleep(OVERLOAD_PAUSE);
             overload = tryRelays(site, turn, request, receipts);
         }
+        LOG.debug(
+                "A parcel of {} bytes for {} took {} ms.",
+                request.getSerializedSize(),
+                site,
+                taken.elapsed().toMillis());
         return overload;
     }
 

@@ -73,6 +73,7 @@ final class SiteRelay {
      */
     Receipts relay(RelayRequest request) {
         ParcelReceipts receipts = new ParcelReceipts(catalog.view());
+        Stopwatch taken = new Stopwatch();
         Set<Member> failed = ConcurrentHashMap.newKeySet();
         StoreLimit.Round limits = StoreLimit.Round.of(request);
         IdleTimeout time = new IdleTimeout(network.health().stretch(limits.whole()));
@@ -102,6 +103,10 @@ final class SiteRelay {
                 }
             });
         }
+        LOG.debug(
+                "Holders stored a parcel of {} bytes in {} ms.",
+                request.getSerializedSize(),
+                taken.elapsed().toMillis());
         return receipts.receipts();
     }
 

@@ -4,6 +4,9 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.state.limits.CommandLimits;
 import org.trixel.catalog.state.tables.BulkIngestTable;
@@ -42,6 +45,8 @@ import org.trixel.protocol.v1.IngestRequest.StepCase;
  * id that this node draws, so no call can write under another's id. Thread-safe.
  */
 final class StreamingIngestService {
+    private static final Logger LOG = LoggerFactory.getLogger(StreamingIngestService.class);
+    private static final Duration SLOW = Duration.ofSeconds(3);
     private static final int PARCELS_IN_FLIGHT = 4;
 
     /** On busy nodes a parcel takes seconds to reach all its holders. The memory plan bounds their bytes too. */
@@ -193,15 +198,22 @@ final class StreamingIngestService {
                         ? memory.reserveForPart(start.getUser(), memoryPlan.bytes(), calls.maxWait())
                         : memory.reserve(start.getUser(), memoryPlan.bytes(), calls.maxWait());
                 IngestPipeline pipeline = newPipeline(dataset, memoryPlan, calls, pages)) {
+            calls.stages().ended("memory");
             call.reply(IngestReply.newBuilder()
                     .setAccepted(IngestReply.Accepted.newBuilder().setTakesCompactLayers(true))
                     .build());
             SlowClientGuard requests = new SlowClientGuard(call, reservation::isContended);
             receiveCells(requests, pipeline, limitsOf(memoryPlan), start.getMaxCells());
+            calls.stages().ended("cells");
+            pipeline.finish();
+            calls.stages().ended("copies");
             Optional<NamesakeCheck> namesakes = start.getReplace()
                     ? Optional.empty()
                     : Optional.of(new NamesakeCheck(catalog, dataset, pipeline::forEachGranule));
             return ending.run(requests, pipeline, namesakes);
+        } finally {
+            LOG.atLevel(calls.stages().hasTakenOver(SLOW) ? Level.INFO : Level.DEBUG)
+                    .log("An ingest into {} ended after {}.", dataset.name(), calls.stages());
         }
     }
 
@@ -272,7 +284,6 @@ final class StreamingIngestService {
                 pipeline.add(source);
             }
         }
-        pipeline.finish();
     }
 
     /**
@@ -302,6 +313,7 @@ final class StreamingIngestService {
                         ErrorCode.BAD_ARGUMENT,
                         "A 'commit' must echo the 'seen_version' of the last 'staged'. Nothing was ingested.");
             }
+            calls.stages().ended("client");
             try {
                 return pipeline.commit();
             } catch (TrixelException e) {

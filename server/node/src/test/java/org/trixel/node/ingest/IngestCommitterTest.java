@@ -22,6 +22,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.rpc.FakeNetwork;
+import org.trixel.protocol.rpc.StageTimer;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.GiveReceiptsReply;
@@ -99,7 +100,7 @@ class IngestCommitterTest {
                 .setIngest(UUID.randomUUID().toString())
                 .addBatches(BatchManifest.newBuilder().addReceipts(receipt(1)))
                 .build();
-        return new IngestCommitter(network, catalog).commit(manifest, Duration.ZERO);
+        return new IngestCommitter(network, catalog).commit(manifest, Duration.ZERO, new StageTimer());
     }
 
     private long judge(IngestManifest manifest) {
