@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.trixel.bench.check.CheckVerdict;
 import org.trixel.bench.check.JobAnswer;
 import org.trixel.bench.load.ArchiveLoader;
 import org.trixel.bench.query.BenchQuery;
+import org.trixel.bench.query.QueryKind;
 import org.trixel.bench.run.MainJob;
 import org.trixel.bench.run.MixDriver;
 import org.trixel.bench.run.MixReport;
@@ -103,6 +105,13 @@ final class BenchCommand extends StagedCommand {
 
     @Option(names = "--no-ingests", description = "Leaves the mix's writes to another client, such as chaos's.")
     boolean noIngests;
+
+    @Option(
+            names = "--without",
+            paramLabel = "KIND",
+            split = ",",
+            description = "Leaves these kinds of job out of the mix: ${COMPLETION-CANDIDATES}.")
+    Set<QueryKind> without = Set.of();
 
     @Option(names = "--checks", paramLabel = "N", description = "Jobs to compare with the reference (default: 35).")
     int checks = 35;
@@ -257,8 +266,10 @@ final class BenchCommand extends StagedCommand {
     private MixReport mix(SyntheticArchive archive, DriverPart share, ClientPool clients, List<JobAnswer> answers)
             throws IOException {
         archive.products().forEach(product -> ArchiveLoader.checkLoaded(product, clients.of(0)));
-        MixDriver mix =
-                new MixDriver(archive, new MixSpec(cores, largeJobs, 1, warmUp, duration, share, !noIngests), clients);
+        int large = without.containsAll(Set.of(QueryKind.DAILY_MAP, QueryKind.PERIOD_MAP)) ? 0 : largeJobs;
+        MixDriver mix = new MixDriver(
+                        archive, new MixSpec(cores, large, 1, warmUp, duration, share, !noIngests), clients)
+                .without(without);
         MixReport report =
                 stage("Running the mix for %d s".formatted(warmUp.plus(duration).toSeconds()), mix::run);
         TimedRequest.writeLog(mix.requests(), output.resolve("jobs-" + share.number() + ".csv"));

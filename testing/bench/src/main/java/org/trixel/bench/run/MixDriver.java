@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +17,7 @@ import org.trixel.bench.check.ResultSample;
 import org.trixel.bench.load.ArchiveLoader;
 import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryGenerator;
+import org.trixel.bench.query.QueryKind;
 import org.trixel.bench.setup.ClientPool;
 import org.trixel.bench.setup.CpuClock;
 import org.trixel.client.JobReport;
@@ -46,6 +48,7 @@ public final class MixDriver {
     /** Counts unfinished jobs too, as far as the federation says that they have come. */
     private final LongAdder largeCells = new LongAdder();
 
+    private Set<QueryKind> leftOut = Set.of();
     private volatile boolean isOver;
 
     public MixDriver(SyntheticArchive archive, MixSpec spec, ClientPool clients) {
@@ -53,6 +56,12 @@ public final class MixDriver {
         this.spec = spec;
         this.clients = clients;
         this.queryGenerator = new QueryGenerator(archive);
+    }
+
+    /** Draws the same jobs, but does not send those of these kinds. At least one kind of large job must remain. */
+    public MixDriver without(Set<QueryKind> kinds) {
+        leftOut = kinds;
+        return this;
     }
 
     public MixReport run() {
@@ -110,6 +119,9 @@ public final class MixDriver {
     private void keepOneLargeJobRunning(int user, SplittableRandom random) {
         while (!isOver) {
             BenchQuery query = queryGenerator.large(spec.largeSizes(), random);
+            if (leftOut.contains(query.kind())) {
+                continue;
+            }
             long cells = query.drivingCells();
             AtomicLong counted = new AtomicLong();
             ProgressListener progress = fraction -> {
@@ -133,7 +145,9 @@ public final class MixDriver {
                 ResultSample sample = new ResultSample(query, 1, random);
                 int user = random.nextInt(USERS);
                 sleepUntil(due);
-                jobs.start(() -> run(query, sample, user, due, ProgressListener.NONE));
+                if (!leftOut.contains(query.kind())) {
+                    jobs.start(() -> run(query, sample, user, due, ProgressListener.NONE));
+                }
             }
             jobs.awaitAll();
         }
