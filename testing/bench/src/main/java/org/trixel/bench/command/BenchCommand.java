@@ -202,7 +202,7 @@ final class BenchCommand extends StagedCommand {
     private boolean measure(
             Map<String, String> environment, SyntheticArchive archive, DriverPart share, List<String> wanted)
             throws IOException {
-        try (ClientPool clients = new ClientPool(environment, timeout)) {
+        try (ClientPool clients = new ClientPool(environment, timeout, share)) {
             List<JobAnswer> answers = new ArrayList<>();
             List<ArchiveLoader.Report> load = wanted.contains("load") ? load(archive, share, clients) : List.of();
             MainJob.Report main = wanted.contains("main") ? main(archive, clients, answers) : null;
