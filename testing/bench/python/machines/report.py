@@ -19,6 +19,8 @@ Step = dict[str, Any]
 COLUMNS: dict[str, Callable[[Sample], float]] = {
     "node's CPU %": lambda used: 100 * used.cpu_seconds / used.time,
     "machine's CPU %": lambda used: 100 * used.machine_cpu_seconds / used.time,
+    "CPU % taken by its host": lambda used: 100 * used.machine_stolen_seconds / used.time,
+    "disk busy %": lambda used: 100 * used.machine_disk_seconds / used.time,
     "read MB": lambda used: used.read_bytes / 1e6,
     "written MB": lambda used: used.written_bytes / 1e6,
     "sent MB": lambda used: used.machine_sent_bytes / 1e6,

@@ -12,7 +12,7 @@ SECONDS_BETWEEN_SAMPLES = 2
 
 
 class Sample(NamedTuple):
-    """The first six only grow while the process lives. Those named `machine_` are the whole machine's."""
+    """Those before `resident_bytes` only grow while the process lives. Those named `machine_` are the whole machine's."""
 
     time: float
     cpu_seconds: float
@@ -20,6 +20,8 @@ class Sample(NamedTuple):
     read_bytes: float
     written_bytes: float
     machine_sent_bytes: float
+    machine_stolen_seconds: float
+    machine_disk_seconds: float
     resident_bytes: float
     threads: float
     sockets: float
@@ -41,7 +43,10 @@ def sample(pid: int) -> Sample:
     process = Path(f"/proc/{pid}")
     ticks = os.sysconf("SC_CLK_TCK")
     own = (process / "stat").read_text().rpartition(")")[2].split()
-    user, nice, system, _, _, interrupts, soft_interrupts = map(int, Path("/proc/stat").read_text().split()[1:8])
+    user, nice, system, _, _, interrupts, soft_interrupts, stolen = map(
+        int, Path("/proc/stat").read_text().split()[1:9]
+    )
+    disks = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
     io, status = (process / "io").read_text(), (process / "status").read_text()
     interfaces = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     return Sample(
@@ -52,6 +57,8 @@ def sample(pid: int) -> Sample:
         written_bytes=field(io, "write_bytes"),
         # A tunnel's bytes show on two interfaces.
         machine_sent_bytes=max(int(interface[9]) for interface in interfaces),
+        machine_stolen_seconds=stolen / ticks,
+        machine_disk_seconds=max((int(disk[12]) for disk in disks), default=0) / 1000,
         resident_bytes=1024 * field(status, "RssAnon"),
         threads=field(status, "Threads"),
         sockets=sum(1 for _ in sockets(process)),
