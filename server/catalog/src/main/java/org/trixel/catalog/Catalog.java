@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.trixel.catalog.placement.VoterSeat;
+import org.trixel.catalog.state.AccessRegistry;
 import org.trixel.catalog.state.BulkIngestRegistry;
 import org.trixel.catalog.state.CompactionRegistry;
 import org.trixel.catalog.state.IngestRegistry;
@@ -150,6 +151,9 @@ public interface Catalog extends AutoCloseable {
 
     /** Each user's submitted jobs, and the write that cancels one. */
     JobRegistry jobs();
+
+    /** Users, their rights to datasets, and the audit. */
+    AccessRegistry access();
 
     /** The settings of compaction, and the write that commits a compacted batch. */
     CompactionRegistry compactions();

@@ -9,6 +9,8 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.trixel.catalog.peer.CatalogTimeout;
 import org.trixel.catalog.peer.JobWriteBatcher;
+import org.trixel.catalog.state.AccessRegistry;
+import org.trixel.catalog.state.Authorship;
 import org.trixel.catalog.state.BulkIngestRegistry;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.CompactionRegistry;
@@ -41,7 +43,7 @@ import org.trixel.protocol.v1.UpgradeStatus;
 /**
  * The part of a {@link Catalog} that does not depend on how its log is ordered. It turns each write into a
  * {@link Command}, and serves each read from this node's {@link CatalogReplica}. A subclass supplies the log by
- * implementing {@link #write}: {@link RatisCatalog} with Raft, and the simulation and the test fixtures without.
+ * implementing {@link #propose}: {@link RatisCatalog} with Raft, and the simulation and the test fixtures without.
  */
 public abstract class LoggedCatalog implements Catalog {
     private final JobWriteBatcher jobWriteBatcher;
@@ -53,7 +55,12 @@ public abstract class LoggedCatalog implements Catalog {
     public abstract CatalogReplica replica();
 
     /** Returns the command's value once the replica has applied it, or throws its refusal. */
-    public abstract long write(Command command, Duration timeout);
+    protected abstract long propose(Command command, Duration timeout);
+
+    /** Proposes a command under this thread's {@link Authorship}. */
+    public long write(Command command, Duration timeout) {
+        return propose(Authorship.signed(command, view()), timeout);
+    }
 
     /** As {@link #write}. If a bulk ingest's installation is in the way, it helps that to its end, and tries again. */
     private long writeInTurn(Command command, Duration timeout) {
@@ -229,6 +236,11 @@ public abstract class LoggedCatalog implements Catalog {
     @Override
     public JobRegistry jobs() {
         return replica().jobs(this::write);
+    }
+
+    @Override
+    public AccessRegistry access() {
+        return replica().access(this::write);
     }
 
     @Override

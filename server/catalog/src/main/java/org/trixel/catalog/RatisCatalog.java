@@ -190,7 +190,7 @@ public final class RatisCatalog extends LoggedCatalog {
     }
 
     @Override
-    public long write(Command command, Duration timeout) {
+    protected long propose(Command command, Duration timeout) {
         requireFormatOf(command, timeout);
         return writer.write(command, timeout);
     }

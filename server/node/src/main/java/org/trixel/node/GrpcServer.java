@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.trixel.model.federation.Federation;
@@ -31,7 +32,6 @@ import org.trixel.node.wan.WanScheduler;
 import org.trixel.protocol.rpc.NodeConnection;
 import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TlsContexts;
-import org.trixel.protocol.security.TokenHashes;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.LinksGrpc;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -59,7 +59,7 @@ public final class GrpcServer implements AutoCloseable {
             Predicate<String> isRevoked,
             Supplier<Optional<String>> diskFault,
             NodeCredentials credentials,
-            TokenHashes tokens,
+            BiFunction<String, String, Principal.Client> clients,
             RpcRoutes routes,
             WanScheduler wanScheduler,
             ParentBudget heap,
@@ -106,7 +106,7 @@ public final class GrpcServer implements AutoCloseable {
                 .intercept(new AdmissionControl(limits))
                 .intercept(new DiskFence(self, diskFault))
                 // The last is the first to see a call.
-                .intercept(new AuthInterceptor(members, isRevoked, self, tokens, routes::roleOf))
+                .intercept(new AuthInterceptor(members, isRevoked, self, clients, routes::roleOf))
                 .build()
                 .start();
     }

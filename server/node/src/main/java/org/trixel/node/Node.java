@@ -16,6 +16,7 @@ import org.trixel.catalog.peer.HeldPieces;
 import org.trixel.catalog.peer.NodeIdentity;
 import org.trixel.disk.DiskPieceStore;
 import org.trixel.model.federation.Member;
+import org.trixel.node.auth.Authenticator;
 import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGossip;
 import org.trixel.node.crash.CrashGuard;
@@ -123,7 +124,7 @@ public final class Node implements AutoCloseable {
                 revocations::contains,
                 watchdog::fault,
                 config.credentials(),
-                config.tokens(),
+                new Authenticator(config.tokens(), catalog)::authenticate,
                 routes,
                 wanScheduler,
                 heap,

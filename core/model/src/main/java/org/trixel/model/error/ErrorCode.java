@@ -9,6 +9,8 @@ public enum ErrorCode {
     BAD_FILE(ErrorKind.BAD_INPUT),
     BAD_JOB(ErrorKind.BAD_INPUT),
     BAD_TOKEN(ErrorKind.UNAUTHENTICATED),
+    /** The token is good, but its user lacks a right. */
+    FORBIDDEN(ErrorKind.REFUSED),
     /** A holder was sent a piece that differs from the one that has its key, or whose ingest has committed. */
     BAD_PIECE(ErrorKind.BAD_INPUT),
     UNKNOWN_DATASET(ErrorKind.NOT_FOUND),

@@ -121,6 +121,10 @@ public final class CatalogReplica implements AutoCloseable {
         return new CompactionRegistry(store, view, log);
     }
 
+    public AccessRegistry access(CommandLog log) {
+        return new AccessRegistry(store, view, log);
+    }
+
     public JobRegistry jobs(CommandLog log) {
         return new JobRegistry(store, log);
     }

@@ -1,5 +1,6 @@
 package org.trixel.node.auth;
 
+import com.google.common.base.Strings;
 import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Contexts;
@@ -11,23 +12,21 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.RpcFailures;
-import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.TlsContexts;
-import org.trixel.protocol.security.TokenHashes;
 
 /**
  * Authenticates each incoming call and authorises it, before its request is read. A node is known by its TLS
- * certificate, a client by the access token, and an operator by its own token as well. The resulting {@link
+ * certificate, and a client by its tokens. The resulting {@link
  * Principal} must be admitted by the {@link AccessRole} that the method was routed with.
  */
 public final class AuthInterceptor implements ServerInterceptor {
@@ -36,20 +35,23 @@ public final class AuthInterceptor implements ServerInterceptor {
     private final Supplier<Federation> members;
     private final Predicate<String> isRevoked;
     private final Member self;
-    private final TokenHashes tokens;
+    private final BiFunction<String, String, Principal.Client> clients;
     private final Function<MethodDescriptor<?, ?>, AccessRole> roles;
 
-    /** @param isRevoked whether the authority has signed a node's removal, of which {@code members} may not know yet */
+    /**
+     * @param isRevoked whether the authority has signed a node's removal, of which {@code members} may not know yet
+     * @param clients as {@link Authenticator#authenticate}
+     */
     public AuthInterceptor(
             Supplier<Federation> members,
             Predicate<String> isRevoked,
             Member self,
-            TokenHashes tokens,
+            BiFunction<String, String, Principal.Client> clients,
             Function<MethodDescriptor<?, ?>, AccessRole> roles) {
         this.members = members;
         this.isRevoked = isRevoked;
         this.self = self;
-        this.tokens = tokens;
+        this.clients = clients;
         this.roles = roles;
     }
 
@@ -63,7 +65,7 @@ public final class AuthInterceptor implements ServerInterceptor {
             ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         Optional<String> name = nameOf(call.getAttributes());
         return name.isEmpty()
-                ? authorise(clientOf(headers), call, headers, next)
+                ? authorise(() -> clientOf(headers), call, headers, next)
                 : admitNode(name.get(), call, headers, next);
     }
 
@@ -81,32 +83,35 @@ public final class AuthInterceptor implements ServerInterceptor {
         // A newcomer is no principal yet, and reaches only the catalog, which asks for none.
         ServerCall.Listener<Q> handler = peer.isEmpty()
                 ? next.startCall(call, headers)
-                : authorise(peer.map(Principal.Peer::new), call, headers, next);
+                : authorise(() -> new Principal.Peer(peer.get()), call, headers, next);
         return new RecheckedCall<>(
                 handler, name, () -> isOpenTo(name, members.get(), method), () -> turnAway(name, call));
     }
 
     /** Not a refusal of the request: to a caller that has just joined, this node is behind, and another will do. */
     private <Q> ServerCall.Listener<Q> turnAway(String name, ServerCall<Q, ?> call) {
-        return refuse(call, ErrorCode.NODE_UNREACHABLE, "Node %s does not count %s as a member.".formatted(self, name));
+        return refuse(
+                call,
+                new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s does not count %s as a member.", self, name));
     }
 
     private <Q, R> ServerCall.Listener<Q> authorise(
-            Optional<Principal> caller, ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-        AccessRole role = roles.apply(call.getMethodDescriptor());
-        if (caller.isEmpty() || !role.admits(caller.get())) {
-            AccessRole lacking = caller.isEmpty() && role != AccessRole.PEER ? AccessRole.CLIENT : role;
-            return refuse(call, ErrorCode.BAD_TOKEN, lacking.refusal());
+            Supplier<Principal> identity, ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        Principal caller;
+        try {
+            caller = identity.get();
+            roles.apply(call.getMethodDescriptor()).check(caller);
+        } catch (TrixelException e) {
+            return refuse(call, e);
         }
-        return Contexts.interceptCall(Context.current().withValue(CALLER, caller.get()), call, headers, next);
+        return Contexts.interceptCall(Context.current().withValue(CALLER, caller), call, headers, next);
     }
 
-    private Optional<Principal> clientOf(Metadata headers) {
-        if (!hasToken(headers)) {
-            return Optional.empty();
-        }
-        return Optional.of(
-                new Principal.Client(matches(headers.get(TlsContexts.OPERATOR_TOKEN), tokens.operatorToken())));
+    private Principal clientOf(Metadata headers) {
+        String header = Strings.nullToEmpty(headers.get(TlsContexts.AUTHORIZATION));
+        return clients.apply(
+                header.startsWith(TlsContexts.BEARER) ? header.substring(TlsContexts.BEARER.length()) : "",
+                Strings.nullToEmpty(headers.get(TlsContexts.OPERATOR_TOKEN)));
     }
 
     /** A newcomer needs the catalog in order to join. */
@@ -126,19 +131,8 @@ public final class AuthInterceptor implements ServerInterceptor {
         return TlsContexts.certifiedName(connection.get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
     }
 
-    private boolean hasToken(Metadata headers) {
-        String header = headers.get(TlsContexts.AUTHORIZATION);
-        return header != null
-                && header.startsWith(TlsContexts.BEARER)
-                && AccessToken.matches(header.substring(TlsContexts.BEARER.length()), tokens.token());
-    }
-
-    private static boolean matches(@Nullable String header, String sha256) {
-        return header != null && AccessToken.matches(header, sha256);
-    }
-
-    private static <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, ErrorCode code, String reason) {
-        RpcFailures.close(call, new TrixelException(code, "%s", reason));
+    private static <Q> ServerCall.Listener<Q> refuse(ServerCall<Q, ?> call, TrixelException refusal) {
+        RpcFailures.close(call, refusal);
         return new ServerCall.Listener<>() {};
     }
 }

@@ -1,9 +1,12 @@
 package org.trixel.node.rpc;
 
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.auth.AccessRole;
+import org.trixel.node.auth.Principal;
 import org.trixel.node.rpc.admission.RequestClass;
 
 /**
@@ -14,6 +17,9 @@ public final class Route<Q> {
     private final AccessRole role;
     private RequestClass requestClass;
     private Consumer<Q> check = _ -> {};
+    private BiConsumer<Principal, Q> permission = (_, _) -> {};
+    private Function<Q, String> action = _ -> "";
+    private Function<Q, String> target = _ -> "";
 
     Route(AccessRole role) {
         this.role = role;
@@ -23,6 +29,24 @@ public final class Route<Q> {
     /** @param check throws {@link IllegalArgumentException} for a malformed request, as {@link RequestChecks} do */
     public Route<Q> checkedBy(Consumer<Q> check) {
         this.check = check;
+        return this;
+    }
+
+    /** @param permission refuses a well-formed request that the caller has no right to. Not for a stream of requests. */
+    public Route<Q> permittedBy(BiConsumer<Principal, Q> permission) {
+        this.permission = permission;
+        return this;
+    }
+
+    /** Has the handler run by {@link Principal#acting}, with a command's words and its first argument. */
+    public Route<Q> audited(String action, Function<Q, String> target) {
+        return audited(_ -> action, target);
+    }
+
+    /** For a method that serves several commands. */
+    public Route<Q> audited(Function<Q, String> action, Function<Q, String> target) {
+        this.action = action;
+        this.target = target;
         return this;
     }
 
@@ -46,6 +70,21 @@ public final class Route<Q> {
             check.accept(request);
         } catch (IllegalArgumentException e) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "The request is not valid. %s.", e.getMessage());
+        }
+    }
+
+    /** Checks a call's single request, and runs its handler. */
+    void answer(Principal caller, Q request, Runnable handler) {
+        check(request);
+        permission.accept(caller, request);
+        String words = action.apply(request);
+        if (words.isEmpty()) {
+            handler.run();
+        } else {
+            var _ = caller.acting(words, target.apply(request), () -> {
+                handler.run();
+                return true;
+            });
         }
     }
 }

@@ -126,8 +126,7 @@ public final class RpcRoutes {
         }
         SingleRequest<Q, R> single = singleRequest(method);
         return new ServedCall<>(call, caller, (_, request, replies) -> {
-            single.route().check(request);
-            single.handler().handle(caller, request, replies);
+            single.route().answer(caller, request, () -> single.handler().handle(caller, request, replies));
         });
     }
 

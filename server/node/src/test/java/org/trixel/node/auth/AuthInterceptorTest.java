@@ -68,6 +68,7 @@ import org.trixel.protocol.v1.LinksGrpc;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
+import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** Who may call what, over real sockets and TLS. */
 class AuthInterceptorTest {
@@ -88,6 +89,7 @@ class AuthInterceptorTest {
     private NodeCredentials credentials;
     private WanScheduler wanScheduler;
     private GrpcServer server;
+    private UnreplicatedCatalog catalog;
 
     @BeforeEach
     void serve() throws IOException {
@@ -111,6 +113,7 @@ class AuthInterceptorTest {
                         Tiling.DEFAULT)
                 .without(new Member("gone", "site", HOST, 2, 2));
         wanScheduler = new WanScheduler(() -> federation, self, Dialer.with(TlsContexts.forPeer(credentials)));
+        catalog = new UnreplicatedCatalog(folder.resolve("users"), federation);
         server = new GrpcServer(
                 HOST,
                 self,
@@ -121,7 +124,7 @@ class AuthInterceptorTest {
                 },
                 Optional::empty,
                 credentials,
-                TokenHashes.of(token, operatorToken),
+                new Authenticator(TokenHashes.of(token, operatorToken), catalog)::authenticate,
                 routes,
                 wanScheduler,
                 ParentBudget.ofThisHeap(() -> 0),
@@ -166,6 +169,7 @@ class AuthInterceptorTest {
     void stop() {
         server.close();
         wanScheduler.close();
+        catalog.close();
     }
 
     private <Q, R> R call(ChannelCredentials who, MethodDescriptor<Q, R> method, Q request) {

@@ -41,7 +41,6 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TlsContexts;
-import org.trixel.protocol.security.TokenHashes;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.HealthRequest;
@@ -92,7 +91,9 @@ class ForwardingTest {
                     _ -> false,
                     () -> Optional.of("a read hangs").filter(_ -> failedDisks.contains(node)),
                     credentials,
-                    TokenHashes.of(authority.newToken(), authority.newToken()),
+                    (_, _) -> {
+                        throw new AssertionError("No client calls");
+                    },
                     routes,
                     own(new WanScheduler(() -> federation, node, dialer)),
                     ParentBudget.ofThisHeap(() -> 0),

@@ -45,7 +45,6 @@ import org.trixel.protocol.rpc.StallLimit;
 import org.trixel.protocol.security.CertificateAuthority;
 import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TlsContexts;
-import org.trixel.protocol.security.TokenHashes;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.HealthRequest;
@@ -94,7 +93,9 @@ class PacedCallTest {
                 _ -> false,
                 () -> diskFault,
                 farCredentials,
-                TokenHashes.of(authority.newToken(), authority.newToken()),
+                (_, _) -> {
+                    throw new AssertionError("No client calls");
+                },
                 routes,
                 own(new WanScheduler(() -> federation, far, dialer)),
                 ParentBudget.ofThisHeap(() -> 0),

@@ -104,7 +104,7 @@ final class SimulatedCatalog extends LoggedCatalog {
     }
 
     @Override
-    public long write(Command command, Duration timeout) {
+    protected long propose(Command command, Duration timeout) {
         Proposal proposal = ProposalCodec.pack(command).toBuilder()
                 .setCommand(command.toByteString())
                 .setGzipped(false)

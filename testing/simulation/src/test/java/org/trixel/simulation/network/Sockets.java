@@ -14,9 +14,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.trixel.model.federation.Member;
+import org.trixel.model.user.UserNames;
 import org.trixel.node.auth.Principal;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.v1.User;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
@@ -59,7 +61,9 @@ public final class Sockets {
     /** A host that does not listen is a user's, and simulated users have every token. */
     Principal callerOf(Host client) {
         Listener node = listeners.get(client.name());
-        return node == null ? new Principal.Client(/* isOperator= */ true) : new Principal.Peer(node.member());
+        return node == null
+                ? new Principal.Client(UserNames.SHARED, User.Role.OPERATOR)
+                : new Principal.Peer(node.member());
     }
 
     /** Returns what removes it. */

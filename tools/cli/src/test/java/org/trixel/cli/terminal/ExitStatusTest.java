@@ -21,7 +21,7 @@ class ExitStatusTest {
         assertThat(codes.get(1))
                 .isEqualTo("STALE_INGEST STALE_MAP WIDENING_CANCELLED CORRUPT_DATA IO_FAILURE CANCELLED INTERNAL");
         assertThat(codes.get(2))
-                .isEqualTo("BAD_ARGUMENT BAD_FILE BAD_JOB BAD_TOKEN BAD_PIECE UNKNOWN_DATASET UNKNOWN_JOB"
+                .isEqualTo("BAD_ARGUMENT BAD_FILE BAD_JOB BAD_TOKEN FORBIDDEN BAD_PIECE UNKNOWN_DATASET UNKNOWN_JOB"
                         + " JOB_CANCELLED UNKNOWN_SNAPSHOT EXPIRED_SNAPSHOT DATASET_EXISTS SCHEMA_MISMATCH"
                         + " HALO_TOO_NARROW LIMIT_EXCEEDED");
         assertThat(codes.get(3))

@@ -92,6 +92,7 @@ public final class CatalogStateMachine {
             ReserveQuotas.charge(before, transition.head(), command);
             head = transition.head().build();
             long value = run(command, before, transition);
+            AuditTrail.record(transition, head, command);
             return new Outcome(
                     transition.head().build(),
                     transition.map(),
@@ -117,9 +118,11 @@ public final class CatalogStateMachine {
         DatasetCommands datasets = new DatasetCommands(transition, before.datasetsByName());
         Federation federation = before.federation();
         MemberCommands members = new MemberCommands(transition, before.memberRegistry());
+        RightsCommands rights = new RightsCommands(transition, datasets, before.users(), command);
+        rights.checkAuthor();
         return switch (command.getKindCase()) {
             case FINALIZE -> UpgradeCommands.finalizeUpgrade(transition, federation, command.getFinalize());
-            case CREATE -> datasets.create(command.getCreate(), before.droppedDatasets());
+            case CREATE -> datasets.create(command.getCreate(), before.droppedDatasets(), rights::own);
             case BEGIN_WIDENING -> datasets.beginWidening(command.getBeginWidening());
             case FINISH_WIDENING -> datasets.finishWidening(command.getFinishWidening());
             case DROP -> datasets.drop(command.getDrop());
@@ -129,6 +132,11 @@ public final class CatalogStateMachine {
             case ADVANCE_PAGES -> new PageCommands(transition, datasets).advance(command.getAdvancePages());
             case DELETE -> CommitCommands.delete(transition, datasets, command.getDelete());
             case SPLITTING -> SettingsCommands.setSplitting(transition, command.getSplitting());
+            case CHANGE_USER ->
+                new UserCommands(transition, before.users(), command.getAuthor()).change(command.getChangeUser());
+            case CHANGE_RIGHTS -> rights.change(command.getChangeRights());
+            case NOTE -> RequestIds.once(transition, command.getNote(), () -> 0);
+            case CHANGE_TAG -> TagCommands.change(transition, command.getChangeTag());
             case CANCEL_JOB -> JobCommands.cancel(transition, new JobId(command.getCancelJob()));
             case CONFIRM -> JobCommands.confirm(transition, datasets.byName(), command.getConfirm());
             case CHANGE_RETENTION -> VersionHorizon.changeRetention(transition, command.getChangeRetention());

@@ -78,8 +78,11 @@ final class DatasetCommands {
         return DropTable.add(transition, dataset, stored(dataset.name()), drop.getRequest());
     }
 
-    /** @param dropped those that jobs may still read */
-    long create(Command.Create create, Collection<Dataset> dropped) {
+    /**
+     * @param dropped those that jobs may still read
+     * @param own gives the new dataset its owner
+     */
+    long create(Command.Create create, Collection<Dataset> dropped, Consumer<DatasetId> own) {
         Dataset dataset = DatasetWire.decode(create.getDataset());
         String name = dataset.name();
         StoreKey id = CatalogTable.CREATE_IDS.key.and(name).and(create.getRequest());
@@ -100,6 +103,7 @@ final class DatasetCommands {
         Command.Create.Builder record = create.toBuilder();
         record.getDatasetBuilder().clearCancelledWidenings().setGeneration(generation);
         SnapshotNames.addCreation(transition, new DatasetId(name, generation), fingerprint);
+        own.accept(new DatasetId(name, generation));
         transition.pendingWrites().put(id, fingerprint);
         return put(record.build());
     }

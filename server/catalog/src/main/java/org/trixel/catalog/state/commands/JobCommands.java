@@ -56,7 +56,7 @@ public final class JobCommands {
     public static void check(StoreReader store, HeadOrBuilder head, Map<String, Dataset> datasets, JobRecord job) {
         checkSize(head, job);
         SpentJobIds.check(store, new JobId(job.getId()));
-        VersionHorizon.checkOffered(head, job.getSnapshot());
+        VersionHorizon.checkOffered(store, head, job.getSnapshot());
         for (String id : job.getDatasetsList()) {
             DropTable.checkExistedAt(
                     store, DatasetCommands.current(store, datasets, DatasetId.parse(id)), job.getSnapshot());
@@ -138,6 +138,7 @@ public final class JobCommands {
     static long cancel(StateTransition transition, JobId id) {
         if (transition.store().get(CatalogTable.JOBS.key.and(id)).isPresent()) {
             transition.pendingWrites().put(CatalogTable.CANCELLED_JOBS.key.and(id), new byte[0]);
+            transition.noteAccessChanged();
         }
         return transition.head().getVersion();
     }

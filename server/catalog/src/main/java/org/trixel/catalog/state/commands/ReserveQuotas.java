@@ -144,7 +144,7 @@ public final class ReserveQuotas {
 
     private static boolean isCharged(StateView view, Command command) {
         return switch (command.getKindCase()) {
-            case DELETE, RENEW, ABORT -> true;
+            case DELETE, RENEW, ABORT, CHANGE_RIGHTS -> true;
             // No dataset is created meanwhile, so real drops are few. They are the last way to make room.
             case DROP -> !view.datasetsByName().containsKey(command.getDrop().getName());
             // It is a repeat, or will be refused.

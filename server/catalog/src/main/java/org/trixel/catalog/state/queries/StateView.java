@@ -43,6 +43,7 @@ import org.trixel.catalog.state.tables.SnapshotNames;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.state.tables.TileMapTable;
 import org.trixel.catalog.state.tables.TimeIndex;
+import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.catalog.state.tables.VersionGaps;
 import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.KeyValueStore;
@@ -147,6 +148,7 @@ public final class StateView implements CatalogView {
     private final Semaphore jobReads = new Semaphore(MAX_JOB_READS);
 
     private volatile Published published;
+    private volatile UserTable users;
     private volatile long datasetBytes;
     private volatile IntSupplier foundingFormat = () -> StateFormat.NEWEST;
     private volatile @Nullable EntryBudget applying;
@@ -156,6 +158,7 @@ public final class StateView implements CatalogView {
         this.initialMembers = initialMembers;
         this.firstMap = TileMap.of(initialMembers);
         StateFormat.check(storedHead());
+        this.users = new UserTable(store);
         MemberRegistry memberRegistry = MemberRegistry.load(store, initialMembers);
         this.published = new Published(
                 storedHead(),
@@ -184,10 +187,14 @@ public final class StateView implements CatalogView {
     }
 
     public void publish(Head head, TileMap map) {
+        if (head.getUsersChangedAt() != head().getUsersChangedAt()) {
+            users = new UserTable(store);
+        }
         published = new Published(head, published.datasets(), published.dropped(), memberRegistry(), map);
     }
 
     public void publishFromStore() {
+        users = new UserTable(store);
         publishFromStore(
                 DatasetTable.load(store, published.datasets()), DroppedDatasets.load(store, _ -> Optional.empty()));
     }
@@ -259,6 +266,11 @@ public final class StateView implements CatalogView {
 
     public CompactionReadGuard compactionReadGuard() {
         return compactionReadGuard;
+    }
+
+    /** Never behind the head. */
+    public UserTable users() {
+        return users;
     }
 
     public MemberRegistry memberRegistry() {
@@ -407,7 +419,7 @@ public final class StateView implements CatalogView {
 
     @Override
     public List<StoredBatch> batches(DatasetId dataset, TimeRange times, long snapshot) {
-        VersionHorizon.checkKept(headAt(snapshot), snapshot);
+        VersionHorizon.checkKept(store, headAt(snapshot), snapshot);
         if (datasetById(dataset).isEmpty()) {
             DropTable.checkNotCondemned(store, dataset);
         }
@@ -457,7 +469,7 @@ public final class StateView implements CatalogView {
 
     @Override
     public List<BucketStatistics> bucketStatistics(DatasetId dataset, TimeRange times, long snapshot, int limit) {
-        VersionHorizon.checkKept(headAt(snapshot), snapshot);
+        VersionHorizon.checkKept(store, headAt(snapshot), snapshot);
         List<BucketStatistics> statistics = BucketStatisticsTable.search(store, dataset, times, snapshot, limit);
         if (!statistics.isEmpty()) {
             checkNotCollected(dataset, snapshot);
@@ -561,7 +573,7 @@ public final class StateView implements CatalogView {
      * search that has missed one is refused, and never reads as empty.
      */
     private void checkNotCollected(DatasetId dataset, long snapshot) {
-        VersionHorizon.checkKept(storedHead(), snapshot);
+        VersionHorizon.checkKept(store, storedHead(), snapshot);
         DropTable.checkNotCondemned(store, dataset);
     }
 

@@ -92,6 +92,28 @@ public enum CatalogTable {
     BULK_INGESTS(70),
     /** Ingest id, page number → {@code PageRecord}, until the page is installed or discarded. */
     PAGES(71),
+    /** Name → {@code UserRecord}, for good. */
+    USERS(80),
+    /** Dataset → {@code OwnerRecord}. */
+    OWNERS(81),
+    /** Dataset, user → {@code GrantRecord}. */
+    GRANTS(82),
+    /** Request id → its value, for each change of rights or tags, and each note. */
+    REQUEST_IDS(83),
+    /** Number → {@code AuditEvent}, for the latest. */
+    AUDIT(84),
+    /** Version → {@code VersionInfo}. */
+    VERSION_AUTHORS(85),
+    /** Name → {@code TagRecord}. */
+    TAGS(86),
+    /** Name → the log index at which a tag of that name was last added or removed. */
+    TAG_CHANGES(87),
+    /** Version → how many tags it has. With none, the row stays until no job reads the version. */
+    TAGGED_VERSIONS(88),
+    /** Version → nothing, from the removal of its last tag until its batches have been looked at again. */
+    UNTAGGED_VERSIONS(89),
+    /** Tagged version, serial, batch number → nothing, for a batch that is kept only for such a version. */
+    TAGGED_BATCHES(90),
     /**
      * Index → {@code Entry}, for the latest. From here on, tables are no part of the state, and differ between nodes.
      */

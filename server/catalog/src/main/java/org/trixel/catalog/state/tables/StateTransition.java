@@ -98,6 +98,16 @@ public final class StateTransition {
         }
     }
 
+    /** Whether the format has users, their rights and the audit. */
+    public boolean hasUsers() {
+        return head.getFormat() >= UserTable.FIRST_FORMAT;
+    }
+
+    /** Has every node check its calls again. */
+    public void noteAccessChanged() {
+        head.setAccessChangedAt(head.getIndex());
+    }
+
     /** Refuses with {@code OVERLOADED} if that version would show the rows of an unfinished installation. */
     public long nextVersion() {
         long version = VersionGaps.after(head, head.getVersion());

@@ -3,6 +3,7 @@ package org.trixel.catalog.state.tables;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Collection;
+import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Expiry;
 import org.trixel.catalog.v1.Head;
@@ -16,7 +17,7 @@ import org.trixel.model.time.RetentionPolicy;
 /**
  * The low watermarks of garbage collection, which say which versions are kept. The <i>oldest version</i> is the first
  * that a new job may ask for, and depends only on age and the retention policy. The <i>horizon</i> follows it as far as
- * the snapshots of kept jobs allow, and no version before the horizon can be read. Both move only forward, by the log's
+ * the snapshots of kept jobs allow, and no version before the horizon can be read, unless the {@link TagTable} keeps it. Both move only forward, by the log's
  * clock and in log entries, so no job can be confirmed at a version that is being collected.
  */
 public final class VersionHorizon {
@@ -86,7 +87,7 @@ public final class VersionHorizon {
     }
 
     /** Refuses a snapshot that a new job may not ask for. */
-    public static void checkOffered(HeadOrBuilder head, long snapshot) {
+    public static void checkOffered(StoreReader store, HeadOrBuilder head, long snapshot) {
         if (snapshot < 0 || snapshot > head.getVersion()) {
             throw new TrixelException(
                     ErrorCode.UNKNOWN_SNAPSHOT,
@@ -95,14 +96,14 @@ public final class VersionHorizon {
                     head.getVersion());
         }
         VersionGaps.checkOutside(head, snapshot);
-        if (snapshot < head.getExpiry().getOldestVersion()) {
+        if (snapshot < head.getExpiry().getOldestVersion() && TagTable.tagsOn(store, snapshot) == 0) {
             throw expired(head, snapshot);
         }
     }
 
     /** Refuses a snapshot some of whose batches may have gone. */
-    public static void checkKept(HeadOrBuilder head, long snapshot) {
-        if (snapshot < head.getExpiry().getHorizon()) {
+    public static void checkKept(StoreReader store, HeadOrBuilder head, long snapshot) {
+        if (snapshot < head.getExpiry().getHorizon() && !TagTable.isKept(store, snapshot)) {
             throw expired(head, snapshot);
         }
     }

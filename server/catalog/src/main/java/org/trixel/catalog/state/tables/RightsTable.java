@@ -1,0 +1,96 @@
+package org.trixel.catalog.state.tables;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.store.StoreReader;
+import org.trixel.catalog.v1.GrantRecord;
+import org.trixel.catalog.v1.OwnerRecord;
+import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.user.UserNames;
+import org.trixel.protocol.v1.RightsChange;
+import org.trixel.protocol.v1.RightsChange.Right;
+
+/**
+ * The owners of datasets and their grants, and the rules that follow from them for anyone but an operator. The rows are
+ * keyed by a dataset's id, so they go on guarding a dropped one, and say nothing of a later one of the same name.
+ */
+public record RightsTable(StoreReader store) {
+    /** Of a dataset from before there were users. */
+    private static final OwnerRecord UNRECORDED =
+            OwnerRecord.newBuilder().setOwner(UserNames.SHARED).build();
+
+    public OwnerRecord ownerOf(DatasetId dataset) {
+        return store.get(CatalogTable.OWNERS.key.and(dataset), OwnerRecord.parser())
+                .orElse(UNRECORDED);
+    }
+
+    public Optional<GrantRecord> grantOf(DatasetId dataset, String user) {
+        return store.get(CatalogTable.GRANTS.key.and(dataset).and(user), GrantRecord.parser());
+    }
+
+    /** In order of user. */
+    public List<RightsChange.Grant> grantsOf(DatasetId dataset) {
+        StoreKey prefix = CatalogTable.GRANTS.key.and(dataset);
+        List<RightsChange.Grant> grants = new ArrayList<>();
+        store.scan(
+                prefix,
+                prefix.end(),
+                (_, row) -> grants.add(
+                        KeyValueStore.parse(row, GrantRecord.parser()).getGrant()));
+        return grants;
+    }
+
+    public boolean mayRead(String user, DatasetId dataset) {
+        OwnerRecord owner = ownerOf(dataset);
+        return !owner.getIsRestricted()
+                || owner.getOwner().equals(user)
+                || grantOf(dataset, user).isPresent();
+    }
+
+    public void checkRead(String user, DatasetId dataset) {
+        if (!mayRead(user, dataset)) {
+            throw new TrixelException(
+                    ErrorCode.FORBIDDEN,
+                    "Dataset '%s' is restricted, and user '%s' may not read it. %s",
+                    dataset.name(),
+                    user,
+                    remedy(user, dataset, "read"));
+        }
+    }
+
+    /** @param index of the last log entry whose grant counts */
+    public void checkWrite(String user, DatasetId dataset, long index) {
+        if (!ownerOf(dataset).getOwner().equals(user)
+                && grantOf(dataset, user)
+                        .filter(row -> row.getGrant().getRight() == Right.WRITE && row.getSince() <= index)
+                        .isEmpty()) {
+            throw new TrixelException(
+                    ErrorCode.FORBIDDEN,
+                    "User '%s' may not change dataset '%s'. %s",
+                    user,
+                    dataset.name(),
+                    remedy(user, dataset, "write"));
+        }
+    }
+
+    public void checkOwner(String user, DatasetId dataset) {
+        String owner = ownerOf(dataset).getOwner();
+        if (!owner.equals(user)) {
+            throw new TrixelException(
+                    ErrorCode.FORBIDDEN,
+                    "Only its owner, '%s', or an operator may change the rights to dataset '%s'.",
+                    owner,
+                    dataset.name());
+        }
+    }
+
+    private String remedy(String user, DatasetId dataset, String right) {
+        return "Ask its owner, '%s', or an operator to run: trixel dataset grant %s %s %s"
+                .formatted(ownerOf(dataset).getOwner(), dataset.name(), user, right);
+    }
+}

@@ -1,0 +1,63 @@
+package org.trixel.node.auth;
+
+import java.time.Duration;
+import org.trixel.catalog.Catalog;
+import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.v1.JobRecord;
+
+/**
+ * Says whether a caller may read or change a dataset, by this node's replica of the catalog. A check reads a row or two, and
+ * writes nothing. A refusal is {@code FORBIDDEN}, or {@code BAD_TOKEN} for a user who has been revoked. Thread-safe.
+ */
+public record Permissions(Catalog catalog) {
+    private static final Duration CATCH_UP_TIME = Duration.ofSeconds(5);
+
+    /** For a caller that was authenticated a while ago. */
+    public void checkActive(Principal caller) {
+        if (caller instanceof Principal.Client) {
+            var _ = catalog.access().users().active(caller.user(), System.currentTimeMillis());
+        }
+    }
+
+    /** @param dataset one that this node knows, or has known */
+    public boolean mayRead(Principal caller, DatasetId dataset) {
+        return caller.isOperator() || catalog.access().rights().mayRead(caller.user(), dataset);
+    }
+
+    public void checkRead(Principal caller, DatasetId dataset) {
+        if (!caller.isOperator()) {
+            catalog.access().rights().checkRead(caller.user(), dataset);
+        }
+    }
+
+    /** Whoever has a job's id may fetch it, if they may read all its datasets. */
+    public void checkRead(Principal caller, JobRecord job) {
+        checkActive(caller);
+        job.getDatasetsList().forEach(dataset -> checkRead(caller, DatasetId.parse(dataset)));
+    }
+
+    /** The catalog checks this again when the change is written, under {@link Principal#acting}. */
+    public void checkWrite(Principal caller, DatasetId dataset) {
+        AccessRole.WRITER.check(caller);
+        if (!caller.isOperator()) {
+            afterCatchingUpIfRefused(() -> catalog.access()
+                    .rights()
+                    .checkWrite(caller.user(), dataset, catalog.view().index()));
+        }
+    }
+
+    /** Runs a check, which may have failed only because a right has just been granted through another node. */
+    public void afterCatchingUpIfRefused(Runnable check) {
+        try {
+            check.run();
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.FORBIDDEN) {
+                throw e;
+            }
+            catalog.sync(CATCH_UP_TIME);
+            check.run();
+        }
+    }
+}
