@@ -12,7 +12,7 @@ SECONDS_BETWEEN_SAMPLES = 2
 
 
 class Sample(NamedTuple):
-    """Those before `resident_bytes` only grow while the process lives. Those named `machine_` are the whole machine's."""
+    """Those before `resident_bytes` only grow. Those named `machine_` are the whole machine's."""
 
     time: float
     cpu_seconds: float
