@@ -10,7 +10,7 @@ from pathlib import Path
 from . import runs
 from .checker import check
 from .checker.report import report
-from .faults import AIMED_KINDS, KINDS, MAP_KINDS, OVERLAPPING_KINDS, STREAM_KINDS
+from .faults import AIMED_KINDS, HEALING_KINDS, KINDS, MAP_KINDS, OVERLAPPING_KINDS, STREAM_KINDS
 from .reshaping import MODES
 from .workload import Federation
 
@@ -48,7 +48,7 @@ def _parser():
     commands = parser.add_subparsers(dest="command", required=True)
     local = commands.add_parser("local", help="(the default) starts a cluster, loads it, harms it, and checks")
     local.add_argument("--rounds", type=int, help="how many faults (default: one of each kind)")
-    kinds = KINDS + AIMED_KINDS + MAP_KINDS + STREAM_KINDS + OVERLAPPING_KINDS
+    kinds = tuple(dict.fromkeys(KINDS + AIMED_KINDS + MAP_KINDS + STREAM_KINDS + OVERLAPPING_KINDS + HEALING_KINDS))
     local.add_argument("--kinds", nargs="+", choices=kinds, metavar="KIND", help=f"in order, of: {' '.join(kinds)}")
     local.add_argument("--mode", choices=MODES, default="reshaping", help="what operators do (default: reshaping)")
     local.add_argument("--flood", type=int, default=16, metavar="N", help="large jobs at once if crowded (default: 16)")

@@ -5,7 +5,16 @@ import time
 from harness.cluster import Cluster
 
 from .crowding import Crowd, Rival
-from .faults import AIMED_KINDS, KINDS, MAP_KINDS, OVERLAPPING_KINDS, STREAM_KINDS, Injector, draw_schedule
+from .faults import (
+    AIMED_KINDS,
+    HEALING_KINDS,
+    KINDS,
+    MAP_KINDS,
+    OVERLAPPING_KINDS,
+    STREAM_KINDS,
+    Injector,
+    draw_schedule,
+)
 from .history import History
 from .reshaping import RESHAPING_MODES, Operators, cluster_options
 from .streaming import Straggler, Streamer, Widener
@@ -15,6 +24,8 @@ from .workload import Federation, Workload
 def kinds_of(mode):
     if mode == "overlapping":
         return OVERLAPPING_KINDS
+    if mode == "healing":
+        return HEALING_KINDS
     aimed = dict.fromkeys(RESHAPING_MODES, AIMED_KINDS) | {"crowded": MAP_KINDS, "streaming": STREAM_KINDS}
     return KINDS + aimed.get(mode, ())
 

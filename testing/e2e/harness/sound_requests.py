@@ -29,6 +29,7 @@ HOME_TILE = model.TileProto(trixel=pieces.HOME, period=pieces.PERIOD)
 SOUND_REQUESTS = {
     "Compaction": lambda: compaction.CompactionRequest(**TIMEOUT),
     "ChangeMembers": lambda: client.MembersRequest(**TIMEOUT),
+    "Healing": lambda: client.HealingRequest(**TIMEOUT),
     "Recover": lambda: client.RecoverRequest(id=new_id(), **TIMEOUT),
     "ShowUpgrade": lambda: client.UpgradeRequest(**TIMEOUT),
     "FinalizeUpgrade": lambda: client.UpgradeRequest(**TIMEOUT),

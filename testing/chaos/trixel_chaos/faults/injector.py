@@ -9,7 +9,7 @@ from dataclasses import asdict
 from pathlib import Path
 from random import Random
 
-from harness.cluster import concurrently, trixel
+from harness.cluster import concurrently, eventually, trixel
 
 from ..history import PATIENT_SECONDS, made_progress, must_succeed, now, succeeded
 from . import disks
@@ -65,7 +65,9 @@ class Injector:
 
     def _inject(self, fault, random):
         """Returns a description of any corruption of files."""
-        match fault.kind.split(":")[0]:
+        if "-in-healing" in fault.kind:
+            self._begin_healing(fault.nodes[-1])
+        match fault.action:
             case "kill":
                 self._strike(fault, signal.SIGKILL)
                 self.cluster.kill(*fault.nodes)
@@ -95,6 +97,13 @@ class Injector:
             case "partition":
                 self._cut(fault.cuts)
         return []
+
+    def _begin_healing(self, name):
+        """Returns as the first of the node's slots have been switched to others."""
+        eventually(lambda: not self.cluster.status()["rebalancing"]["copies_to_make"], "nothing moves")
+        before = self.cluster.times_logged("Switching")
+        self.cluster.kill(name)
+        eventually(lambda: self.cluster.times_logged("Switching") > before, f"{name} is being made up for")
 
     def _cut(self, cuts):
         for cut in cuts:
@@ -135,7 +144,7 @@ class Injector:
                 os.kill(pid, number)
 
     def _heal(self, fault):
-        match fault.kind.split(":")[0]:
+        match fault.action:
             case "kill" | "wipe" | "wipe-in-outage" | "roll-back":
                 self._start(fault.absent + fault.nodes)
             case "freeze":

@@ -57,6 +57,15 @@ OVERLAPPING_KINDS = (
     "roll-back-in-outage:site+2@joined",
     "wipe-in-outage:site+2@drain-begun",
 )
+# Every outage is long enough to be made up for. The first three strike while a node's slots are moving.
+HEALING_KINDS = (
+    *(f"{action}-in-healing:site+2" for action in ("wipe", "kill", "freeze")),
+    "kill:nodes",
+    "freeze:nodes",
+    "roll-back:nodes",
+    "partition:one-way",
+    "partition:site",
+)
 
 
 @dataclass
@@ -75,6 +84,10 @@ class Fault:
     cuts: list[tuple[str, str]] = field(default_factory=list)
     covered: bool = True
     brief: bool = False
+
+    @property
+    def action(self):
+        return self.kind.split(":")[0].removesuffix("-in-healing")
 
     @property
     def scope(self):

@@ -10,7 +10,7 @@ from .dropper import Dropper
 from .members import Members
 
 RESHAPING_MODES = ("reshaping", "collecting", "overlapping")
-MODES = ("fixed", *RESHAPING_MODES, "crowded", "streaming")
+MODES = ("fixed", *RESHAPING_MODES, "crowded", "streaming", "healing")
 # Jobs outlast versions by far, so that most late results depend on their pin.
 _KEEP_VERSIONS_SECONDS, _KEEP_JOBS_SECONDS = 8, 40
 
@@ -23,7 +23,7 @@ def cluster_options(mode):
     options = {"reshaping": eager, "overlapping": eager, "collecting": eager | brief, "crowded": far_and_slow}.get(
         mode, {}
     )
-    return {"round_trip_ms": [10, 20, 30]} | options
+    return {"round_trip_ms": [10, 20, 30]} | options | ({"replace_after": "2s"} if mode == "healing" else {})
 
 
 class Operators:

@@ -11,6 +11,8 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.HealingRequest;
+import org.trixel.protocol.v1.HealingSettings;
 import org.trixel.protocol.v1.MemberList;
 import org.trixel.protocol.v1.MembersRequest;
 import org.trixel.protocol.v1.NodeStatus;
@@ -77,6 +79,24 @@ public final class MembersClient {
     public List<NodeStatus> remove(List<String> names) {
         return ask(names, MembersRequest.newBuilder().setLeave(Empty.getDefaultInstance()))
                 .getNodesList();
+    }
+
+    /** Changes the settings of healing that are given, and returns them all. */
+    public HealingSettings healing(HealingSettings change) {
+        return FailoverNodes.untilNoConflict(timeout, () -> {
+            HealingSettings seen = askHealing(HealingRequest.newBuilder());
+            return change.equals(HealingSettings.getDefaultInstance())
+                    ? seen
+                    : askHealing(HealingRequest.newBuilder()
+                            .setChange(change.toBuilder().setLogIndex(seen.getLogIndex())));
+        });
+    }
+
+    private HealingSettings askHealing(HealingRequest.Builder request) {
+        return nodes.call(
+                ClientsGrpc.getHealingMethod(),
+                millis -> request.setTimeoutMillis(millis).build(),
+                timeout);
     }
 
     /**

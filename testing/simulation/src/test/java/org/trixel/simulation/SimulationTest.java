@@ -21,6 +21,7 @@ import org.trixel.simulation.probe.StaticState;
 import org.trixel.simulation.scenario.Analyses;
 import org.trixel.simulation.scenario.BulkIngests;
 import org.trixel.simulation.scenario.Census;
+import org.trixel.simulation.scenario.Healing;
 import org.trixel.simulation.scenario.HungDisks;
 import org.trixel.simulation.scenario.Outcome;
 import org.trixel.simulation.scenario.Overlaps;
@@ -98,6 +99,15 @@ class SimulationTest {
 
     private static final List<String> AMBUSHED_ENTRIES = List.of("BEGIN", "SWITCH_OVER", "COMPACT", "COLLECT");
 
+    /** By the property that chooses each for a replay. */
+    private static final Map<String, Class<?>> SCRIPTS = Map.ofEntries(
+            Map.entry("overlaps", Overlaps.class),
+            Map.entry("analyses", Analyses.class),
+            Map.entry("wide", WideSites.class),
+            Map.entry("shared", SharedEntries.class),
+            Map.entry("bulk", BulkIngests.class),
+            Map.entry("healing", Healing.class));
+
     @TempDir
     static Path folder;
 
@@ -156,6 +166,24 @@ class SimulationTest {
         assertThat(outcomes)
                 .flatMap(outcome -> outcome.tally().keySet())
                 .contains("restored during moves", "node joined", "node left");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void nodesThatStayDownAreMadeUpForWhateverElseFails() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, Healing.class).play(seeds(System.getProperty("seeds", "1-12")), JVMS);
+
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Dhealing -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains(
+                        "node made up for within its site",
+                        "nodes made up for while a site is lost",
+                        "ambush after SWITCH_OVER");
     }
 
     @Test
@@ -264,14 +292,12 @@ class SimulationTest {
     @EnabledIfSystemProperty(named = "replay", matches = ".+")
     void replay() {
         Path trace = Path.of("target", "trace.txt").toAbsolutePath();
-        Class<?> script = Boolean.getBoolean("overlaps")
-                ? Overlaps.class
-                : Boolean.getBoolean("analyses")
-                        ? Analyses.class
-                        : Boolean.getBoolean("wide")
-                                ? WideSites.class
-                                : Boolean.getBoolean("shared") ? SharedEntries.class : Player.class;
-        Schedules chosen = new Schedules(folder, jvm, Boolean.getBoolean("bulk") ? BulkIngests.class : script);
+        Class<?> script = SCRIPTS.keySet().stream()
+                .filter(Boolean::getBoolean)
+                .findAny()
+                .<Class<?>>map(SCRIPTS::get)
+                .orElse(Player.class);
+        Schedules chosen = new Schedules(folder, jvm, script);
 
         assertThat(chosen.replay(Long.getLong("replay"), trace).failure())
                 .as("See %s", trace)

@@ -19,6 +19,7 @@ import org.trixel.cli.dataset.InspectCommand;
 import org.trixel.cli.federation.ClusterCommand;
 import org.trixel.cli.federation.CompactionCommand;
 import org.trixel.cli.federation.ConfigureCommand;
+import org.trixel.cli.federation.HealingCommand;
 import org.trixel.cli.federation.MemberCommand;
 import org.trixel.cli.federation.NodeCommand;
 import org.trixel.cli.federation.RecoverCommand;
@@ -79,6 +80,7 @@ final class TrixelCommand implements CommandContext {
             NodeCommand.class,
             MemberCommand.class,
             StatusCommand.class,
+            HealingCommand.class,
             ResumeCommand.class,
             RecoverCommand.class,
             UpgradeCommand.class,

@@ -107,6 +107,11 @@ public final class Federation {
         return !settingsOf(member).draining() && !hasLeft(member);
     }
 
+    /** Whether it has been down for so long that the rest of its site takes its slots. */
+    public boolean isAbsent(Member member) {
+        return settingsOf(member).absent();
+    }
+
     public boolean hasLeft(Member member) {
         return formerNames.contains(member.name()) && formerMembers.contains(member);
     }

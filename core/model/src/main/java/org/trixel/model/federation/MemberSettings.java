@@ -4,12 +4,14 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * The settings by which the operator controls how much data a member holds.
+ * The settings that decide how much data a member holds.
  *
  * @param weight its capacity, relative to the others'. Data is shared out in proportion to it.
  * @param draining whether it is to hand all its data to other nodes, as before it is removed
+ * @param absent whether it has been down for so long that the rest of its site takes its slots. The catalog's leader
+ *     sets and clears this.
  */
-public record MemberSettings(double weight, boolean draining) {
+public record MemberSettings(double weight, boolean draining, boolean absent) {
     public static final MemberSettings DEFAULT = new MemberSettings(1, false);
     private static final double MIN_WEIGHT = 0.01;
     private static final double MAX_WEIGHT = 100;
@@ -23,5 +25,21 @@ public record MemberSettings(double weight, boolean draining) {
                     MAX_WEIGHT,
                     weight);
         }
+    }
+
+    public MemberSettings(double weight, boolean draining) {
+        this(weight, draining, false);
+    }
+
+    public MemberSettings withWeight(double other) {
+        return new MemberSettings(other, draining, absent);
+    }
+
+    public MemberSettings withDraining(boolean other) {
+        return new MemberSettings(weight, other, absent);
+    }
+
+    public MemberSettings withAbsent(boolean other) {
+        return new MemberSettings(weight, draining, other);
     }
 }

@@ -170,6 +170,17 @@ public final class TileMap {
                 .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
     }
 
+    /**
+     * Whether a move adds holders beside an absent one, and takes none away. It releases no copy, so it is safe even while
+     * too few nodes are up to prove the copy rule, as when another site is down.
+     */
+    public boolean onlyMakesUp(int slot, List<Member> next) {
+        List<Member> present = holdersOfSlot(slot);
+        return next.size() > present.size()
+                && next.containsAll(present)
+                && present.stream().anyMatch(federation::isAbsent);
+    }
+
     /** Whether a node is one of a leaf's holders. */
     public boolean holds(Member node, Tile tile) {
         return holders(tile).contains(node) && isLeaf(tile);

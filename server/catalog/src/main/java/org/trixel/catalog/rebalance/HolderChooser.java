@@ -65,6 +65,17 @@ record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member
         return isWhole ? Optional.of(holders) : Optional.empty();
     }
 
+    /** These holders, and at each site after them those of the present ones that they would replace. */
+    List<Member> besidePresent(int slot, List<Member> next) {
+        List<Member> all = Stream.concat(next.stream(), draft.holders(slot).stream())
+                .distinct()
+                .toList();
+        List<String> sites = all.stream().map(Member::site).toList();
+        return all.stream()
+                .sorted(Comparator.comparingInt(node -> sites.indexOf(node.site())))
+                .toList();
+    }
+
     /** A slot's holders, with one replaced by another node of its site. */
     List<Member> replace(int slot, Member giver, Member taker) {
         return draft.sitesOf(slot).stream()
@@ -82,7 +93,8 @@ record HolderChooser(TargetShares shares, SlotTableDraft draft, Predicate<Member
         List<Member> here = new ArrayList<>(draft.holdersAt(slot, site));
         here.removeIf(holder -> shares.of(holder) == 0);
         while (here.size() > shares.copiesAt(site)) {
-            here.remove(Collections.max(here, Comparator.comparingDouble(this::excess)));
+            here.remove(Collections.max(
+                    here, Comparator.comparing(isAvailable.negate()::test).thenComparingDouble(this::excess)));
         }
         for (int missing = shares.copiesAt(site) - here.size(); missing > 0; missing--) {
             shares.nodesAt(site).stream()

@@ -175,7 +175,7 @@ public final class RebalancePlanner {
         return RebalanceRound.Verdict.UNFIT;
     }
 
-    /** Replaces draining holders, and adds the copies that a grown federation has room for. */
+    /** Replaces draining and absent holders, and adds the copies that a grown federation has room for. */
     private void fixHolders(int slot) {
         CopyRule rule = nextSeats.copyRule();
         if (!shares.hasTargetShape(draft.holders(slot)) || !rule.isMet(draft.holders(slot))) {
@@ -185,7 +185,11 @@ public final class RebalancePlanner {
                             ? Optional.of(next)
                             : chooser.place(
                                     slot, List.copyOf(nextSeats.seatsBySite().keySet())))
-                    .ifPresent(next -> round.offer(slot, next));
+                    .ifPresent(next -> {
+                        if (round.offer(slot, next) == RebalanceRound.Verdict.UNFIT) {
+                            round.offerAddition(slot, chooser.besidePresent(slot, next));
+                        }
+                    });
         }
     }
 

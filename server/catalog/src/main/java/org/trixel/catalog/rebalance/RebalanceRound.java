@@ -46,16 +46,31 @@ final class RebalanceRound {
     }
 
     Verdict offer(int slot, List<Member> next) {
-        List<Member> newcomers = absentFrom(draft.holders(slot), next);
-        if (map.moves().containsKey(slot)
-                || !next.stream().allMatch(map.federation()::isActive)
-                || !nextRule.isMet(next)
+        if (!mayBegin(slot, next)
                 || !constraints
                         .seats()
                         .copyRule()
                         .isMet(next.stream().filter(constraints.isAvailable()).toList())) {
             return Verdict.UNFIT;
         }
+        return take(slot, next);
+    }
+
+    /** Takes a move that {@linkplain TileMap#onlyMakesUp only makes up} for an absent holder, whoever else is down. */
+    void offerAddition(int slot, List<Member> next) {
+        if (map.onlyMakesUp(slot, next) && mayBegin(slot, next)) {
+            take(slot, next);
+        }
+    }
+
+    private boolean mayBegin(int slot, List<Member> next) {
+        return !map.moves().containsKey(slot)
+                && next.stream().allMatch(map.federation()::isActive)
+                && nextRule.isMet(next);
+    }
+
+    private Verdict take(int slot, List<Member> next) {
+        List<Member> newcomers = absentFrom(draft.holders(slot), next);
         if (!newcomers.stream().allMatch(this::hasRoom)) {
             return Verdict.LATER;
         }

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,7 +17,8 @@ import org.trixel.model.federation.Member;
 
 /**
  * The goal of rebalancing: the fraction of all slots that each site should hold, and the fraction of its site's slots
- * that each node should hold, in proportion to the members' weights. Draining nodes get none.
+ * that each node should hold, in proportion to the members' weights. Draining nodes get none. Nor do absent ones,
+ * but their site keeps its share, so that they are made up for within it.
  */
 final class TargetShares {
     static final int SITES_OF_A_TILE = 3;
@@ -27,11 +29,16 @@ final class TargetShares {
 
     TargetShares(Federation federation) {
         nodesBySite = federation.active().stream()
-                .collect(Collectors.groupingBy(Member::site, LinkedHashMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(
+                        Member::site, LinkedHashMap::new, Collectors.toCollection(ArrayList::new)));
         Map<String, Double> room = new LinkedHashMap<>();
         nodesBySite.forEach((site, nodes) -> {
-            nodeShares.putAll(divide(copiesAt(site), Maps.toMap(nodes, federation::weight)));
             room.put(site, nodes.stream().mapToDouble(federation::weight).sum() / copiesAt(site));
+            // Others may have begun to drain since a node was marked.
+            if (nodes.stream().filter(node -> !federation.isAbsent(node)).count() >= copiesAt(site)) {
+                nodes.removeIf(federation::isAbsent);
+            }
+            nodeShares.putAll(divide(copiesAt(site), Maps.toMap(nodes, federation::weight)));
         });
         siteShares = divide(sitesOfASlot(), room);
     }

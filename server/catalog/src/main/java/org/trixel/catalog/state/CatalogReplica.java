@@ -134,7 +134,7 @@ public final class CatalogReplica implements AutoCloseable {
     }
 
     public MemberWriter members(CommandLog log) {
-        return new MemberWriter(view::memberRegistry, log);
+        return new MemberWriter(view::memberRegistry, () -> view.head().getHealing(), log);
     }
 
     public Head head() {

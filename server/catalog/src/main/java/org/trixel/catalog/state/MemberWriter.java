@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.state.commands.MemberCommands;
 import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.v1.Command;
@@ -11,16 +12,24 @@ import org.trixel.catalog.v1.ProofSet;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
+import org.trixel.protocol.v1.HealingSettings;
 
 /**
  * The writes that change the {@link MemberRegistry}: a node joins, changes its weight, begins to drain, or leaves.
  * {@link MemberCommands} applies them, and they behave as the writes of {@code Catalog} do. Thread-safe.
  */
 public final class MemberWriter {
+    private static final HealingSettings DEFAULT_HEALING = HealingSettings.newBuilder()
+            .setEnabled(true)
+            .setReplaceAfterMillis(Duration.ofMinutes(30).toMillis())
+            .build();
+
     private final Supplier<MemberRegistry> registry;
+    private final Supplier<HealingSettings> givenHealing;
     private final CommandLog log;
 
-    MemberWriter(Supplier<MemberRegistry> registry, CommandLog log) {
+    MemberWriter(Supplier<MemberRegistry> registry, Supplier<HealingSettings> givenHealing, CommandLog log) {
+        this.givenHealing = givenHealing;
         this.registry = registry;
         this.log = log;
     }
@@ -81,5 +90,14 @@ public final class MemberWriter {
                         .setAdoptSeatPlan(Command.AdoptSeatPlan.getDefaultInstance())
                         .build(),
                 timeout);
+    }
+
+    /** The settings by which members come to be absent, as this replica has them. */
+    public HealingSettings healing() {
+        return DEFAULT_HEALING.toBuilder().mergeFrom(givenHealing.get()).build();
+    }
+
+    public void setHealing(HealingSettings change, Duration timeout) {
+        log.write(Command.newBuilder().setConfigureHealing(change).build(), timeout);
     }
 }

@@ -59,6 +59,12 @@ final class Growing {
         return this;
     }
 
+    Growing setAbsent(String name, boolean isAbsent) {
+        map = map.withFederation(
+                federation().with(federation().member(name), MemberSettings.DEFAULT.withAbsent(isAbsent)));
+        return this;
+    }
+
     Growing drain(String... names) {
         Stream.of(names).forEach(name -> updateMembers(name, 1, true));
         return this;

@@ -66,6 +66,42 @@ class RebalancePlannerTest {
     }
 
     @Test
+    void anAbsentNodeIsMadeUpForByItsWholeSiteAndGetsItsShareBack() {
+        Growing healed = new Growing(10, 10, 10, 10);
+        int slots = healed.loads().getOrDefault("a1", 0);
+        healed.isAble = node -> !node.name().equals("a1");
+        healed.setAbsent("a1", true).settle();
+
+        assertThat(healed.loads()).containsEntry("a1", 0);
+        assertThat(healed.copies).isCloseTo(slots, withinPercentage(2));
+        assertThat(healed.copiesAcrossSites).isZero();
+        assertThat(healed.loads().get("a2")).isCloseTo(slots * 10 / 9, withinPercentage(2));
+        assertThat(RebalancePlanner.copiesToMake(healed.map, healed.seats)).isZero();
+
+        healed.isAble = _ -> true;
+        healed.setAbsent("a1", false).settle();
+        assertThat(healed.copiesAcrossSites).isZero();
+        assertEven(healed, 2);
+    }
+
+    @Test
+    void whileAnotherSiteIsDownAnAbsentNodeIsMadeUpForButNotReleased() {
+        Growing healed = new Growing(5, 5, 5);
+        int slots = healed.loads().getOrDefault("a1", 0);
+        healed.setAbsent("a1", true).isAble =
+                node -> !node.name().equals("a1") && !node.site().equals("c");
+        for (var moves = healed.nextRound(); !moves.isEmpty(); moves = healed.nextRound()) {
+            assertThat(moves).allSatisfy((slot, next) -> assertThat(next).containsAll(healed.map.holdersOfSlot(slot)));
+            healed.map = healed.map.withHolders(moves);
+        }
+        assertThat(healed.table().filter(holders -> holders.size() == 7)).hasSize(slots);
+
+        healed.isAble = node -> !node.name().equals("a1");
+        assertThat(healed.settle().loads()).containsEntry("a1", 0);
+        assertThat(healed.copies).isZero();
+    }
+
+    @Test
     void aNewNodeGetsAnEvenPartOfEveryPeriod() {
         Growing grown = new Growing(10, 10, 10).join("a", 1, 1).settle();
         Member newcomer = grown.federation().member("a11");

@@ -39,8 +39,8 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
                 .toList();
         MemberWriter memberWriter = catalog.members();
         switch (request.getChangeCase()) {
-            case WEIGHT -> update(request, nodes, old -> new MemberSettings(request.getWeight(), old.draining()));
-            case DRAINING -> update(request, nodes, old -> new MemberSettings(old.weight(), request.getDraining()));
+            case WEIGHT -> update(request, nodes, old -> old.withWeight(request.getWeight()));
+            case DRAINING -> update(request, nodes, old -> old.withDraining(request.getDraining()));
             case LEAVE -> {
                 // Leaving is final, so a repeat needs no proofs.
                 if (!nodes.stream().allMatch(catalog.view().federation()::hasLeft)) {

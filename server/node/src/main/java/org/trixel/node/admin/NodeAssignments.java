@@ -38,6 +38,7 @@ final class NodeAssignments {
                 .setSite(node.site())
                 .setWeight(federation.weight(node))
                 .setDraining(!federation.isActive(node))
+                .setAbsent(federation.isAbsent(node))
                 .setSlots(slots.getOrDefault(node, 0L).intValue())
                 .setHasHintedCopies(!catalog.ingests()
                         .hintedCopiesOn(node, Optional.empty(), 1)

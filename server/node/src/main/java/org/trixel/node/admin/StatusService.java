@@ -36,7 +36,7 @@ import org.trixel.protocol.v1.VectorLoopUse;
 /**
  * Serves {@code trixel status}. {@link #status} asks every node for its {@link #health}, rather than
  * relying on heartbeats, and combines the answers with the catalog's view. The federation is fully replicated if the
- * catalog and its voters work, and every node that is not drained is up and lacks no piece.
+ * catalog and its voters work, and every node that is neither drained nor made up for is up and lacks no piece.
  */
 final class StatusService {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
@@ -83,8 +83,8 @@ final class StatusService {
                 .map(node -> assignments.describe(
                         node, requireNonNull(nodes.get(node)).toBuilder().clearIncompleteSlots()))
                 .toList();
-        boolean allComplete =
-                rows.stream().allMatch(node -> isDrained(node) || (node.getCaughtUp() && node.getMissingPieces() == 0));
+        boolean allComplete = rows.stream()
+                .allMatch(node -> isDoneWithout(node) || (node.getCaughtUp() && node.getMissingPieces() == 0));
         TileMap map = catalog.view().tileMap();
         List<List<Member>> completeCopies = ReplicationRisk.completeCopies(catalog.view(), nodes);
         String promised = catalog.view().copyRule().description();
@@ -138,8 +138,11 @@ final class StatusService {
         };
     }
 
-    private static boolean isDrained(NodeStatus node) {
-        return node.getDraining() && node.getSlots() == 0 && !node.getVoter() && !node.getHasIdleSeat();
+    private static boolean isDoneWithout(NodeStatus node) {
+        return (node.getDraining() || (node.getAbsent() && !node.getUp()))
+                && node.getSlots() == 0
+                && !node.getVoter()
+                && !node.getHasIdleSeat();
     }
 
     private boolean catchUp() {

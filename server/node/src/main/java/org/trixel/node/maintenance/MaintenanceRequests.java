@@ -11,6 +11,7 @@ import org.trixel.node.rpc.RequestChecks;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.CompactionRequest;
+import org.trixel.protocol.v1.HealingRequest;
 import org.trixel.protocol.v1.MapRequest;
 import org.trixel.protocol.v1.SplitRequest;
 import org.trixel.protocol.v1.SplittingRequest;
@@ -31,6 +32,11 @@ final class MaintenanceRequests {
     static void check(CompactionRequest request) {
         checkTimeout(request.getTimeoutMillis());
         checkDuration("quiet_millis", request.getChange().getQuietMillis());
+    }
+
+    static void check(HealingRequest request) {
+        checkTimeout(request.getTimeoutMillis());
+        checkDuration("replace_after_millis", request.getChange().getReplaceAfterMillis());
     }
 
     static void check(MapRequest request) {

@@ -17,6 +17,7 @@ import org.trixel.node.maintenance.gc.BulkIngestJanitor;
 import org.trixel.node.maintenance.gc.GarbageCollectionTrigger;
 import org.trixel.node.maintenance.gc.ReceiptService;
 import org.trixel.node.maintenance.gc.SweepService;
+import org.trixel.node.maintenance.rebalance.AbsenceMonitor;
 import org.trixel.node.maintenance.rebalance.CompletenessCollector;
 import org.trixel.node.maintenance.rebalance.CompletenessReporter;
 import org.trixel.node.maintenance.rebalance.MapSwitchover;
@@ -38,6 +39,7 @@ import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.MaintenanceDelay;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.HealingRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.SplitSettingsProto;
 import org.trixel.protocol.v1.SplittingRequest;
@@ -58,6 +60,7 @@ public final class MaintenanceServices implements AutoCloseable {
     private final RepairService repair;
     private final HaloWidening widening;
     private final SweepService sweeping;
+    private final AbsenceMonitor absences;
     private final MaintenanceController controller;
     private final Compactor compactor;
 
@@ -88,12 +91,14 @@ public final class MaintenanceServices implements AutoCloseable {
         repair = new RepairService(network.self(), catalog, data.pieces(), removals, pieceFetcher, delay);
         widening = new HaloWidening(network, catalog, data.datasets(), repair);
         sweeping = new SweepService(network, catalog, data.store(), removals, sweepAfter, delay);
+        absences = new AbsenceMonitor(network, catalog);
         Rebalancer rebalancer = new Rebalancer(catalog, new CompletenessCollector(network, catalog));
         controller = new MaintenanceController(
                 catalog,
                 List.of(
                         new MapSwitchover(catalog, new CompletenessCollector(network, catalog), rebalancer::putLast),
                         new AutomaticSplitter(network, catalog),
+                        absences,
                         rebalancer,
                         new BulkIngestJanitor(catalog, sweepAfter),
                         new GarbageCollectionTrigger(catalog.retention())));
@@ -104,6 +109,9 @@ public final class MaintenanceServices implements AutoCloseable {
         routeRepair(routes);
         routeCompaction(routes);
         routeSplitting(routes);
+        routes.settings(ClientsGrpc.getHealingMethod(), HealingRequest::hasChange, absences::configure)
+                .audited("healing", _ -> "")
+                .checkedBy(MaintenanceRequests::check);
     }
 
     private void routeRepair(RpcRoutes routes) {

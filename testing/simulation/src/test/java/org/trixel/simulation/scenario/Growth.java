@@ -34,6 +34,11 @@ record Growth(
         return new Growth(rest.reshapes, rest.splitsByItself, true, rest.compacts, rest.retention, rest.drops);
     }
 
+    static Growth drawWithSameMembers(Dice dice) {
+        Growth rest = draw(dice);
+        return new Growth(rest.reshapes, rest.splitsByItself, false, rest.compacts, rest.retention, rest.drops);
+    }
+
     private static Duration drawTime(Dice dice) {
         return Duration.ofSeconds(dice.pick(List.of(1, 1, 3, 10)));
     }

@@ -120,6 +120,21 @@ final class Nemesis {
         }
     }
 
+    /** Likewise, at a step of making up for a node that this may stop first. */
+    void strikeDuringHealing() {
+        Runnable restart = dice.chance(0.3) ? dice.pick(doomed).stop(true) : () -> {};
+        strikeAtAnyOf(
+                List.of(Command.KindCase.UPDATE_MEMBERS, Command.KindCase.BEGIN, Command.KindCase.SWITCH_OVER),
+                List.of(
+                        "after UPDATE_MEMBERS",
+                        "after BEGIN",
+                        "Copy",
+                        "ProveCompleteness",
+                        "before SWITCH_OVER",
+                        "after SWITCH_OVER"));
+        restart.run();
+    }
+
     void strikeAtLeave() {
         strikeAt(List.of(Command.KindCase.LEAVE), List.of("ProveCompleteness", "before LEAVE", "after LEAVE"));
     }

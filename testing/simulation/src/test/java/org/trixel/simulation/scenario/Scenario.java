@@ -49,6 +49,7 @@ final class Scenario {
     private final Reshaper reshaper;
     private final DiskAudit disks;
     private final VersionAudit versions;
+    private Optional<Healing> outages = Optional.empty();
 
     /** @param strike what each of the storm's faults does */
     Scenario(Host director, Path folder, Function<Dice, Growth> drawGrowth, BiConsumer<Nemesis, Growth> strike) {
@@ -94,6 +95,12 @@ final class Scenario {
         play();
     }
 
+    /** Every outage of the storm is then long enough to be made up for. */
+    void playWithHealing() {
+        outages = Optional.of(new Healing(cluster, requests, users));
+        play();
+    }
+
     void playInParts() {
         users.ingestInParts();
         play();
@@ -111,6 +118,7 @@ final class Scenario {
             splitInPeace();
         }
         configure();
+        outages.ifPresent(Healing::hasten);
         Nemesis nemesis = new Nemesis(cluster, requests, fullDisks);
         try (TaskGroup operator = new TaskGroup(1)) {
             if (growth.changesMembers()) {
@@ -137,7 +145,9 @@ final class Scenario {
             new LateWrite(cluster, requests, users).play();
             awaitOrder(false);
         }
-        if (dice.chance(0.5)) {
+        if (outages.isPresent()) {
+            outages.get().play(() -> awaitOrder(false));
+        } else if (dice.chance(0.5)) {
             loseTheWorst();
         }
         users.change(Change.drawIngest(Archive.RAIN, dice));

@@ -18,6 +18,7 @@ import org.trixel.cluster.LocalNode;
 import org.trixel.cluster.link.LinkCut;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.HealingSettings;
 import org.trixel.protocol.v1.SplitSettingsProto;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -88,6 +89,12 @@ public final class ClusterCommand {
         @Option(names = "--compact-after", paramLabel = "T", description = "As `compaction --quiet` (at first: 10m).")
         Optional<Duration> compactAfter = Optional.empty();
 
+        @Option(
+                names = "--replace-after",
+                paramLabel = "T",
+                description = "As `healing --replace-after` (at first: 30m).")
+        Optional<Duration> replaceAfter = Optional.empty();
+
         @Mixin
         SplittingOptions splitting;
 
@@ -118,6 +125,7 @@ public final class ClusterCommand {
                 }
             }
             setCompaction(cluster);
+            replaceAfter.ifPresent(time -> setHealing(cluster, time));
             String survives;
             try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {
                 survives = client.status().getPromised();
@@ -128,6 +136,15 @@ public final class ClusterCommand {
                     To use it: eval "$(./trixel cluster env --dir %s)"\
                     """.formatted(
                             nodes, String.join(", ", cluster.federation().sites()), survives, quote(dir.toString())));
+        }
+
+        private static void setHealing(LocalCluster cluster, Duration time) {
+            try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {
+                client.members()
+                        .healing(HealingSettings.newBuilder()
+                                .setReplaceAfterMillis(time.toMillis())
+                                .build());
+            }
         }
 
         private void setCompaction(LocalCluster cluster) {

@@ -66,6 +66,7 @@ public final class StatusCommand extends ClientCommand {
             boolean leader,
             double weight,
             String state,
+            boolean absent,
             int slots,
             boolean up,
             boolean caughtUp,
@@ -86,6 +87,7 @@ public final class StatusCommand extends ClientCommand {
                     node.getLeader(),
                     node.getWeight(),
                     stateOf(node),
+                    node.getAbsent(),
                     node.getSlots(),
                     node.getUp(),
                     node.getCaughtUp(),
@@ -132,7 +134,8 @@ public final class StatusCommand extends ClientCommand {
 
         private String health() {
             if (!up) {
-                return diskFault.isEmpty() ? "DOWN" : "DOWN, DISK FAILED";
+                String healing = slots == 0 ? ", made up for" : ", being made up for";
+                return (diskFault.isEmpty() ? "DOWN" : "DOWN, DISK FAILED") + (absent ? healing : "");
             }
             if (missingPieces > 0) {
                 return "up, lacks %s (%,d copied so far)"

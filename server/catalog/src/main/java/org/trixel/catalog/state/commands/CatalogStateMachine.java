@@ -151,6 +151,7 @@ public final class CatalogStateMachine {
             case CANCEL -> new TileMapCommands(transition).cancel(command.getCancel());
             case COMPACT -> new CompactionCommands(transition, datasets).compact(command.getCompact());
             case CONFIGURE_COMPACTION -> SettingsCommands.setCompaction(transition, command.getConfigureCompaction());
+            case CONFIGURE_HEALING -> SettingsCommands.setHealing(transition, command.getConfigureHealing());
             case JOIN -> members.join(command.getJoin());
             case UPDATE_MEMBERS -> members.updateMembers(command.getUpdateMembers());
             case LEAVE -> members.leave(command.getLeave());

@@ -63,7 +63,7 @@ public final class CompletenessProofs {
     public boolean allowMove(TileMap map, int slot) {
         List<Member> next = map.moves().get(slot);
         return next != null
-                && isSafe(slot, next)
+                && (isSafe(slot, next) || map.onlyMakesUp(slot, next))
                 && next.stream().allMatch(node -> map.holdersOfSlot(slot).contains(node) || isComplete(node, slot));
     }
 

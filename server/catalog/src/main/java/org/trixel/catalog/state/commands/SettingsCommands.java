@@ -6,15 +6,17 @@ import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.v1.CompactionSettings;
+import org.trixel.protocol.v1.HealingSettings;
 import org.trixel.protocol.v1.SplitSettingsProto;
 
 /**
- * Applies changes to the settings of compaction and of splitting, by optimistic concurrency control: a change names the
+ * Applies changes to the settings of compaction, splitting and healing, by optimistic concurrency control: a change names the
  * entry of the log as of which its client saw them, so that one which comes late cannot undo a newer one. One that names
  * no entry is neither checked nor noted.
  */
 final class SettingsCommands {
     private static final Duration MAX_QUIET = Duration.ofDays(365);
+    private static final Duration MAX_REPLACE_AFTER = Duration.ofDays(365);
 
     private SettingsCommands() {}
 
@@ -44,6 +46,17 @@ final class SettingsCommands {
             checkNotLate("splitting", change.getLogIndex(), lastSet);
             settings.setLogIndex(transition.head().getIndex());
         }
+        return 0;
+    }
+
+    static long setHealing(StateTransition transition, HealingSettings change) {
+        if (change.getReplaceAfterMillis() < 0 || change.getReplaceAfterMillis() > MAX_REPLACE_AFTER.toMillis()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "--replace-after must be from 0s to %dd.", MAX_REPLACE_AFTER.toDays());
+        }
+        HealingSettings.Builder settings = transition.head().getHealingBuilder();
+        checkNotLate("healing", change.getLogIndex(), settings.getLogIndex());
+        settings.mergeFrom(change).setLogIndex(transition.head().getIndex());
         return 0;
     }
 

@@ -45,6 +45,7 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
                 .setRaftPort(member.raftPort())
                 .setWeight(memberSettings.weight())
                 .setDraining(memberSettings.draining())
+                .setAbsent(memberSettings.absent())
                 .build();
     }
 
@@ -53,7 +54,7 @@ public record MemberRegistry(long index, Federation federation, SeatPlan seats) 
     }
 
     public static MemberSettings settingsOf(MemberRecord record) {
-        return new MemberSettings(record.getWeight(), record.getDraining());
+        return new MemberSettings(record.getWeight(), record.getDraining(), record.getAbsent());
     }
 
     private static MemberRegistry decode(MemberRegistryRecord record, Tiling tiling) {
