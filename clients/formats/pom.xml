@@ -137,6 +137,17 @@
       <artifactId>lz4-java</artifactId>
       <version>1.11.1</version>
     </dependency>
+    <!-- Files that are compressed as a whole. -->
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <version>1.28.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.tukaani</groupId>
+      <artifactId>xz</artifactId>
+      <version>1.12</version>
+    </dependency>
     <!-- The table of leap seconds. -->
     <dependency>
       <groupId>org.threeten</groupId>

@@ -488,11 +488,6 @@ def test_what_is_not_the_cells_position_is_refused(mirror, tmp_path):
             "Change its sign",
         ),
         "text_time": (step(0).assign(Times=("time", ["1 Jan 2016"])), {"time": ["Times"]}, "as numbers"),
-        "radians": (
-            step(0).assign_coords(lat=("lat", [0, 0.1, 0.2], {"Units": "rad"})),
-            {"latitude": "lat"},
-            "radians",
-        ),
     }
 
     def check(name):
@@ -579,22 +574,3 @@ def test_a_real_model_at_another_height(mirror, real_files, tmp_path):
     with LIBRARY_LOCK, netCDF4.Dataset(other, "a") as file:
         file["height"][...] = 10
     assert "height = 10 m" in refused_at_ingest(mirror, "cordex", other)
-
-
-def test_real_files_that_are_not_read_name_their_remedy(mirror, hard_files):
-    remedies = {
-        "*.rad.bewid.*": "xradar",
-        "*.xz": "Unpack it",
-        "*.tif": "gdal_translate",
-        "*.he2": "h4tonccf",
-        "*.grib1": "edition=2",
-        "MRMS_*": "missing_value",
-        "cosmo.*": "cfgrib",
-        "lambert.*": "cfgrib",
-        "icon_*": "radians",
-    }
-
-    def check(pattern):
-        assert remedies[pattern] in mirror.cluster.call("inspect", next(hard_files.glob(pattern))).failed(), pattern
-
-    each_of(remedies, check)

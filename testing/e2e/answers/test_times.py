@@ -252,7 +252,7 @@ def test_times_of_lines_that_are_not_understood_are_refused(tmp_path):
     with LIBRARY_LOCK, netCDF4.Dataset(bare, "a") as file:
         file["time"].long_name = "reference time for the measurements"
     check_refused(bare, "offsets from it are absent")
-    absolute = write_grid(tmp_path / "d.nc", LAT, LON, [19790131.75], {"x": X[None]}, units="day as %Y%m%d.%f")
+    absolute = write_grid(tmp_path / "d.nc", LAT, LON, np.float32([19790130]), {"x": X[None]}, units="day as %Y%m%d.%f")
     check_refused(edit(absolute, JANUARY), "cdo -r copy")
 
 

@@ -10,6 +10,6 @@ find_jdk
 ensure_build
 "$JAVA_HOME/bin/javac" -J-XX:TieredStopAtLevel=1 -cp "$build/trixel.jar" -d "$1" \
     "$root/tools/cli/src/test/java/org/trixel/cli/CommandLoop.java"
-options=("@$jvm_options" -Xms32m "-Xmx${TRIXEL_HEAP:-1g}" -XX:+UseParallelGC -XX:TieredStopAtLevel=1 -XX:-AOTReplayTraining)
+options=("@$jvm_options" "-Dtrixel.home=$root" -Xms32m "-Xmx${TRIXEL_HEAP:-1g}" -XX:+UseParallelGC -XX:TieredStopAtLevel=1 -XX:-AOTReplayTraining)
 if [[ -s $client_cache ]]; then options+=("-XX:AOTCache=$client_cache"); fi
 LC_ALL=C.UTF-8 exec "$JAVA_HOME/bin/java" "${options[@]}" -cp "$build/trixel.jar:$1" org.trixel.cli.CommandLoop

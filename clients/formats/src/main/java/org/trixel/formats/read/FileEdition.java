@@ -24,7 +24,7 @@ record FileEdition(Path path, Optional<Stamp> opened) {
     /** For when the opening is done, since some readers open the path twice. */
     void checkStillThere() {
         if (!stampOf(path).equals(opened)) {
-            throw changed();
+            throw UnreadableFile.changed();
         }
     }
 
@@ -32,7 +32,7 @@ record FileEdition(Path path, Optional<Stamp> opened) {
     void checkNotRewritten() {
         Optional<Stamp> now = stampOf(path);
         if (now.map(Stamp::identity).equals(opened.map(Stamp::identity)) && !now.equals(opened)) {
-            throw changed();
+            throw UnreadableFile.changed();
         }
     }
 
@@ -44,9 +44,5 @@ record FileEdition(Path path, Optional<Stamp> opened) {
         } catch (IOException _) {
             return Optional.empty();
         }
-    }
-
-    private static UnreadableFile changed() {
-        return new UnreadableFile("it was changed while it was read. Leave it alone, and try again");
     }
 }

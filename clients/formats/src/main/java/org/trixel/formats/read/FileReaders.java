@@ -22,7 +22,7 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 
 /**
- * The entry point for reading scientists' files: opens a NetCDF, HDF5, Zarr or GRIB2 file as a {@link CellSource}, from
+ * The entry point for reading scientists' files: opens a file of any known format as a {@link CellSource}, from
  * which an ingest reads cells. Every failure is a {@link TrixelException} that names the file and the remedy.
  *
  * <p>Each format's package presents a file as {@link ArrayFile arrays with attributes}, and only the package {@code cf}

@@ -59,9 +59,9 @@ record FileSource(
         var errors = new ReadErrorTranslator(path);
         return errors.run(() -> {
             FileEdition edition = FileEdition.of(path);
-            ArrayFile arrays = FormatDetector.open(path, draft.settled());
+            List<String> paths = pathsOf(variables, draft.settled());
+            ArrayFile arrays = FormatDetector.open(path, draft.settled(), paths);
             try {
-                List<String> paths = pathsOf(variables, draft.settled());
                 CfFile cells;
                 try {
                     cells = new CfFile(arrays, baseName(path), paths, dataset, draft, new ChunkCache(cacheBytes));

@@ -1,17 +1,20 @@
 package org.trixel.formats.read;
 
+import com.google.common.io.Closer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.UnreadableFile;
-import org.trixel.formats.read.grib.Grib2File;
+import org.trixel.formats.read.grib.GribFile;
 import org.trixel.formats.read.hdf5.Hdf5File;
 import org.trixel.formats.read.netcdf3.Netcdf3File;
+import org.trixel.formats.read.python.PythonFile;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.formats.read.zarr.ZarrStore;
@@ -19,21 +22,22 @@ import org.trixel.model.time.Durations;
 
 /**
  * Detects a file's format from its magic bytes, never from its name, and opens it with that format's reader. A folder
- * is taken to be a Zarr store. Formats that are recognised but not read, such as HDF4 and TIFF, are refused with the
- * command that converts them.
+ * is taken to be a Zarr store. A file that is compressed as a whole is unpacked first.
  */
 final class FormatDetector {
     private static final int HEAD_BYTES = 256;
     private static final String HDF4 = "\016\003\023\001";
     private static final List<String> TIFFS = List.of("II*\0", "MM\0*", "II+\0", "MM\0+");
 
+    private static final String ZIP = "PK\3\4";
+
     /** Gzip, bzip2, zip, xz, zstd and compress. */
-    private static final List<String> ARCHIVES =
-            List.of("\037\213", "BZh", "PK\3\4", "\3757zXZ", "(\265/\375", "\037\235");
+    private static final List<String> ARCHIVES = List.of("\037\213", "BZh", ZIP, "\3757zXZ", "(\265/\375", "\037\235");
 
     private FormatDetector() {}
 
-    static ArrayFile open(Path path, Reading reading) throws IOException {
+    /** @param variables those that will be read; empty for all */
+    static ArrayFile open(Path path, Reading reading, List<String> variables) throws IOException {
         if (Files.isDirectory(path)) {
             return ZarrStore.open(path);
         }
@@ -45,7 +49,12 @@ final class FormatDetector {
         }
         var bytes = new FileBytes(path);
         try {
-            return open(path, bytes, reading);
+            String head = headOf(bytes);
+            if (ARCHIVES.stream().noneMatch(head::startsWith)) {
+                return openPlain(path, bytes, reading, variables);
+            }
+            bytes.close();
+            return openUnpacked(path, head.startsWith(ZIP), reading, variables);
         } catch (Throwable e) {
             bytes.close();
             throw e;
@@ -61,7 +70,7 @@ final class FormatDetector {
                             .anyMatch(head::startsWith)
                     || head.matches("(?s).*GRIB...[\1\2].*")
                     || Hdf5File.recognises(bytes)
-                    || Grib2File.followsHeader(bytes);
+                    || GribFile.followsHeader(bytes);
         }
     }
 
@@ -69,34 +78,61 @@ final class FormatDetector {
         return new String(bytes.read(0, Math.min(HEAD_BYTES, bytes.size())), StandardCharsets.ISO_8859_1);
     }
 
-    private static ArrayFile open(Path path, FileBytes bytes, Reading reading) throws IOException {
+    private static ArrayFile openUnpacked(Path path, boolean isZip, Reading reading, List<String> variables)
+            throws IOException {
+        Closer resources = Closer.create();
+        try {
+            UnpackedFile unpacked = UnpackedFile.acquire(path);
+            resources.register(unpacked::release);
+            Path copy = unpacked.path(isZip);
+            ArrayFile file =
+                    resources.register(openPlain(copy, resources.register(new FileBytes(copy)), reading, variables));
+            return new ArrayFile(file.format(), file.arrays(), file.groupAttributes(), resources);
+        } catch (Throwable e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    private static ArrayFile orItsProduct(ArrayFile file, Path path, Reading reading) throws IOException {
+        Optional<PythonFile.Kind> kind = ProductDetector.kindOf(file, reading);
+        if (kind.isEmpty()) {
+            return file;
+        }
+        file.close();
+        return PythonFile.open(path, kind.get());
+    }
+
+    private static ArrayFile openPlain(Path path, FileBytes bytes, Reading reading, List<String> variables)
+            throws IOException {
         String head = headOf(bytes);
         if (head.startsWith("CDF\1") || head.startsWith("CDF\2")) {
-            return Netcdf3File.open(path, bytes);
+            return orItsProduct(Netcdf3File.open(path, bytes), path, reading);
         }
         if (head.startsWith("CDF\5")) {
             throw new UnreadableFile("it is CDF-5, which Trixel does not read. Convert it with `nccopy -k netCDF-4`");
         }
         if (Hdf5File.recognises(bytes)) {
-            return Hdf5File.open(bytes);
+            return orItsProduct(Hdf5File.open(bytes), path, reading);
         }
         if (ARCHIVES.stream().anyMatch(head::startsWith)) {
-            throw new UnreadableFile("it is compressed or archived as a whole. Unpack it first");
+            throw new UnreadableFile("it is compressed twice. Unpack it first");
         }
         if (head.startsWith(HDF4)) {
-            throw new UnreadableFile("it is HDF4, which Trixel does not read. Convert it with `h4tonccf_nc4`");
+            bytes.close();
+            return PythonFile.open(path, PythonFile.Kind.HDF4);
         }
         if (TIFFS.stream().anyMatch(head::startsWith)) {
-            throw new UnreadableFile(
-                    "it is TIFF, which Trixel does not read. Convert it with `gdal_translate -of netCDF -co WRITE_LONLAT=YES`");
+            bytes.close();
+            return PythonFile.open(path, PythonFile.Kind.GEOTIFF);
         }
-        if (head.contains("GRIB") || Grib2File.followsHeader(bytes)) {
-            return Grib2File.open(
-                    path, bytes, reading.get(ReadingKey.ACCUMULATION).map(Durations::parse));
+        if (head.contains("GRIB") || GribFile.followsHeader(bytes)) {
+            return GribFile.open(
+                    path, bytes, reading.get(ReadingKey.ACCUMULATION).map(Durations::parse), variables);
         }
         throw new UnreadableFile(
                 head.isEmpty()
                         ? "it is empty. Copy or download it again"
-                        : "it is not NetCDF, HDF5, Zarr or GRIB2. Convert it to one of those");
+                        : "it is not NetCDF, HDF, Zarr, GRIB or GeoTIFF. Convert it to one of those, or unpack it if it is a tar archive");
     }
 }

@@ -31,7 +31,6 @@ class RefusalTest {
     @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
             refused-cdf5.nc          | nccopy
             refused-months.nc        | 'months' has no fixed length
-            refused-absolute-time.nc | day as %Y%m%d.%f
             refused-julian.nc        | epoch after 1900
             refused-track-time.nc    | has the units 'seconds'
             refused-gap.nc           | time is missing for some step
@@ -41,11 +40,11 @@ class RefusalTest {
             refused-new-type.h5      | libver
             refused-square.h5        | do not tell them apart
             refused-ccsds.grib2      | template 5.42
-            refused-edition1.grib    | edition=2
+            refused-edition1.grib    | edition 1 is read with Python's libraries
             two-swaths.h5            | option 'latitude'
             rain.grib2               | 3h, 6h. Choose one of those with the option 'accumulation'
             absent.nc                | no such file
-            ../expected.json         | not NetCDF, HDF5, Zarr or GRIB2
+            ../expected.json         | not NetCDF, HDF, Zarr, GRIB or GeoTIFF
             .                        | not a Zarr group
             """)
     void theMessageNamesTheFileAndTheRemedy(String file, String remedy) {
@@ -129,9 +128,9 @@ class RefusalTest {
                 .hasMessageContaining("'when', which is not there");
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"IDR66_20141206_094829.vol.h5", "SAFNWC_MSG3_CT___201304290415_BEL_________.h5"})
-    void realFilesWithoutPositionsAreRefused(String name) {
+    @Test
+ void aRealFileWithoutPositionsIsRefused() {
+String name = "SAFNWC_MSG3_CT___201304290415_BEL_________.h5";
         assumeTrue(Files.exists(Fixtures.REAL.resolve(name)), "The real data files are not installed");
         assertRefused(Fixtures.REAL.resolve(name), Map.of()).hasMessageContaining("has no latitude");
     }

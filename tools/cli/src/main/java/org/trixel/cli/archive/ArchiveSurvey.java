@@ -31,7 +31,8 @@ import org.trixel.protocol.rpc.TaskGroup;
 final class ArchiveSurvey {
     /** A file with one of these endings was meant to hold data, whatever is in it. */
     private static final Set<String> DATA_ENDINGS = Set.of(
-            "nc", "nc3", "nc4", "cdf", "netcdf", "h5", "hdf", "hdf5", "he5", "grb", "grb2", "grib", "grib2", "zarr");
+            "nc", "nc3", "nc4", "cdf", "netcdf", "h5", "hdf", "hdf5", "he5", "grb", "grb2", "grib", "grib1", "grib2",
+            "zarr", "h4", "hdf4", "he2", "he4", "tif", "tiff");
 
     final List<InspectedFile> toIngest = new ArrayList<>();
     final Map<Path, ImmutableLongArray> stored = new LinkedHashMap<>();

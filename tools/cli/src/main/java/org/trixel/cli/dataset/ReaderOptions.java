@@ -26,6 +26,12 @@ final class ReaderOptions {
                             + " year to millisecond. Commas separate them. Or 'attributes', for the period that those give.")
     Optional<String> time = Optional.empty();
 
+    @Option(
+            names = "--time-in-name",
+            paramLabel = "PATTERN",
+            description = "Each file's name gives its time, as in rain_%%Y%%m%%d or A%%Y%%j.%%H%%M.")
+    Optional<String> timeInName = Optional.empty();
+
     /**
      * Needed for every mask or elevation model; there is no gain to measure. Off because dated files would then match in
      * every year, and replace each other. Give it only for cells that do hold at every time
@@ -58,7 +64,7 @@ final class ReaderOptions {
     @Option(
             names = "--accumulation",
             paramLabel = "T",
-            description = "For GRIB2: which length of accumulation to read, as in 6h.")
+            description = "For GRIB: which length of accumulation to read, as in 6h.")
     Optional<String> accumulation = Optional.empty();
 
     /**
@@ -126,6 +132,7 @@ final class ReaderOptions {
         latitude.ifPresent(value -> options.put("latitude", value));
         longitude.ifPresent(value -> options.put("longitude", value));
         time.ifPresent(value -> options.put("time", value));
+        timeInName.ifPresent(value -> options.put("time-in-name", value));
         packing.ifPresent(value -> options.put("packing", value));
         accumulation.ifPresent(value -> options.put("accumulation", value));
         leapSeconds.ifPresent(value -> options.put("leap-seconds", value));

@@ -4,7 +4,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 
 /**
  * Bounds-checked positional reads of a file. A read past the end is refused as a truncated file, and never padded with
@@ -16,10 +18,24 @@ public final class FileBytes implements Closeable {
 
     private final FileChannel channel;
     private final long size;
+    private final String identity;
 
     public FileBytes(Path file) throws IOException {
+        identity = identityOf(file);
         channel = FileChannel.open(file);
         size = channel.size();
+    }
+
+    /** For a reader that opens the path a second time, by when another file may have been renamed to it. */
+    public void checkStillAt(Path file) throws IOException {
+        if (!identityOf(file).equals(identity)) {
+            throw UnreadableFile.changed();
+        }
+    }
+
+    private static String identityOf(Path file) throws IOException {
+        return String.valueOf(
+                Files.readAttributes(file, BasicFileAttributes.class).fileKey());
     }
 
     public long size() {

@@ -26,6 +26,10 @@ public final class UnreadableFile extends RuntimeException {
                 needed, present);
     }
 
+    public static UnreadableFile changed() {
+        return new UnreadableFile("it was changed while it was read. Leave it alone, and try again");
+    }
+
     public static UnreadableFile damaged(String detail) {
         return new UnreadableFile("it is damaged or truncated (%s). Copy or download it again", detail);
     }

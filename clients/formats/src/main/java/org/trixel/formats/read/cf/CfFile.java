@@ -76,9 +76,11 @@ public final class CfFile {
         CoordinateHints hints = CoordinateHints.of(draft.settled());
         PackingChoice packing = PackingChoice.of(draft.settled());
         List<FileArray> arrays = RaggedArrays.unfold(
-                ProductAttributes.restate(GdalRasters.restate(file), packing, cache), variables, cache);
-        var directory =
-                new ArrayDirectory(ProjectedPositions.addTo(TextTimes.restate(arrays, hints, shipped), hints, cache));
+                ForeignCoordinates.restate(ProductAttributes.restate(GdalRasters.restate(file), packing, cache)),
+                variables,
+                cache);
+        var directory = new ArrayDirectory(ProjectedPositions.addTo(
+                TextTimes.restate(HdfEosSwaths.restate(arrays, hints), hints, shipped), hints, cache));
         var finder = new CoordinateFinder(directory, hints, packing);
         selection = variables.isEmpty()
                 ? VariableSelection.ofAllUsable(directory, finder)
@@ -90,7 +92,9 @@ public final class CfFile {
                 ? fixed.settle(global, shipped, draft)
                 : fixed.heldTo(dataset.get().geometry());
         var fileDate = new FileDate(directory, file.groupAttributes().get(), cache);
-        Optional<TimeCoverage> coverage = fileDate.coverageOf(selection, hints, dataset);
+        Optional<TimeCoverage> coverage = draft.settled().has(ReadingKey.TIME_IN_NAME)
+                ? draft.settled().get(ReadingKey.TIME_IN_NAME).map(pattern -> TimeInName.of(granule, pattern))
+                : fileDate.coverageOf(selection, hints, dataset);
         FileIngestUnits dated = coverage.isPresent()
                 ? FileIngestUnits.of(coverage.get())
                 : FileIngestUnits.of(frame, granule, directory, cache);

@@ -13,7 +13,7 @@ import org.trixel.model.error.TrixelException;
  *
  * @param time none; one variable with CF's units; such a reference time and the offsets from it; or date fields from
  *     the year down
- * @param datedByAttributes whether the period in the attributes is the time, whatever variables the file has
+ * @param datedByAttributes whether the attributes or the name give the time, whatever variables the file has
  * @param timeless whether the cells hold at every time, whatever date the file gives
  * @param swath whether a file with a single time is a granule of a swath, and not a step of a grid
  * @param countsLeapSeconds whether the file's times count them; empty if the file is to tell
@@ -37,7 +37,12 @@ record CoordinateHints(
         if (timeless && swath) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Options 'swath' and 'timeless' contradict. Give one.");
         }
-        boolean datedByAttributes = time.equals(List.of("attributes"));
+        boolean datedByName = reading.has(ReadingKey.TIME_IN_NAME);
+        if (datedByName && (timeless || !time.isEmpty())) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "Option 'time-in-name' contradicts 'time' and 'timeless'. Give one.");
+        }
+        boolean datedByAttributes = datedByName || time.equals(List.of("attributes"));
         return new CoordinateHints(
                 reading.get(ReadingKey.LATITUDE),
                 reading.get(ReadingKey.LONGITUDE),

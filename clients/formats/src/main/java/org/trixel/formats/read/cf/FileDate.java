@@ -47,7 +47,8 @@ record FileDate(ArrayDirectory directory, Map<String, ArrayAttributes> groups, C
         Optional<TimeCoverage> coverage = stated(selection);
         if (coverage.isEmpty() && dataset.filter(Schema::isTimeless).isEmpty()) {
             throw new UnreadableFile(
-                    "no variable or attribute that Trixel knows gives its time. If a variable does, name it with --time. %s",
+                    "no variable or attribute that Trixel knows gives its time. If a variable does, name it with --time. If its name"
+                            + " does, give a pattern such as `--time-in-name %%Y%%m%%d`. %s",
                     REMEDY);
         }
         if (coverage.isPresent() && !hints.datedByAttributes()) {

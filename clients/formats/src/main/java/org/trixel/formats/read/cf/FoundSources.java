@@ -101,7 +101,7 @@ record FoundSources(ArrayDirectory directory, VariableSelection selection, FileD
         var sources = new EnumMap<ReadingKey, String>(ReadingKey.class);
         sources.put(ReadingKey.LATITUDE, frame.latitude().name());
         sources.put(ReadingKey.LONGITUDE, frame.longitude().name());
-        if (!reading.says(ReadingKey.TIMELESS, "true")) {
+        if (!reading.says(ReadingKey.TIMELESS, "true") && !reading.has(ReadingKey.TIME_IN_NAME)) {
             sources.put(
                     ReadingKey.TIME,
                     frame.time()

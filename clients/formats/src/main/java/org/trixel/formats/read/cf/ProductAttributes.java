@@ -54,7 +54,9 @@ final class ProductAttributes {
     private static final Pattern ODIM_GROUP = Pattern.compile("/dataset\\d+/(data|quality)\\d+/.*");
     private static final Pattern PAIR = Pattern.compile("[^,\\s]+,[^,\\s]+");
     private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
-    private static final String UNPACK_IT = "Unpack it by its product's rule, and write it as floats without them";
+    private static final String UNPACK_IT =
+            "If value = stored * scale_factor + add_offset, give `--packing scale_factor,add_offset`. If not,"
+                    + " unpack it by its product's rule, and write it as floats without them";
 
     private final ArrayFile file;
     private final FileArray array;
@@ -183,19 +185,20 @@ final class ProductAttributes {
         }
     }
 
-    /** Files that were converted from HDF4 use CF's names, but not always its rule. */
+    /** HDF4, and files that were converted from it, use CF's names, but not always its rule. */
     private void restateHdf4Packing() {
         double scale = first(given, "scale_factor").orElse(1.0);
         double offset = first(given, "add_offset").orElse(0.0);
+        boolean isHdf4 = file.format().equals("HDF4");
         // OPeNDAP's converter restates the packing itself, and keeps the original beside it.
-        if ((offset == 0 && scale < MIN_DIVISOR) || given.has("orig_scale_factor")) {
+        if ((offset == 0 && (isHdf4 ? scale <= 1 : scale < MIN_DIVISOR)) || given.has("orig_scale_factor")) {
             return;
         }
         if (isMarked(MODIS_ATMOSPHERE_MARKS)) {
             restated.remove("add_offset");
             restated.put(ValueDecoder.STORED_OFFSET, List.of(offset));
             restated.putIfAbsent("scale_factor", List.of(scale));
-        } else if (isMarked(HDF4_MARKS)) {
+        } else if (isHdf4 || isMarked(HDF4_MARKS)) {
             throw new UnreadableFile(
                     "its scale_factor and add_offset come from HDF4 or HDF-EOS, whose products apply them in different ways. %s",
                     UNPACK_IT);

@@ -155,7 +155,9 @@ record VariableSelection(CoordinateFrame frame, List<FileArray> variables, Map<S
         }
         Comparator<VariableSelection> order = Comparator.<VariableSelection, Boolean>comparing(
                         rival -> rival.frame.time().isEmpty())
-                .thenComparingInt(rival -> -rival.variables.size());
+                .thenComparingInt(rival -> -rival.variables.size())
+                // Such as O3 before O3-APriori, which has the same fields.
+                .thenComparing(rival -> HdfEosSwaths.nameOf(rival.frame.latitude()));
         List<VariableSelection> sorted = rivals.stream().sorted(order).toList();
         if (sorted.size() > 1 && order.compare(sorted.get(0), sorted.get(1)) == 0) {
             throw new UnreadableFile(

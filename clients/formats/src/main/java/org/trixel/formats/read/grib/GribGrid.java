@@ -1,16 +1,19 @@
 package org.trixel.formats.read.grib;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import org.trixel.formats.read.array.ArrayDimension;
 import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.formats.read.python.PythonFile;
 
 /**
  * A GRIB2 grid definition section that describes a regular or Gaussian grid of latitudes and longitudes. The corners
  * are read from the section's bytes, since netCDF-Java rounds them to float32, which is an error of tens of
  * microdegrees.
  */
-record GribGrid(ByteBuffer section) {
+record GribGrid(ByteBuffer section) implements GribField.Grid {
     private static final int REGULAR = 0;
     private static final int GAUSSIAN = 40;
     private static final int MAX_POINTS = 1 << 26;
@@ -23,14 +26,21 @@ record GribGrid(ByteBuffer section) {
     private static final int BY_COLUMN = 0x20;
     private static final int ALTERNATING_OR_STAGGERED = 0x1f;
 
-    void check() {
-        if ((template() != REGULAR && template() != GAUSSIAN)
-                || section.get(10) != 0
-                || (scanning() & ALTERNATING_OR_STAGGERED) != 0) {
-            throw new UnreadableFile(
-                    "its grid (template 3.%d) is not plain rows of latitude and columns of longitude."
-                            + " Convert it to NetCDF, with cfgrib for example",
-                    template());
+    boolean isPlain() {
+        return (template() == REGULAR || template() == GAUSSIAN)
+                && section.get(10) == 0
+                && (scanning() & ALTERNATING_OR_STAGGERED) == 0;
+    }
+
+    @Override
+    public List<ArrayDimension> dimensionsIn(GribCoordinates coordinates) {
+        return coordinates.of(this);
+    }
+
+    @Override
+    public void check() {
+        if (!isPlain()) {
+            throw new UnreadableFile("its grid (template 3.%d) %s", template(), PythonFile.NEEDS_PYTHON);
         }
         if (rows() < 1
                 || columns() < 1

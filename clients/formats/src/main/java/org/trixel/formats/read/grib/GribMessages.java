@@ -5,11 +5,14 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.FileBytes;
 import org.trixel.formats.read.array.UnreadableFile;
 import ucar.nc2.grib.grib2.Grib2SectionBitMap;
@@ -49,9 +52,12 @@ final class GribMessages {
 
     private final FileBytes bytes;
     private final RandomAccessFile input;
+    private final EccodesFields eccodes;
     private final List<GribField> fields = new ArrayList<>();
+    private boolean areAllPlain = true;
 
-    GribMessages(FileBytes bytes, RandomAccessFile input) {
+    GribMessages(FileBytes bytes, RandomAccessFile input, EccodesFields eccodes) {
+        this.eccodes = eccodes;
         this.bytes = bytes;
         this.input = input;
     }
@@ -65,11 +71,20 @@ final class GribMessages {
                 : OptionalInt.empty();
     }
 
-    List<GribField> read() throws IOException {
+    /** After reading: whether ecCodes would make no more of the fields' headers. */
+    boolean areAllPlain() {
+        return areAllPlain;
+    }
+
+    /** Empty if some message is of edition 1. */
+    Optional<List<GribField>> read() throws IOException {
         for (long position = headerLength(bytes).orElse(0); position < bytes.size(); ) {
             String next = text(position, Math.min(MAX_GAP, bytes.size() - position));
             int gap = next.indexOf("GRIB");
             if (gap >= 0 && !next.substring(0, gap).contains("7777")) {
+                if (bytes.read(position + gap, INDICATOR_BYTES)[7] != 2) {
+                    return Optional.empty();
+                }
                 position = readMessage(position + gap);
             } else if (next.trim().isEmpty()) {
                 position += Math.max(1, next.length() - END_BYTES);
@@ -77,13 +92,10 @@ final class GribMessages {
                 throw UnreadableFile.damaged("what follows byte %d is not a message".formatted(position));
             }
         }
-        return fields;
+        return Optional.of(fields);
     }
 
     private long readMessage(long start) throws IOException {
-        if (bytes.read(start, INDICATOR_BYTES)[7] != 2) {
-            throw new UnreadableFile("it is not GRIB edition 2. Convert it with `grib_set -s edition=2`");
-        }
         input.seek(start);
         var indicator = new Grib2SectionIndicator(input);
         bytes.require(start, indicator.getMessageLength());
@@ -122,9 +134,38 @@ final class GribMessages {
                 bitmap = Objects.requireNonNull(lastBitmap, "a field refers to a bitmap that is not there");
             }
             var values = new GribPackedValues(grid.getNumberPoints(), packing, bitmap, data);
-            fields.add(new GribField(
-                    discipline, identification, new GribGrid(ByteBuffer.wrap(grid.getRawBytes())), definition, values));
+            add(
+                    new ProductSection(discipline, identification, definition),
+                    new GribGrid(ByteBuffer.wrap(grid.getRawBytes())),
+                    values);
         }
+    }
+
+    private void add(ProductSection section, GribGrid grid, GribPackedValues packed) throws IOException {
+        int index = fields.size();
+        var field = new GribField(
+                section.parameter(),
+                section.product(),
+                new ArrayAttributes(Map.of()),
+                grid,
+                () -> unpack(index, packed));
+        fields.add(field);
+        areAllPlain &= grid.isPlain()
+                && field.product().refusal().isEmpty()
+                && !field.parameter().mayBeInNewerTable();
+    }
+
+    private byte[] unpack(int index, GribPackedValues packed) throws IOException {
+        Optional<byte[]> values = packed.read(input);
+        if (values.isPresent()) {
+            return values.get();
+        }
+        List<GribField> again = eccodes.neededFor(
+                "its packing (template 5.%d)".formatted(packed.packing().getDataTemplate()));
+        if (again.size() != fields.size()) {
+            throw UnreadableFile.damaged("ecCodes finds %d of its %d fields".formatted(again.size(), fields.size()));
+        }
+        return again.get(index).values().read();
     }
 
     /** Identification templates 0 and 2 name a calendar, which netCDF-Java passes over. */

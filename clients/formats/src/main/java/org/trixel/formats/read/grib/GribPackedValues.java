@@ -2,6 +2,8 @@ package org.trixel.formats.read.grib;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.Set;
 import jj2000.j2k.util.FacilityManager;
 import jj2000.j2k.util.StreamMsgLogger;
@@ -16,7 +18,7 @@ import ucar.unidata.io.RandomAccessFile;
 /**
  * Unpacks a GRIB2 field's values, bit for bit as cfgrib does: scaled in float64, and then rounded to float32.
  * netCDF-Java would scale in float32, so it is asked only for the packed integers. Packings that it decodes wrongly are
- * refused.
+ * left to ecCodes.
  */
 record GribPackedValues(
         int points, Grib2SectionDataRepresentation packing, Grib2SectionBitMap bitmap, Grib2SectionData data) {
@@ -40,17 +42,13 @@ record GribPackedValues(
         FacilityManager.registerMsgLogger(null, new StreamMsgLogger(nowhere, nowhere, 80));
     }
 
-    void check(RandomAccessFile input) throws IOException {
+    /** As {@link GribField.Values} gives them. Empty if the library would not be exact. */
+    Optional<byte[]> read(RandomAccessFile input) throws IOException {
         int template = packing.getDataTemplate();
         if (!Set.of(SIMPLE, COMPLEX, DIFFERENCED, JPEG_2000).contains(template) || !isReadCorrectly(scaling(input))) {
-            throw unsupported();
+            return Optional.empty();
         }
-    }
-
-    /** In the file's order, with NaN for missing. */
-    float[] read(RandomAccessFile input) throws IOException {
         Grib2Drs.Type0 scaling = scaling(input);
-        int template = packing.getDataTemplate();
         // A field whose bitmap leaves no point has nothing packed, whatever number of bits it states.
         boolean isConstant = isEmpty()
                 || (scaling instanceof Grib2Drs.Type2 groups ? groups.numberOfGroups == 0 : scaling.numberOfBits == 0);
@@ -68,7 +66,9 @@ record GribPackedValues(
         scaling.binaryScaleFactor = 0;
         scaling.decimalScaleFactor = 0;
         if (template == JPEG_2000 && !isConstant) {
-            checkImageSize(input);
+            if (!isOneTile(input)) {
+                return Optional.empty();
+            }
             scaling.numberOfBits = UNLIMITED_RATE;
         }
         var reader = new Grib2DataReader2(
@@ -80,11 +80,15 @@ record GribPackedValues(
                 data.getStartingPosition(),
                 data.getMsgLength());
         float[] values = reader.getData(input, bitmap, scaling);
-        checkIntegers(values, scaling);
+        if (!areExact(values, scaling)) {
+            return Optional.empty();
+        }
         for (int point = 0; point < values.length; point++) {
             values[point] = (float) ((values[point] * binary + reference) * decimal);
         }
-        return values;
+        ByteBuffer bytes = ByteBuffer.allocate(values.length * Float.BYTES).order(FieldChunks.ORDER);
+        bytes.asFloatBuffer().put(values);
+        return Optional.of(bytes.array());
     }
 
     private boolean isEmpty() {
@@ -112,20 +116,25 @@ record GribPackedValues(
     }
 
     /** The decoder would allocate whatever size the image claims, 8 bytes into its stream. */
-    private void checkImageSize(RandomAccessFile input) throws IOException {
+    private boolean isOneTile(RandomAccessFile input) throws IOException {
         input.seek(data.getStartingPosition() + 5 + 8);
-        if ((long) input.readInt() * input.readInt() != packing.getDataPoints() || packing.getDataPoints() > points) {
+        int width = input.readInt();
+        int height = input.readInt();
+        if ((long) width * height != packing.getDataPoints() || packing.getDataPoints() > points) {
             throw UnreadableFile.damaged("a field's image has the wrong size");
         }
+        // The size of its tiles follows that of its margins.
+        input.skipBytes(8);
+        return input.readInt() >= width && input.readInt() >= height;
     }
 
     /** Where its own checks fail, the library gives a field of NaN. */
-    private void checkIntegers(float[] integers, Grib2Drs.Type0 scaling) {
+    private boolean areExact(float[] integers, Grib2Drs.Type0 scaling) {
         int limit = 1 << (scaling instanceof Grib2Drs.Type3 ? EXACT_DIFFERENCED_BITS : EXACT_BITS);
         int present = 0;
         for (float integer : integers) {
             if (Math.abs(integer) >= limit) {
-                throw unsupported();
+                return false;
             }
             present += Float.isNaN(integer) ? 0 : 1;
         }
@@ -134,17 +143,11 @@ record GribPackedValues(
             throw UnreadableFile.damaged(
                     "a field has %d values in place of %d".formatted(present, packing.getDataPoints()));
         }
+        return true;
     }
 
     private Grib2Drs.Type0 scaling(RandomAccessFile input) throws IOException {
         return (Grib2Drs.Type0) packing.getDrs(input);
-    }
-
-    private UnreadableFile unsupported() {
-        return new UnreadableFile(
-                "Trixel cannot read its packing (template 5.%d) exactly."
-                        + " Repack it with `grib_set -r -s packingType=grid_simple,bitsPerValue=24`",
-                packing.getDataTemplate());
     }
 
     /** A digit at a time, as ecCodes does, which rounds differently from {@link Math#pow}. */

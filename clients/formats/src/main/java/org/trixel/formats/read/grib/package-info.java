@@ -1,2 +1,2 @@
-/** Reads GRIB2, by stacking its two-dimensional fields into arrays with CF coordinates. Start at {@code Grib2File}. */
+/** Reads GRIB, by stacking its two-dimensional fields into arrays with CF coordinates. Start at {@code GribFile}. */
 package org.trixel.formats.read.grib;

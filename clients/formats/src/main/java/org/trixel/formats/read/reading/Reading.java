@@ -108,7 +108,7 @@ public record Reading(Map<ReadingKey, String> entries) {
 
     /** These entries, and those of another reading that they do not contradict. */
     public Reading over(Reading base) {
-        boolean givesTime = has(ReadingKey.TIME) || says(ReadingKey.TIMELESS, "true");
+        boolean givesTime = has(ReadingKey.TIME) || has(ReadingKey.TIME_IN_NAME) || says(ReadingKey.TIMELESS, "true");
         Reading merged = givesTime ? base.withoutTime() : base;
         for (var entry : entries.entrySet()) {
             ReadingKey key = entry.getKey();
@@ -128,7 +128,10 @@ public record Reading(Map<ReadingKey, String> entries) {
     private Reading withoutTime() {
         Map<String, String> found = pairs(ReadingKey.FOUND);
         found.remove(ReadingKey.TIME.toString());
-        return with(ReadingKey.TIME, "").with(ReadingKey.TIMELESS, "").with(ReadingKey.FOUND, found);
+        return with(ReadingKey.TIME, "")
+                .with(ReadingKey.TIME_IN_NAME, "")
+                .with(ReadingKey.TIMELESS, "")
+                .with(ReadingKey.FOUND, found);
     }
 
     /** A choice for a mistyped name would otherwise be passed over in silence. */

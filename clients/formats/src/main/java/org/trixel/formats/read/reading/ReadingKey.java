@@ -15,6 +15,7 @@ public enum ReadingKey {
     POSITIONS(Kind.CHOICE, "Whether positions that run along time are a grid's or a swath's.", "fixed", "moving"),
     REPEATED(Kind.TEXT, "The outer rows and columns that repeat other cells, as in 'row 0,column 361'; or 'none'."),
     TIME(Kind.TEXT, "The array of times; a reference and its offsets; the fields of a date; or 'attributes'."),
+    TIME_IN_NAME(Kind.TEXT, "The pattern by which each file's name gives its time, such as %Y%m%d."),
     TIMELESS(Kind.CHOICE, "Whether the cells hold at every time.", "true", "false"),
     SWATH(Kind.CHOICE, "Whether each file is a granule, even if it gives only one time.", "true", "false"),
     LEAP_SECONDS(Kind.CHOICE, "Whether the times count leap seconds.", "counted", "ignored"),
@@ -22,7 +23,7 @@ public enum ReadingKey {
     PACKING(Kind.TEXT, "The attributes SCALE,OFFSET for which value = stored * SCALE + OFFSET; or 'usual'."),
     VALID_RANGE(Kind.CHOICE_BY_VARIABLE, "Whether values outside the valid range are missing.", "applied", "ignored"),
     ZARR_FILL(Kind.CHOICE_BY_VARIABLE, "What a Zarr array's fill value stands for.", "missing", "data"),
-    ACCUMULATION(Kind.TEXT, "For GRIB2, the length of accumulation to read, such as 6h."),
+    ACCUMULATION(Kind.TEXT, "For GRIB, the length of accumulation to read, such as 6h."),
     TOTALS(
             Kind.CHOICE_BY_VARIABLE,
             "Whether an accumulation is a running total, or covers only its own step.",

@@ -1,6 +1,7 @@
 package org.trixel.formats.read.grib;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.io.Closer;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -29,16 +30,16 @@ import org.trixel.model.time.TimeRange;
 import ucar.unidata.io.RandomAccessFile;
 
 /**
- * Opens a GRIB2 file as an {@link ArrayFile}. Fields of the same name are stacked into one array by time, ensemble
+ * Opens a GRIB file as an {@link ArrayFile}. Fields of the same name are stacked into one array by time, ensemble
  * member and level, and are given CF coordinates. Unlike other GRIB readers, it writes no index beside the file.
+ *
+ * <p>netCDF-Java reads plain GRIB2, which therefore needs no Python. {@link EccodesFields} gives the fields of all else.
  */
-public final class Grib2File {
-    private final RandomAccessFile input;
+public final class GribFile {
     private final Optional<Duration> accumulation;
     private final GribCoordinates coordinates = new GribCoordinates();
 
-    private Grib2File(RandomAccessFile input, Optional<Duration> accumulation) {
-        this.input = input;
+    private GribFile(Optional<Duration> accumulation) {
         this.accumulation = accumulation;
     }
 
@@ -46,20 +47,43 @@ public final class Grib2File {
         return GribMessages.headerLength(bytes).isPresent();
     }
 
-    /** @param accumulation of fields that cover an interval, only those of this length are read */
-    public static ArrayFile open(Path path, FileBytes bytes, Optional<Duration> accumulation) throws IOException {
-        var input = new RandomAccessFile(path.toString(), "r");
-        try (bytes) {
+    /**
+     * @param accumulation of fields that cover an interval, only those of this length are read
+     * @param wanted the variables that will be read; empty for all
+     */
+    public static ArrayFile open(Path path, FileBytes bytes, Optional<Duration> accumulation, List<String> wanted)
+            throws IOException {
+        Closer resources = Closer.create();
+        try {
+            resources.register(bytes);
+            var input = new RandomAccessFile(path.toString(), "r");
+            resources.register(input::close);
             input.order(RandomAccessFile.BIG_ENDIAN);
-            List<FileArray> arrays = new Grib2File(input, accumulation).arraysOf(new GribMessages(bytes, input).read());
-            return new ArrayFile("GRIB2", arrays, Map::of, input::close);
+            var eccodes = resources.register(new EccodesFields(path, bytes));
+            var messages = new GribMessages(bytes, input, eccodes);
+            Optional<List<FileArray>> own = messages.read().map(new GribFile(accumulation)::arraysOf);
+            if (own.isPresent() && (messages.areAllPlain() || hasAll(own.get(), wanted) || !eccodes.open())) {
+                return new ArrayFile("GRIB2", own.get(), Map::of, resources);
+            }
+            List<FileArray> arrays = new GribFile(accumulation).arraysOf(eccodes.neededFor("GRIB edition 1"));
+            arrays.addAll(eccodes.positions());
+            return new ArrayFile(eccodes.format(), arrays, Map::of, resources);
         } catch (Throwable e) {
-            input.close();
+            resources.close();
             throw e;
         }
     }
 
-    private List<FileArray> arraysOf(List<GribField> fields) throws IOException {
+    private static boolean hasAll(List<FileArray> arrays, List<String> wanted) {
+        return !wanted.isEmpty()
+                && arrays.stream()
+                        .filter(array -> array.content() instanceof FileArray.Numbers)
+                        .map(FileArray::name)
+                        .toList()
+                        .containsAll(wanted);
+    }
+
+    private List<FileArray> arraysOf(List<GribField> fields) {
         var byName = fields.stream().collect(Collectors.groupingBy(GribField::name, TreeMap::new, Collectors.toList()));
         var arrays = new ArrayList<FileArray>();
         for (var entry : byName.entrySet()) {
@@ -75,11 +99,10 @@ public final class Grib2File {
         return arrays;
     }
 
-    private void checkAlike(List<GribField> fields) throws IOException {
+    private void checkAlike(List<GribField> fields) {
         GribField first = fields.getFirst();
         first.grid().check();
         for (GribField field : fields) {
-            field.values().check(input);
             if (!field.grid().equals(first.grid())) {
                 throw new UnreadableFile("its fields have different grids. Separate them with `grib_copy`");
             }
@@ -99,7 +122,7 @@ public final class Grib2File {
         }
     }
 
-    private FileArray variable(String name, List<GribField> fields) throws IOException {
+    private FileArray variable(String name, List<GribField> fields) {
         checkAlike(fields);
         GribField first = fields.getFirst();
         var dimensions = new ArrayList<ArrayDimension>();
@@ -114,7 +137,7 @@ public final class Grib2File {
         Map<String, Function<GribField, Double>> further = ImmutableMap.of(
                 "member",
                 field -> (double) field.member().orElse(0),
-                first.levelName(),
+                first.product().level().name(),
                 field -> field.level().orElse(0.0));
         further.forEach((dimension, valueOf) -> {
             List<Double> values =
@@ -124,7 +147,7 @@ public final class Grib2File {
                 indexers.add(field -> values.indexOf(valueOf.apply(field)));
             }
         });
-        dimensions.addAll(coordinates.of(first.grid()));
+        dimensions.addAll(first.grid().dimensionsIn(coordinates));
 
         int[] shape = IntStream.range(0, dimensions.size())
                 .map(axis -> axis < indexers.size() ? 1 : dimensions.get(axis).length())
@@ -132,14 +155,13 @@ public final class Grib2File {
         var byIndex = fields.stream()
                 .collect(Collectors.groupingBy(field ->
                         indexers.stream().map(indexer -> indexer.apply(field)).toList()));
-        var numbers =
-                new FileArray.Numbers(NumberType.FLOAT32, FieldChunks.ORDER, new FieldChunks(input, shape, byIndex));
+        var numbers = new FileArray.Numbers(NumberType.FLOAT32, FieldChunks.ORDER, new FieldChunks(shape, byIndex));
         return new FileArray("/", name, dimensions, attributesOf(fields), numbers);
     }
 
     private ArrayAttributes attributesOf(List<GribField> fields) {
         GribField first = fields.getFirst();
-        var attributes = new ArrayAttributes(Map.of("units", List.of(first.units())));
+        ArrayAttributes attributes = first.attributes().with("units", first.units());
         if (first.isInterval()) {
             attributes = attributes.with("Grib_Statistical_Interval_Type", first.statisticName());
         }
@@ -147,7 +169,7 @@ public final class Grib2File {
             attributes = attributes.with("second_levels", secondLevelsOf(fields));
         }
         var scalars = new ArrayList<String>();
-        first.definingCentre().ifPresent(centre -> scalars.add(coordinates.scalar("centre", centre)));
+        first.parameter().definingCentre().ifPresent(centre -> scalars.add(coordinates.scalar("centre", centre)));
         first.otherSurface().ifPresent(kind -> scalars.add(coordinates.scalar("second_surface", kind)));
         if (first.member().isPresent()
                 && fields.stream().map(GribField::member).distinct().count() == 1) {
@@ -166,12 +188,7 @@ public final class Grib2File {
 
     /** Forecasts hold overlapping intervals, and a sum over all of them would count the same rain many times. */
     private List<GribField> ofOneLength(List<GribField> fields) {
-        fields.getFirst().checkUnderstood();
-        if (fields.getFirst().hasUndeclaredFlags()) {
-            throw new UnreadableFile(
-                    "it is an MRMS product, which has flags such as -99, -999 or -3 among its values. Convert it to"
-                            + " NetCDF, with cfgrib for example, and list its flags in missing_value");
-        }
+        fields.forEach(GribField::checkUnderstood);
         var byLength = fields.stream()
                 .collect(Collectors.groupingBy(GribField::lengthMillis, TreeMap::new, Collectors.toList()));
         if (fields.stream().noneMatch(GribField::isInterval) || (accumulation.isEmpty() && areOneSeries(fields))) {
@@ -203,7 +220,7 @@ public final class Grib2File {
     /** A lone level is part of the name, so that a file of another level is not taken for the same variable. */
     private static String levelSuffix(List<GribField> fields) {
         GribField first = fields.getFirst();
-        if (!first.isPlain() || fields.stream().map(GribField::level).distinct().count() > 1) {
+        if (fields.stream().map(GribField::level).distinct().count() > 1) {
             return "";
         }
         return Stream.concat(first.level().stream(), first.secondLevel().stream())

@@ -1,0 +1,84 @@
+"""GeoTIFF, through rasterio. Each band is a variable, unless GDAL has noted that the bands are time steps."""
+
+import functools
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyproj
+import rasterio
+from rasterio.enums import ColorInterp, MaskFlags
+from rasterio.windows import Window
+
+from trixel_readers import positions
+from trixel_readers.arrays import CHUNK_CELLS, Array, ArrayFile, Box, Numbers, Unreadable, identifier
+
+_PLANE = ("y", "x")
+# GDAL's default is a twentieth of the machine's memory, for each process.
+_CACHE_BYTES = 256 << 20
+
+
+def read(path: Path, resources: ExitStack) -> ArrayFile:
+    rasterio.env.set_gdal_config("GDAL_CACHEMAX", _CACHE_BYTES)
+    raster = rasterio.open(path, driver="GTiff")
+    resources.callback(raster.close)
+    if not raster.crs or raster.transform.is_identity:
+        raise Unreadable(
+            "it is a TIFF that does not say where its pixels lie, or is truncated."
+" Give it a coordinate system and corners with"
+            " `gdal_translate -a_srs ... -a_ullr ...`, or with `gdalwarp` if it has control points"
+        )
+    crs = pyproj.CRS(raster.crs.to_wkt(version="WKT2_2019")).to_2d()
+    arrays = positions.of_map(crs, positions.Placement(*raster.transform[:6]), raster.shape, _PLANE)
+    bands = [_band(raster, band) for band in raster.indexes if raster.colorinterp[band - 1] != ColorInterp.alpha]
+    tags = raster.tags()
+    if "NETCDF_DIM_EXTRA" in tags and " since " in tags.get(f"{tags['NETCDF_DIM_EXTRA'].strip('{}')}#units", ""):
+        bands = _as_steps(bands, tags)
+    # TIFF's own tags, its date too, tell how the file was made. Those with a # are copies of a source's attributes.
+    kept = {name: tags[name] for name in tags if not name.startswith(("TIFFTAG_", "NETCDF_")) and "#" not in name}
+    return ArrayFile("GeoTIFF", arrays + bands, kept)
+
+
+def _band(raster: Any, band: int) -> Array:
+    has_mask = MaskFlags.per_dataset in raster.mask_flag_enums[band - 1]
+    stored = np.dtype(raster.dtypes[band - 1].replace("complex_int16", "complex64"))
+    dtype = np.promote_types(stored, np.float32) if has_mask else stored
+
+    def read_box(box: Box) -> Numbers:
+        numbers = raster.read(band, window=Window.from_slices(*box), masked=has_mask)
+        return np.asarray(numbers.astype(dtype).filled(np.nan) if has_mask else numbers)
+
+    attributes: dict[str, Any] = raster.tags(band) | {"coordinates": "latitude longitude"}
+    attributes.pop("grid_mapping", None)
+    stated = {"long_name": raster.descriptions, "units": raster.units, "_FillValue": raster.nodatavals}
+    attributes |= {name: values[band - 1] for name, values in stated.items() if values[band - 1] is not None}
+    if (raster.scales[band - 1], raster.offsets[band - 1]) != (1, 0):
+        attributes |= {"scale_factor": raster.scales[band - 1], "add_offset": raster.offsets[band - 1]}
+    height, width = raster.block_shapes[band - 1]
+    columns = min(raster.width, width * max(1, CHUNK_CELLS // (height * width)))
+    rows = min(raster.height, height * max(1, CHUNK_CELLS // (height * columns)), max(1, 16 * CHUNK_CELLS // columns))
+    return Array(f"band_{band}", _PLANE, raster.shape, dtype, read_box, attributes, (rows, columns))
+
+
+def _as_steps(bands: list[Array], tags: dict[str, str]) -> list[Array]:
+    source, first = tags["NETCDF_DIM_EXTRA"].strip("{}"), bands[0]
+    times = [float(band.attributes.pop(f"NETCDF_DIM_{source}")) for band in bands]
+    of_time = {name.partition("#")[2]: tags[name] for name in tags if name.startswith(f"{source}#")}
+    return [
+        Array.of("time", ("time",), times, of_time),
+        Array(
+            identifier(first.attributes.get("NETCDF_VARNAME", first.name)),
+            ("time", *_PLANE),
+            (len(bands), *first.shape),
+            first.dtype,
+            functools.partial(_read_step, bands),
+            first.attributes,
+            (1, *first.chunks),
+        ),
+    ]
+
+
+def _read_step(bands: list[Array], box: Box) -> Numbers:
+    step: int = box[0].start
+    return bands[step].read(box[1:])

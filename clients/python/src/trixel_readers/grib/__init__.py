@@ -1,0 +1,1 @@
+"""GRIB of both editions, through ecCodes."""

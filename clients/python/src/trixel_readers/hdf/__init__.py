@@ -1,0 +1,1 @@
+"""HDF4, and the swaths and grids of HDF-EOS."""

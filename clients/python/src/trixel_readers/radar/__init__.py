@@ -1,0 +1,1 @@
+"""Weather radar: ODIM and CfRadial."""
