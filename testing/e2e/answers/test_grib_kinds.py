@@ -92,7 +92,10 @@ MAPS = {
 def test_a_map_is_read_in_its_own_order(mirror, tmp_path, kind, scanning):
     keys, definition, first = MAPS[kind]
     projection = pyproj.Proj(**definition, R=EARTH)
-    across, up = 1e5 * np.arange(4) * (-1 if scanning & 0x80 else 1), 8e4 * np.arange(3) * (1 if scanning & 0x40 else -1)
+    across, up = (
+        1e5 * np.arange(4) * (-1 if scanning & 0x80 else 1),
+        8e4 * np.arange(3) * (1 if scanning & 0x40 else -1),
+    )
     lon, lat = projection(*np.meshgrid(projection(*first)[0] + across, projection(*first)[1] + up), inverse=True)
     stored = X.T if scanning & 0x20 else np.array([X[0], X[1, ::-1], X[2]]) if scanning & 0x10 else X
     keys = keys | {"shapeOfTheEarth": 6, "Nx": 4, "Ny": 3, "numberOfDataPoints": 12, "Dx": 1e8, "Dy": 8e7}
@@ -134,7 +137,10 @@ def test_sums_of_edition_1_have_their_periods_or_raise_a_doubt(tmp_path):
     sums = grib.write(tmp_path / "a", *(rain(stepType="accum", stepRange=steps) for steps in ("0-6", "6-12", "0-12")))
     assert "6h, 12h" in trixel("inspect", sums).failed()
     assert "2 steps with bounds" in trixel("inspect", sums, accumulation="6h").stdout
-    assert "--totals tp=running" in trixel("inspect", grib.write(tmp_path / "b", rain(timeRangeIndicator=0, P1=6))).failed()
+    assert (
+        "--totals tp=running"
+        in trixel("inspect", grib.write(tmp_path / "b", rain(timeRangeIndicator=0, P1=6))).failed()
+    )
 
 
 def test_other_products_have_other_names(tmp_path):

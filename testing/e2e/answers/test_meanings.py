@@ -574,3 +574,12 @@ def test_a_real_model_at_another_height(mirror, real_files, tmp_path):
     with LIBRARY_LOCK, netCDF4.Dataset(other, "a") as file:
         file["height"][...] = 10
     assert "height = 10 m" in refused_at_ingest(mirror, "cordex", other)
+
+
+def test_real_files_of_each_kind_are_stored(mirror, hard_files):
+    cells = {"*.rad.bewid.*": 5 * 360 * 960, "*.xz": 451 * 900, "*.tif": 352 * 349, "*.he2": 203 * 135, "*.he5": 3495}
+    cells |= {"*.grib1": 5248, "ens_*": 6, "cosmo.*": 421 * 461, "lambert.*": 958_001, "ukv_*": 88_530, "icon_*": 1600}
+    for number, (pattern, count) in enumerate(cells.items()):
+        file, name = next(hard_files.glob(pattern)), f"kind{number}"
+        mirror.cluster.call("dataset", "create", name, like=file, timeless=pattern == "*.tif" or None).succeeded()
+        assert mirror.cluster.json("ingest", name, file)["cells"] == count, pattern

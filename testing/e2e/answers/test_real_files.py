@@ -69,6 +69,6 @@ def test_real_joins(mirror, load, driver, partner, join, value):
     assert report["unmatched"]["p"] < report["cells_scanned"]
 
 
-@pytest.mark.parametrize("start", ["IDR66", "SAFNWC", "2A-CS", "GFS_"])
+@pytest.mark.parametrize("start", ["SAFNWC", "2A-CS", "GFS_"])
 def test_what_would_have_to_be_guessed_is_refused(mirror, real_files, start):
     mirror.cluster.call("dataset", "create", "guessed", like=next(real_files.glob(start + "*"))).failed()

@@ -28,6 +28,10 @@ def expect_cells(mirror, variable, values, lat, lon, times=None, *, degrees=1e-6
     x, north, east, days = (each[np.isfinite(cells[0]) & np.isfinite(cells[1])] for each in cells)
     assert (got["n"], got["x"]) == (x.size, math.fsum(x)), f"{variable}: {got}, not {x.size} and {x.sum()}"
     slack = degrees * np.abs(x).sum()
-    assert (got["north"], got["east"]) == pytest.approx((x @ north, x @ east), rel=0, abs=slack), f"{variable} is misplaced"
+    assert (got["north"], got["east"]) == pytest.approx((x @ north, x @ east), rel=0, abs=slack), (
+        f"{variable} is misplaced"
+    )
     if times is not None:
-        assert got["when"] == pytest.approx(x @ days, rel=0, abs=np.abs(x).sum() / 86_400_000), f"{variable} is misdated"
+        assert got["when"] == pytest.approx(x @ days, rel=0, abs=np.abs(x).sum() / 86_400_000), (
+            f"{variable} is misdated"
+        )

@@ -26,7 +26,7 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
     if not raster.crs or raster.transform.is_identity:
         raise Unreadable(
             "it is a TIFF that does not say where its pixels lie, or is truncated."
-" Give it a coordinate system and corners with"
+            " Give it a coordinate system and corners with"
             " `gdal_translate -a_srs ... -a_ullr ...`, or with `gdalwarp` if it has control points"
         )
     crs = pyproj.CRS(raster.crs.to_wkt(version="WKT2_2019")).to_2d()

@@ -129,8 +129,8 @@ class RefusalTest {
     }
 
     @Test
- void aRealFileWithoutPositionsIsRefused() {
-String name = "SAFNWC_MSG3_CT___201304290415_BEL_________.h5";
+    void aRealFileWithoutPositionsIsRefused() {
+        String name = "SAFNWC_MSG3_CT___201304290415_BEL_________.h5";
         assumeTrue(Files.exists(Fixtures.REAL.resolve(name)), "The real data files are not installed");
         assertRefused(Fixtures.REAL.resolve(name), Map.of()).hasMessageContaining("has no latitude");
     }

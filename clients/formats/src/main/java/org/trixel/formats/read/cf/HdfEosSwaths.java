@@ -56,7 +56,8 @@ final class HdfEosSwaths {
                 .map(own -> own.equals(level) ? new ArrayDimension(nameOf(array), LEVELS, own.length()) : own)
                 .toList();
         // An axis serves only the groups below its own.
-        String group = level != null && isGeolocation(array, LEVELS) ? ArrayDirectory.parentOf(array.group()) : array.group();
+        String group =
+                level != null && isGeolocation(array, LEVELS) ? ArrayDirectory.parentOf(array.group()) : array.group();
         return new FileArray(group, array.name(), named, array.attributes(), array.content());
     }
 

@@ -32,7 +32,7 @@ final class TimeInName {
         List<String> fields =
                 parts.stream().filter(part -> part.startsWith("%")).toList();
         if (!FIELDS.matcher(fields.stream()
-                        .sorted(Comparator.comparing(ORDER::indexOf))
+                        .sorted(Comparator.comparingInt(ORDER::indexOf))
                         .collect(Collectors.joining()))
                 .matches()) {
             throw new TrixelException(
