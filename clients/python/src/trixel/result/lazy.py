@@ -30,6 +30,9 @@ _SIDES = {"time": _PERIODS, "instants": _PERIODS, "cycle": _PERIODS, "values": _
 def lazy_dataset(layout: LayoutProto, chunking: Chunking, fetch: Fetch) -> xr.Dataset:
     header = Header.of(layout)
     sides = [_SIDES.get(str(axis.WhichOneof("kind")), _SPACE) for axis in layout.axes]
+    if layout.axes and layout.axes[-1].HasField("curvilinear"):
+        # The grid's rows come as a cycle.
+        sides[-2] = _SPACE
     chunks = _Chunks(header, sides + [_SPACE] * (len(header.shape) - len(sides)), chunking, fetch)
     return header.decoded(
         {name: indexing.LazilyIndexedArray(_Entry(chunks, i)) for i, name in enumerate(header.entries)}
