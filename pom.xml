@@ -30,6 +30,7 @@
     <module>testing/catalog</module>
     <module>server/disk</module>
     <module>server/node</module>
+    <module>server/http</module>
     <module>clients/java</module>
     <module>clients/formats</module>
     <module>tools/synthetic</module>
@@ -96,6 +97,11 @@
       <dependency>
         <groupId>org.trixel</groupId>
         <artifactId>trixel-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.trixel</groupId>
+        <artifactId>trixel-http</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

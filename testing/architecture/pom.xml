@@ -60,6 +60,10 @@
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>
+      <artifactId>trixel-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.trixel</groupId>
       <artifactId>trixel-client</artifactId>
     </dependency>
     <dependency>

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>org.trixel</groupId>
-      <artifactId>trixel-node</artifactId>
+      <artifactId>trixel-http</artifactId>
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>

@@ -93,6 +93,13 @@ class Job:
         self._is_cancelled = False
         self._result = _Result(federation, id, regions)
 
+    @property
+    def zarr_url(self) -> str:
+        """A signed address at a node that is up now, where xarray and GDAL read the result with no token."""
+        if not (url := _entry(self._federation, self.id).zarr_url):
+            raise older_release()
+        return url
+
     def report(self) -> dict[str, Any]:
         """What `trixel run --json` prints: the cells scanned, those without a partner, and the bytes between nodes."""
         return self._result.report()
@@ -130,10 +137,15 @@ class Job:
         return f"<trixel.Job {self.id} at snapshot {self.snapshot}>"
 
 
+def _entry(federation: Federation, job_id: str) -> JobList.Entry:
+    (found,) = federation.call("ListJobs", lambda ms: ListJobsRequest(job=job_id, timeout_millis=ms), JobList).jobs
+    return found
+
+
 def find(federation: Federation, job_id: str) -> Job:
     if not job_id or not isinstance(job_id, str):
         raise bad_argument(f"{job_id!r} is not the id of a job.")
-    (found,) = federation.call("ListJobs", lambda ms: ListJobsRequest(job=job_id, timeout_millis=ms), JobList).jobs
+    found = _entry(federation, job_id)
     return Job(federation, found.job, found.snapshot)
 
 

@@ -31,12 +31,20 @@ record DiskFence(Member self, Supplier<Optional<String>> diskFault) implements S
                 .equals(PeersGrpc.getHealthMethod().getFullMethodName())) {
             report(call, fault.get());
         } else {
-            RpcFailures.close(
-                    call,
-                    new TrixelException(
-                            ErrorCode.NODE_UNREACHABLE, "The disk of node %s has failed: %s.", self, fault.get()));
+            RpcFailures.close(call, refusal(fault.get()));
         }
         return new ServerCall.Listener<>() {};
+    }
+
+    /** For a call that came by another port. */
+    void check() {
+        diskFault.get().ifPresent(fault -> {
+            throw refusal(fault);
+        });
+    }
+
+    private TrixelException refusal(String fault) {
+        return new TrixelException(ErrorCode.NODE_UNREACHABLE, "The disk of node %s has failed: %s.", self, fault);
     }
 
     @SuppressWarnings("unchecked") // The caller has checked the method.

@@ -22,6 +22,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.auth.AccessRole;
 import org.trixel.node.auth.AuthInterceptor;
 import org.trixel.node.auth.Principal;
+import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.admission.AdmissionControl;
 import org.trixel.node.rpc.admission.InboundConnections;
@@ -51,6 +52,8 @@ public final class GrpcServer implements AutoCloseable {
 
     private final InboundConnections connections;
     private final Server server;
+    private final AdmissionControl admission;
+    private final InProcessCalls inProcess;
 
     public GrpcServer(
             String address,
@@ -80,6 +83,9 @@ public final class GrpcServer implements AutoCloseable {
                         .filter(peer -> !peer.site().equals(self.site()))
                         .isPresent());
         routes.countClientsBy(connections::clientCount);
+        admission = new AdmissionControl(limits);
+        DiskFence fence = new DiskFence(self, diskFault);
+        inProcess = new InProcessCalls(fence, admission, routes);
         server = connections
                 .install(NettyServerBuilder.forAddress(
                         new InetSocketAddress(address, self.port()), TlsContexts.forServer(credentials)))
@@ -103,12 +109,22 @@ public final class GrpcServer implements AutoCloseable {
                                         call, (Principal.Peer) AuthInterceptor.caller(), routes, limits))
                         .build())
                 .addService(catalogService)
-                .intercept(new AdmissionControl(limits))
-                .intercept(new DiskFence(self, diskFault))
+                .intercept(admission)
+                .intercept(fence)
                 // The last is the first to see a call.
                 .intercept(new AuthInterceptor(members, isRevoked, self, clients, routes::roleOf))
                 .build()
                 .start();
+    }
+
+    InProcessCalls inProcess() {
+        return inProcess;
+    }
+
+    void report(MetricSink metrics) {
+        metrics.gauge("trixel_client_connections", "Clients' connections to the main port.", connections.clientCount());
+        metrics.gauge(
+                "trixel_client_calls", "Clients' calls and HTTP requests that are under way.", admission.clientCalls());
     }
 
     private static ServerServiceDefinition define(ServiceDescriptor service, RpcRoutes routes) {

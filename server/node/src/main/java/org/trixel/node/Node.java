@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
@@ -48,6 +50,8 @@ public final class Node implements AutoCloseable {
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+
+    private @Nullable NodeAccess access;
 
     private Node() {}
 
@@ -117,19 +121,31 @@ public final class Node implements AutoCloseable {
         own(services.startWarmUp());
         gossip.announce(CrashReporter.recorded(dir));
         own(new InitialRetention(catalog, config.initialRetention()));
-        own(new GrpcServer(
+        Authenticator authenticator = new Authenticator(config.tokens(), catalog);
+        GrpcServer server = own(new GrpcServer(
                 config.listen(),
                 self,
                 catalog.view()::federation,
                 revocations::contains,
                 watchdog::fault,
                 config.credentials(),
-                new Authenticator(config.tokens(), catalog)::authenticate,
+                authenticator::authenticate,
                 routes,
                 wanScheduler,
                 heap,
                 catalog.service()));
+        NodeMetrics metrics = new NodeMetrics(self, catalog, dir, store, watchdog);
+        access = new NodeAccess(config, routes, authenticator, server.inProcess(), heap, metrics::unreadiness, sink -> {
+            metrics.report(sink);
+            services.report(sink);
+            wanScheduler.report(sink);
+            server.report(sink);
+        });
         LOG.info("Node {} of {} listens on {}:{}", self, self.site(), config.listen(), self.port());
+    }
+
+    public synchronized NodeAccess access() {
+        return Objects.requireNonNull(access);
     }
 
     private <T extends AutoCloseable> T own(T part) {

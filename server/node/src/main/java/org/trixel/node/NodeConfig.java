@@ -1,6 +1,7 @@
 package org.trixel.node;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -53,7 +54,8 @@ public record NodeConfig(
         double repairMbit,
         Duration sweepAfter,
         RetentionPolicy initialRetention,
-        boolean allowSmall) {
+        boolean allowSmall,
+        HttpSettings http) {
 
     public static final double DEFAULT_REPAIR_MBIT = 400;
 
@@ -64,6 +66,8 @@ public record NodeConfig(
 
     /** The file's own shape. Its paths may be relative to its folder. Older files have two keys for bulk loaders. */
     @JsonIgnoreProperties({"seal_key", "loader_token_sha256"})
+    // A key that is not set is not written, since an earlier release would refuse the file.
+    @JsonInclude(JsonInclude.Include.NON_NULL)
     record File(
             String name,
             String dir,
@@ -84,7 +88,11 @@ public record NodeConfig(
             boolean allowSmall,
             List<Member> nodes,
             @Nullable List<Member> joined,
-            @Nullable Double weight) {}
+            @Nullable Double weight,
+            @Nullable Integer httpPort,
+            @Nullable String httpCertificate,
+            @Nullable String httpKey,
+            @Nullable String httpUrl) {}
 
     public NodeConfig {
         List<Member> all = members.all();
@@ -130,17 +138,24 @@ public record NodeConfig(
 
     /** Returns a copy with another list of the nodes that joined after the bootstrap. */
     public NodeConfig withJoined(List<Member> joined) {
-        return copy(name, dir, new SeedMembers(members.initialMembers(), joined, members.weight()), credentials);
+        return copy(name, dir, new SeedMembers(members.initialMembers(), joined, members.weight()), credentials, http);
     }
 
     /** For a new node of the same federation, with the same settings. */
-    public NodeConfig forNewcomer(Member newcomer, double weight, Path itsDir, NodeCredentials itsCredentials) {
+    public NodeConfig forNewcomer(
+            Member newcomer, double weight, Path itsDir, NodeCredentials itsCredentials, HttpSettings itsHttp) {
         List<Member> joined =
                 Stream.concat(members.joined().stream(), Stream.of(newcomer)).toList();
-        return copy(newcomer.name(), itsDir, new SeedMembers(members.initialMembers(), joined, weight), itsCredentials);
+        return copy(
+                newcomer.name(),
+                itsDir,
+                new SeedMembers(members.initialMembers(), joined, weight),
+                itsCredentials,
+                itsHttp);
     }
 
-    private NodeConfig copy(String itsName, Path itsDir, SeedMembers itsMembers, NodeCredentials itsCredentials) {
+    private NodeConfig copy(
+            String itsName, Path itsDir, SeedMembers itsMembers, NodeCredentials itsCredentials, HttpSettings itsHttp) {
         return new NodeConfig(
                 itsName,
                 itsDir,
@@ -152,7 +167,8 @@ public record NodeConfig(
                 repairMbit,
                 sweepAfter,
                 initialRetention,
-                allowSmall);
+                allowSmall,
+                itsHttp);
     }
 
     public static NodeConfig read(Path path) {
@@ -190,7 +206,12 @@ public record NodeConfig(
                 RetentionPolicy.DEFAULT.with(
                         Optional.ofNullable(file.keepVersions()).map(Durations::parse),
                         Optional.ofNullable(file.keepJobs()).map(Durations::parse)),
-                file.allowSmall());
+                file.allowSmall(),
+                new HttpSettings(
+                        Optional.ofNullable(file.httpPort()),
+                        Optional.ofNullable(file.httpCertificate()).map(folder::resolve),
+                        Optional.ofNullable(file.httpKey()).map(folder::resolve),
+                        Optional.ofNullable(file.httpUrl())));
     }
 
     public void write(Path path) throws IOException {
@@ -216,7 +237,11 @@ public record NodeConfig(
                         allowSmall,
                         members.initialMembers().members(),
                         members.joined(),
-                        members.weight()));
+                        members.weight(),
+                        http.port().orElse(null),
+                        http.certificate().map(Path::toString).orElse(null),
+                        http.key().map(Path::toString).orElse(null),
+                        http.url().orElse(null)));
     }
 
     private static File parse(Path path) {

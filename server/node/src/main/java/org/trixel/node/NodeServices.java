@@ -8,6 +8,7 @@ import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.ingest.IngestServices;
 import org.trixel.node.maintenance.MaintenanceServices;
+import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.query.QueryServices;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.query.merge.ChunkResultCache;
@@ -47,6 +48,12 @@ public final class NodeServices implements AutoCloseable {
         queries.route(routes, guard);
         new IngestServices(network, catalog, cpu, heap, data, scratch, maintenance.leaseRenewalPeriod()).route(routes);
         new AdminServices(network, catalog, cpu, data, maintenance).route(routes);
+    }
+
+    void report(MetricSink metrics) {
+        cpu.report(metrics);
+        queries.report(metrics);
+        maintenance.repair().report(metrics);
     }
 
     /** For a node whose process is its own. */

@@ -52,10 +52,11 @@ class ModuleDirectionTest {
             Map.entry("server/catalog", List.of("core/protocol")),
             Map.entry("server/disk", List.of("core/piece")),
             Map.entry("server/node", List.of("server/catalog", "server/disk", "core/compute", "core/ingest")),
+            Map.entry("server/http", List.of("server/node")),
             Map.entry("clients/java", List.of("core/ingest")),
             Map.entry("clients/formats", List.of("core/model")),
             Map.entry("tools/synthetic", List.of("core/model")),
-            Map.entry("tools/cluster", List.of("server/node", "clients/java")),
+            Map.entry("tools/cluster", List.of("server/http", "clients/java")),
             Map.entry("tools/cli", List.of("tools/cluster", "tools/synthetic", "clients/formats")),
             Map.entry("testing/catalog", List.of("server/catalog")),
             Map.entry("testing/bench", List.of("tools/cli", "testing/catalog")));

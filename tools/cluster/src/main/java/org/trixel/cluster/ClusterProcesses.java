@@ -13,8 +13,8 @@ import org.trixel.cluster.process.Await;
 import org.trixel.cluster.process.PortAllocator;
 import org.trixel.model.federation.Member;
 import org.trixel.node.Node;
+import org.trixel.node.NodeConfig;
 import org.trixel.node.process.CrashReportProcess;
-import org.trixel.node.process.NodeProcess;
 import org.trixel.protocol.rpc.TaskGroup;
 
 /**
@@ -56,12 +56,24 @@ final class ClusterProcesses {
                 if (!isRunning(clusterState.node(name))) {
                     Process process = start(settings.federation().member(name), settings.spec());
                     started.put(name, process);
-                    clusterState = clusterState.with(clusterState.node(name).withPid(process.pid()));
+                    clusterState =
+                            clusterState.with(withHttp(clusterState.node(name)).withPid(process.pid()));
                     ClusterFolder.replace(folder.stateFile(), clusterState);
                 }
             }
             return started;
         });
+    }
+
+    /** A node that an earlier release set up has no HTTP port of its own, until its configuration is given one. */
+    private LocalNode withHttp(LocalNode node) {
+        return node.http() != null
+                ? node
+                : NodeConfig.read(folder.configFile(node.name()))
+                        .http()
+                        .port()
+                        .map(node::withHttpPort)
+                        .orElse(node);
     }
 
     private boolean hasNoCatalog(LocalNode node) {

@@ -7,14 +7,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.cluster.link.EmulatorRoutes;
+import org.trixel.cluster.process.PortAllocator;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
 import org.trixel.model.time.RetentionPolicy;
+import org.trixel.node.HttpSettings;
 import org.trixel.node.NodeConfig;
 import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.CertificateAuthority;
@@ -46,7 +49,10 @@ final class ClusterSetup {
         double linkMbit = spec.wan().megabitsPerSecond();
         double repairMbit = linkMbit > 0 ? linkMbit / 2 : NodeConfig.DEFAULT_REPAIR_MBIT;
         List<LocalNode> nodes = new ArrayList<>();
+        Iterator<Integer> httpPorts =
+                PortAllocator.take(federation.members().size()).iterator();
         for (Member member : federation.members()) {
+            int httpPort = httpPorts.next();
             String name = member.name();
             Path data = Files.createDirectories(folder.dataFolder(name));
             NodeCredentials credentials = issue(folder, authority, member);
@@ -61,9 +67,10 @@ final class ClusterSetup {
                             repairMbit,
                             Duration.ofMillis(spec.sweepAfterMillis()),
                             RetentionPolicy.DEFAULT,
-                            allowSmall)
+                            allowSmall,
+                            HttpSettings.onPort(httpPort))
                     .write(folder.configFile(name));
-            nodes.add(listing(folder, member));
+            nodes.add(listing(folder, member).withHttpPort(httpPort));
         }
         folder.bootstrapPermit(federation).issue();
         publish(folder, new ClusterFolder.Settings(spec, federation), new ClusterState(nodes, 0));
@@ -87,12 +94,14 @@ final class ClusterSetup {
         List<Path> configs = clusterState.nodes().stream()
                 .map(node -> folder.configFile(node.name()))
                 .toList();
+        int httpPort = PortAllocator.take(1).getFirst();
         NodeConfig config = NewNodeSetup.readConfig(configs.getFirst())
                 .forNewcomer(
                         newcomer,
                         memberSettings.weight(),
                         folder.dataFolder(newcomer.name()),
-                        issue(folder, CertificateAuthority.loadFrom(folder.secrets()), newcomer));
+                        issue(folder, CertificateAuthority.loadFrom(folder.secrets()), newcomer),
+                        HttpSettings.onPort(httpPort));
         config.write(folder.configFile(newcomer.name()));
         Revocations.beside(NodeConfig.read(folder.configFile(newcomer.name())).credentials())
                 .addAll(Revocations.beside(NodeConfig.read(configs.getFirst()).credentials())
@@ -102,7 +111,7 @@ final class ClusterSetup {
                 folder,
                 new ClusterFolder.Settings(
                         settings.spec(), settings.federation().with(newcomer, MemberSettings.DEFAULT)),
-                clusterState.plus(listing(folder, newcomer)));
+                clusterState.plus(listing(folder, newcomer).withHttpPort(httpPort)));
         return newcomer.name();
     }
 
@@ -118,6 +127,7 @@ final class ClusterSetup {
                 member.site(),
                 0,
                 "https://" + EmulatorRoutes.LOOPBACK + ":" + member.port(),
+                null,
                 folder.dataFolder(member.name()).toString());
     }
 

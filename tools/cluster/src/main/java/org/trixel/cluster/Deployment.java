@@ -26,6 +26,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
 import org.trixel.model.time.RetentionPolicy;
+import org.trixel.node.HttpSettings;
 import org.trixel.node.NodeConfig;
 import org.trixel.node.maintenance.gc.SweepService;
 import org.trixel.node.query.coordinator.JobLimits;
@@ -105,8 +106,12 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
             String name = NewNodeSetup.nextNameAt(site, model.members().all());
             Member newcomer = new Member(name, site, address.getHost(), address.getPort(), address.getPort() + 1);
             Path own = folder.resolve(newcomer.name());
-            NodeConfig config =
-                    model.forNewcomer(newcomer, memberSettings.weight(), model.dir(), issue(newcomer, authority, own));
+            NodeConfig config = model.forNewcomer(
+                    newcomer,
+                    memberSettings.weight(),
+                    model.dir(),
+                    issue(newcomer, authority, own),
+                    HttpSettings.DEFAULT);
             config.write(own.resolve(CONFIG));
             NewNodeSetup.addToSeedMembers(configs, config.members().joined());
             Revocations removed =
@@ -227,7 +232,8 @@ public record Deployment(Federation federation, Path data, RetentionPolicy reten
                         NodeConfig.DEFAULT_REPAIR_MBIT,
                         SweepService.DEFAULT_SWEEP_AFTER,
                         retention,
-                        allowSmall)
+                        allowSmall,
+                        HttpSettings.DEFAULT)
                 .write(folder.resolve(CONFIG));
     }
 

@@ -32,6 +32,7 @@ public final class Logging {
         configure("info");
         // It logs a stack trace for each call that is cancelled while we write to it.
         setDefault("log.io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler", transportLevel("error"));
+        setDefault("log.org.eclipse.jetty", transportLevel("warn"));
         setDefault("log.org.apache.ratis", level("warn"));
         setDefault("log.org.apache.ratis.thirdparty", transportLevel("warn"));
         // These warn of every failed call, several times a second for each voter that is down. See 'status' instead.
@@ -96,7 +97,7 @@ public final class Logging {
         return System.getenv().getOrDefault("TRIXEL_LOG", otherwise);
     }
 
-    /** Below info, gRPC and its Netty log the headers of every call, and so the tokens. */
+    /** Below info, gRPC, its Netty and Jetty log the headers of every call, and so the tokens. */
     private static String transportLevel(String otherwise) {
         return isDetailed() ? "info" : level(otherwise);
     }

@@ -5,6 +5,7 @@ import org.trixel.catalog.Catalog;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.maintenance.split.ScanLoadTracker;
+import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.query.coordinator.CoordinatorRole;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.query.merge.ChunkResultCache;
@@ -27,6 +28,7 @@ import org.trixel.node.scheduler.memory.ParentBudget;
  * the {@link CrashGuard}, which refuses a job that has already made nodes run out of memory.
  */
 public final class QueryServices implements AutoCloseable {
+    private final JobMemory memory;
     private final CoordinatorRole coordinator;
     private final MergerRole merger;
     private final HolderRole holder;
@@ -41,7 +43,7 @@ public final class QueryServices implements AutoCloseable {
             JobLimits limits,
             ChunkResultCache results,
             ScanLoadTracker scanLoad) {
-        JobMemory memory = JobMemory.within(heap);
+        memory = JobMemory.within(heap);
         PlanMemory planMemory = new PlanMemory(cpu, memory);
         JobPlanner plans = new JobPlanner(
                 catalog, data.datasets(), catalog.view().federation().tiling(), planMemory);
@@ -54,6 +56,12 @@ public final class QueryServices implements AutoCloseable {
                 data.pieces()::bytesStored,
                 holder::isScanning,
                 new WarmUpNotices(network, catalog.view()));
+    }
+
+    public void report(MetricSink metrics) {
+        coordinator.report(metrics);
+        metrics.queue("scan_memory", memory.scans().waiting());
+        metrics.queue("merge_memory", memory.merges().waiting());
     }
 
     public WarmUp startWarmUp() {

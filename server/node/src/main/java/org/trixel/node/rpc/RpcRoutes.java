@@ -7,10 +7,12 @@ import io.grpc.ServerCall;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.AccessRole;
 import org.trixel.node.auth.AuthInterceptor;
@@ -27,6 +29,8 @@ public final class RpcRoutes {
     private final Map<String, Registered> routes = new ConcurrentHashMap<>();
 
     private volatile IntSupplier clientConnections = () -> 0;
+
+    private volatile CallObserver observer = (_, _, _) -> {};
 
     /** Answers one request. It runs on its own thread, which is interrupted if the caller goes away. */
     public interface Handler<Q, R> {
@@ -95,6 +99,20 @@ public final class RpcRoutes {
         routes.put(method.getFullMethodName(), new External(new Route<>(role)));
     }
 
+    /** Has the replies of a method that is registered already pass through a function, from now on. */
+    public <Q, R> void amend(MethodDescriptor<Q, R> method, BiFunction<Principal, Q, UnaryOperator<R>> amendment) {
+        SingleRequest<Q, R> plain = singleRequest(method);
+        Handler<Q, R> amended = (caller, request, replies) -> {
+            UnaryOperator<R> change = amendment.apply(caller, request);
+            plain.handler().handle(caller, request, reply -> replies.accept(change.apply(reply)));
+        };
+        routes.put(method.getFullMethodName(), new SingleRequest<>(plain.route(), amended));
+    }
+
+    public void observeCalls(CallObserver observer) {
+        this.observer = observer;
+    }
+
     /** For the server, which is built after the handlers. */
     public void countClientsBy(IntSupplier connections) {
         clientConnections = connections;
@@ -122,17 +140,26 @@ public final class RpcRoutes {
         if (registered(method) instanceof Duplex<?, ?> found) {
             Duplex<Q, R> duplex = (Duplex<Q, R>) found;
             return new ServedDuplexCall<>(
-                    call, duplex.route()::check, stream -> duplex.handler().accept(caller, stream));
+                    call,
+                    duplex.route()::check,
+                    stream -> observer.observe(method, () -> duplex.handler().accept(caller, stream)));
         }
+        return new ServedCall<>(call, caller, (_, request, replies) -> answer(caller, method, request, replies));
+    }
+
+    /** Answers a request on this thread, if it passes its route's checks. */
+    public <Q, R> void answer(Principal caller, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         SingleRequest<Q, R> single = singleRequest(method);
-        return new ServedCall<>(call, caller, (_, request, replies) -> {
+        observer.observe(method, () -> {
+            single.route().role().check(caller);
             single.route().answer(caller, request, () -> single.handler().handle(caller, request, replies));
         });
     }
 
     /** Answers a node's request on this thread. Only for the methods that nodes ask of each other, which admit any peer. */
     public <Q, R> void answerPeer(Member caller, MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
-        singleRequest(method).handler().handle(new Principal.Peer(caller), request, replies);
+        observer.observe(
+                method, () -> singleRequest(method).handler().handle(new Principal.Peer(caller), request, replies));
     }
 
     @SuppressWarnings("unchecked") // Each handler was put under a method of its own types.

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.work.YieldPoint;
+import org.trixel.node.metrics.MetricSink;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
@@ -88,6 +89,10 @@ public final class CpuScheduler implements AutoCloseable {
             share.advanced();
         }
         return share.steps();
+    }
+
+    public void report(MetricSink metrics) {
+        metrics.queue("cores", slicesWaiting());
     }
 
     synchronized int slicesWaiting() {

@@ -2,9 +2,11 @@ package org.trixel.node.scheduler;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.node.metrics.MetricSink;
 import org.trixel.protocol.rpc.IdleTimeout;
 
 /**
@@ -93,6 +95,19 @@ public final class JobQueue {
 
     private FairSemaphore lineOf(JobShare share) {
         return share.isSmall() ? small : large;
+    }
+
+    public void report(MetricSink metrics) {
+        Map.of("small_jobs", small, "large_jobs", large, "submitted_jobs", ahead, "stripes", stripes)
+                .forEach((name, line) -> {
+                    metrics.queue(name, line.waiting());
+                    metrics.gauge(
+                            "trixel_queue_running",
+                            "Work that has had its turn, and not yet ended.",
+                            line.held(),
+                            "queue",
+                            name);
+                });
     }
 
     int waiting() {

@@ -9,10 +9,12 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.trixel.node.metrics.MetricSink;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
@@ -56,6 +58,7 @@ final class WanLink {
 
     private final Semaphore roundFilled = new Semaphore(0);
 
+    private final Map<TrafficClass, Long> bytesSent = new EnumMap<>(TrafficClass.class);
     private long usualNanos = MAX_ROUND.toNanos();
     private long queueNanos;
     private long bytesThisRound;
@@ -79,6 +82,7 @@ final class WanLink {
             roundFilled.release();
         }
         bytesThisRound += bytes;
+        bytesSent.merge(trafficClass, (long) bytes, Long::sum);
         long now = clock.get().toNanos();
         long overdue = isPinging ? now - pingedAtNanos - usualNanos : 0;
         return Duration.ofNanos(controllerOf(trafficClass).reserve(bytes, now, stretch(Math.max(queueNanos, overdue))));
@@ -135,6 +139,33 @@ final class WanLink {
                 .map(words -> "%s, with a round trip of %d ms and a queue of %d ms"
                         .formatted(words, usualNanos / 1_000_000, queueNanos / 1_000_000))
                 .toList();
+    }
+
+    synchronized void report(String site, MetricSink metrics) {
+        for (TrafficClass each : TrafficClass.values()) {
+            metrics.counter(
+                    "trixel_link_sent_bytes",
+                    "What this node has sent to another site.",
+                    bytesSent.getOrDefault(each, 0L),
+                    "to",
+                    site,
+                    "class",
+                    each.name().toLowerCase(Locale.ROOT));
+        }
+        if (!shortest.isEmpty()) {
+            metrics.seconds(
+                    "trixel_link_round_trip_seconds",
+                    "The shortest recent round trip.",
+                    Duration.ofNanos(usualNanos),
+                    "to",
+                    site);
+            metrics.seconds(
+                    "trixel_link_queue_seconds",
+                    "How much longer the last one took.",
+                    Duration.ofNanos(queueNanos),
+                    "to",
+                    site);
+        }
     }
 
     private CongestionController controllerOf(TrafficClass trafficClass) {

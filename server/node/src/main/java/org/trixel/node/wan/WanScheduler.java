@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.node.auth.Principal;
+import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.rpc.CarriedCalls;
 import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
@@ -87,6 +88,10 @@ public final class WanScheduler implements GrpcNetwork.ChannelSelector, AutoClos
     @Override
     public Duration lag() {
         return links.isEmpty() ? Duration.ZERO : lag.read();
+    }
+
+    public void report(MetricSink metrics) {
+        links.forEach((site, link) -> link.report(site, metrics));
     }
 
     /** Answers a call that came through another site's {@link #channelFor}. */

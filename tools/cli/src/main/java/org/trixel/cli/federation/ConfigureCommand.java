@@ -46,7 +46,10 @@ public final class ConfigureCommand extends AnsweringCommand {
             description = "Where nodes keep their data (default: /var/lib/trixel).")
     Path data = Path.of("/var/lib/trixel");
 
-    @Option(names = "--port", paramLabel = "N", description = "Nodes listen on this port and the next (default: 7400).")
+    @Option(
+            names = "--port",
+            paramLabel = "N",
+            description = "Nodes listen on this port and the next two (default: 7400).")
     int port = 7400;
 
     @Option(names = "--tile-level", paramLabel = "L", description = "The level of the trixels that data is cut into.")

@@ -1,7 +1,7 @@
 package org.trixel.cli.federation;
 
 import java.nio.file.Path;
-import org.trixel.node.process.NodeProcess;
+import org.trixel.cluster.NodeProcess;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

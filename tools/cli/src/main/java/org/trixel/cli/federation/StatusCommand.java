@@ -12,20 +12,28 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.MembersClient;
+import org.trixel.model.error.ErrorCode;
 import org.trixel.protocol.v1.FederationStatus;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.Risk;
 import org.trixel.protocol.v1.VectorLoopUse;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IExitCodeGenerator;
+import picocli.CommandLine.Option;
 
 /**
  * {@code trixel status}: shows each node's health, whether all data is fully replicated, and the progress of repair and
  * rebalancing. The nested records' components are the keys of the JSON answer.
  */
 @Command(name = "status", description = "Shows which nodes are up, and whether all data has all its copies.")
-public final class StatusCommand extends ClientCommand {
+public final class StatusCommand extends ClientCommand implements IExitCodeGenerator {
     private static final String UNAVAILABLE =
             " or later: the catalog is UNAVAILABLE. If most seats are lost for good, run 'trixel recover'";
+
+    @Option(names = "--check", description = "Exits with 3 unless the catalog works and all is fully replicated.")
+    boolean check;
+
+    private int exitStatus;
 
     /** The pieces that a node has fetched for repair since it started. */
     record Repaired(long pieces, long bytesWithinSite, long bytesCrossSite) {}
@@ -243,6 +251,19 @@ public final class StatusCommand extends ClientCommand {
     @Override
     public void run() {
         Status status = Status.of(request("Asking the nodes", (client, _) -> client.status()));
-        terminal().answer(status, status::describe);
+        if (!check || (status.catalogAvailable() && status.fullyReplicated())) {
+            terminal().answer(status, status::describe);
+        } else if (status.catalogAvailable()) {
+            String message = "The federation is not fully replicated. Nodes: %s.".formatted(status.describeNodes());
+            exitStatus = terminal().failInPart(status, status::describe, ErrorCode.TOO_FEW_COPIES, message);
+        } else {
+            exitStatus = terminal()
+                    .failInPart(status, status::describe, ErrorCode.CATALOG_UNAVAILABLE, "The catalog does not work.");
+        }
+    }
+
+    @Override
+    public int getExitCode() {
+        return exitStatus;
     }
 }

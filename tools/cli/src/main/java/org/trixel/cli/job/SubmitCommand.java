@@ -19,7 +19,11 @@ public final class SubmitCommand extends ClientCommand {
     @Mixin
     JobOptions job;
 
-    record Submitted(String job, long snapshot, @Nullable String snapshotId) {
+    record Submitted(
+            String job,
+            long snapshot,
+            @Nullable String snapshotId,
+            @Nullable String zarrUrl) {
         String describe() {
             return "Confirmed at snapshot %s. To fetch it: ./trixel result %s -o OUT.nc"
                     .formatted(requireNonNullElse(snapshotId, snapshot), job);
@@ -31,7 +35,10 @@ public final class SubmitCommand extends ClientCommand {
         JobText text = job.read();
         Confirmation confirmed = request("Submitting", (client, _) -> client.submit(text, job.snapshot()));
         var submitted = new Submitted(
-                confirmed.getJob(), confirmed.getSnapshot(), Strings.emptyToNull(confirmed.getSnapshotId()));
+                confirmed.getJob(),
+                confirmed.getSnapshot(),
+                Strings.emptyToNull(confirmed.getSnapshotId()),
+                Strings.emptyToNull(confirmed.getZarrUrl()));
         terminal().answer(submitted, submitted::describe);
     }
 }

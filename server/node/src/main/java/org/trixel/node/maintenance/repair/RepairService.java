@@ -3,6 +3,7 @@ package org.trixel.node.maintenance.repair;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
@@ -19,9 +20,11 @@ import org.trixel.model.federation.Member;
 import org.trixel.node.data.HaloExchange;
 import org.trixel.node.data.LocalPieces;
 import org.trixel.node.data.PieceRemovalGuard;
+import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.scheduler.MaintenanceDelay;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.v1.NodeStatus;
 
 /**
  * Anti-entropy repair for one node: keeps its disk in step with the catalog, unaided, after it was down, was wiped,
@@ -103,6 +106,22 @@ public final class RepairService implements AutoCloseable {
         return antiEntropyScan.await(basis -> basis.index() >= index, timeout)
                 ? Optional.of(missingPieces.slotsThrough(index))
                 : Optional.empty();
+    }
+
+    public void report(MetricSink metrics) {
+        NodeStatus.Builder fetched = NodeStatus.newBuilder();
+        pieceFetcher.report(fetched);
+        metrics.gauge(
+                "trixel_missing_pieces",
+                "Pieces that this node should hold, and lacks.",
+                missingPieces.total().pieces());
+        metrics.counter("trixel_repaired_pieces", "Pieces that repair has fetched.", fetched.getRepairedPieces());
+        Map.of("this_site", fetched.getRepairBytesWithinSite(), "other_sites", fetched.getRepairBytesCrossSite())
+                .forEach((source, bytes) ->
+                        metrics.counter("trixel_repaired_bytes", "Their size.", bytes, "from", source));
+        scrubAge()
+                .ifPresent(age -> metrics.seconds(
+                        "trixel_scrub_age_seconds", "How long ago the scrub's last whole pass began.", age));
     }
 
     /** How long ago the scrub's last whole pass began, if there has been one. */

@@ -14,8 +14,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
@@ -36,7 +34,6 @@ import org.trixel.protocol.v1.PeersGrpc;
  * second one is asked as well, and the first to finish wins.
  */
 final class ChunkDispatcher {
-    private static final Logger LOG = LoggerFactory.getLogger(ChunkDispatcher.class);
     private static final int MAX_CHUNKS_A_SITE = 16;
 
     /** A chunk of a fine map has few tiles, and its merge is serial. */
@@ -252,12 +249,10 @@ final class ChunkDispatcher {
         } catch (TrixelException e) {
             Next next = after(e.code(), merger, terms, silence.elapsed()).orElseThrow(() -> e);
             if (next != Next.NEXT_CANDIDATES) {
-                LOG.info(
-                        "Job {}: chunk {} moves on from {}: {}",
-                        request.getJob().getId(),
-                        request.getChunk(),
-                        merger,
-                        e.getMessage());
+                JobLog.note(
+                        request.getJob(),
+                        "goes on, and chunk %d moves on from %s: %s"
+                                .formatted(request.getChunk(), merger, e.getMessage()));
             }
             traffic.countRetry();
             return next;

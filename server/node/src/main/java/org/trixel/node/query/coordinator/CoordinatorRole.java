@@ -6,6 +6,7 @@ import static org.trixel.node.auth.AccessRole.PEER;
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
 import org.trixel.node.crash.CrashGuard;
+import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.query.plan.PlanMemory;
 import org.trixel.node.rpc.JobTrafficLedger;
@@ -24,6 +25,7 @@ import org.trixel.protocol.v1.SubmitRequest;
 public final class CoordinatorRole implements AutoCloseable {
     private final JobTrafficLedger ledger;
     private final JobLeaseRenewer leases;
+    private final JobQueue queue;
     private final JobAdmission admission;
     private final JobCoordinator coordinator;
     private final SubmittedJobs submitted;
@@ -38,6 +40,7 @@ public final class CoordinatorRole implements AutoCloseable {
             JobLimits limits) {
         ledger = network.jobTraffic();
         ledger.enforce(limits.among(() -> catalog.view().federation().members()));
+        queue = new JobQueue(cpu.cores());
         leases = new JobLeaseRenewer(catalog.retention());
         admission = new JobAdmission(network, catalog, plans, planMemory, limits);
         SiteOffload siteOffload = new SiteOffload(
@@ -47,14 +50,7 @@ public final class CoordinatorRole implements AutoCloseable {
                 limits,
                 task -> Thread.startVirtualThread(task));
         coordinator = new JobCoordinator(
-                network,
-                catalog.view(),
-                admission,
-                limits,
-                leases,
-                new JobQueue(cpu.cores()),
-                siteOffload,
-                memory.relays());
+                network, catalog.view(), admission, limits, leases, queue, siteOffload, memory.relays());
         submitted = new SubmittedJobs(catalog, plans, coordinator);
     }
 
@@ -101,6 +97,10 @@ public final class CoordinatorRole implements AutoCloseable {
         routes.unary(ClientsGrpc.getCancelJobMethod(), CLIENT, submitted::cancel)
                 .checkedBy(JobRequests::check);
         routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);
+    }
+
+    public void report(MetricSink metrics) {
+        queue.report(metrics);
     }
 
     @Override

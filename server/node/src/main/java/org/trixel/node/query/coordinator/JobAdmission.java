@@ -102,6 +102,7 @@ public final class JobAdmission {
         checkLimitsAfresh(plan);
         checkSameJob(request, snapshot, plan.record());
         checkClientLimit(request, plan);
+        JobLog.confirmed(plan.record());
         return plan;
     }
 

@@ -6,8 +6,6 @@ import java.util.Collections;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.model.error.ErrorCode;
@@ -55,7 +53,6 @@ import org.trixel.protocol.v1.Usage;
  * client can resume at any other node. Thread-safe.
  */
 public final class JobCoordinator {
-    private static final Logger LOG = LoggerFactory.getLogger(JobCoordinator.class);
 
     /** A stripe's node hears of the job within moments, and many that all asked the catalog would each write to its log. */
     private static final Duration STRIPE_WAIT = Duration.ofSeconds(1);
@@ -99,7 +96,6 @@ public final class JobCoordinator {
             plan = new Witnesses(network, catalog)
                     .confirm(Duration.ofMillis(request.getTimeoutMillis()), () -> admission.confirm(request, _ -> {}));
         }
-        LOG.debug("Job {} reads version {}", request.getId(), plan.snapshot());
         if (plan.record().getDetached()) {
             Thread.startVirtualThread(() -> computeAhead(plan));
         }
@@ -122,13 +118,11 @@ public final class JobCoordinator {
             watch(plan, () -> {}, () -> {
                 if (streams.computeAhead(plan).cardinality() == plan.chunks().size()) {
                     computedAhead.add(plan.id());
+                    JobLog.note(plan.record(), "has been computed");
                 }
             });
         } catch (TrixelException e) {
-            LOG.info(
-                    "Job {} will be computed when it is fetched: {}",
-                    plan.record().getId(),
-                    e.getMessage());
+            JobLog.note(plan.record(), "will be computed when it is fetched: " + e.getMessage());
         }
     }
 
@@ -232,16 +226,18 @@ public final class JobCoordinator {
                     sendLayout(plan, request, withPositions(plan, request, traffic, replies), replies);
                 }
                 signs.follow(ChunkStreams.shareOf(plan)::steps);
-                if (!early.finish(plan.record())) {
-                    early.close();
-                    Runnable delivery = () -> streams.deliver(plan, request, traffic, replies);
-                    // Any other job is cancelled by the end of its call, and is spared the extra thread.
-                    if (plan.record().getDetached()) {
-                        watch(plan, () -> {}, delivery);
-                    } else {
-                        delivery.run();
+                JobLog.fetching(plan.record(), request, () -> {
+                    if (!early.finish(plan.record())) {
+                        early.close();
+                        Runnable delivery = () -> streams.deliver(plan, request, traffic, replies);
+                        // Any other job is cancelled by the end of its call, and is spared the extra thread.
+                        if (plan.record().getDetached()) {
+                            watch(plan, () -> {}, delivery);
+                        } else {
+                            delivery.run();
+                        }
                     }
-                }
+                });
                 tally.take(network.isAtThisSite(
                         catalog.federation().member(plan.record().getHome())));
                 sendTotal(plan, request, traffic, replies);

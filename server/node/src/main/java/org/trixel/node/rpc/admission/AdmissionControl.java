@@ -26,7 +26,7 @@ public final class AdmissionControl implements ServerInterceptor {
     private final RequestLimits limits;
     private final ReplyBuffers replyBuffers =
             new ReplyBuffers(Runtime.getRuntime().maxMemory() / 32);
-    private final Multiset<InboundConnection> clientCalls = HashMultiset.create();
+    private final Multiset<Object> clientCalls = HashMultiset.create();
 
     public AdmissionControl(RequestLimits limits) {
         this.limits = limits;
@@ -60,8 +60,25 @@ public final class AdmissionControl implements ServerInterceptor {
         }
     }
 
+    /** Gives a place to a call that came by another port. All of one client's count as one connection's. */
+    public void admit(String client, Runnable call) {
+        try (var _ = enter(client)) {
+            call.run();
+        }
+    }
+
+    /** Waits for the memory that even a small request of this method is counted as. */
+    public Reservation reserveFor(String client, MethodDescriptor<?, ?> method) {
+        RequestLimits.Limit limit = limits.of(method.getFullMethodName());
+        return limit.isFree(0) ? Reservation.NONE : limit.pool().reserve(client, limit.minBytes(), () -> false);
+    }
+
+    public synchronized int clientCalls() {
+        return clientCalls.size();
+    }
+
     /** One connection may take three quarters of the places, so that a careless client leaves some for the others. */
-    private synchronized Reservation enter(InboundConnection connection) {
+    private synchronized Reservation enter(Object connection) {
         if (clientCalls.size() >= limits.maxCalls() || clientCalls.count(connection) >= limits.maxCalls() * 3 / 4) {
             throw new TrixelException(
                             ErrorCode.OVERLOADED,
@@ -75,7 +92,7 @@ public final class AdmissionControl implements ServerInterceptor {
         return () -> leave(connection);
     }
 
-    private synchronized void leave(InboundConnection connection) {
+    private synchronized void leave(Object connection) {
         clientCalls.remove(connection);
     }
 }

@@ -1,15 +1,18 @@
-package org.trixel.node.process;
+package org.trixel.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.LoggerFactory;
+import org.trixel.http.HttpPort;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.node.Node;
+import org.trixel.node.process.Logging;
 
 /**
- * The entry point of a node's process: it starts one {@link Node} from a configuration file, and closes it on SIGTERM
- * or Ctrl-C. {@code trixel node} runs it in the foreground, and a local cluster starts one JVM with it for each node.
+ * The entry point of a node's process: it starts one {@link Node} and its {@link HttpPort} from a configuration file, and
+ * closes them on SIGTERM or Ctrl-C. {@code trixel node} runs it in the foreground, and a local cluster starts one JVM
+ * with it for each node.
  */
 public final class NodeProcess {
     private NodeProcess() {}
@@ -19,7 +22,9 @@ public final class NodeProcess {
         try {
             Node node = Node.start(config);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
-            node.awaitStop();
+            try (var _ = new HttpPort(node.access())) {
+                node.awaitStop();
+            }
         } catch (IOException e) {
             throw new TrixelException(ErrorCode.IO_FAILURE, "The node cannot start: %s", e).causedBy(e);
         }

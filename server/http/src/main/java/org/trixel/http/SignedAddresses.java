@@ -1,0 +1,81 @@
+package org.trixel.http;
+
+import com.google.common.base.Suppliers;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.security.MessageDigest;
+import java.util.function.Supplier;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.NodeConfig;
+import org.trixel.node.auth.Principal;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.JobList;
+
+/**
+ * Signed addresses of results, for readers that send no token: {@code BASE/signed/USER.SIGNATURE/JOB.zarr}. The
+ * signature is an HMAC of the user and the job. It gives no right of its own: each read is made as that user, with the
+ * rights that the user has then. Its key is derived from this node's, so an address outlives a restart, but holds here
+ * only. Thread-safe.
+ */
+final class SignedAddresses {
+    static final String ROUTE = "signed";
+    static final String ENDING = ".zarr";
+
+    private final String base;
+    private final Supplier<HashFunction> hmac;
+
+    SignedAddresses(String base, byte[] key) {
+        this.base = base;
+        hmac = Suppliers.memoize(() -> Hashing.hmacSha256(key));
+    }
+
+    /** A new token for the federation ends the addresses that were made while the old one held. */
+    static SignedAddresses of(NodeConfig config, String base) throws IOException {
+        byte[] token = config.tokens().token().getBytes(StandardCharsets.UTF_8);
+        return new SignedAddresses(
+                base, Bytes.concat(Files.readAllBytes(config.credentials().key()), token));
+    }
+
+    /** Adds an address to each confirmation, and to a job that is looked up by its id. */
+    void addTo(RpcRoutes routes) {
+        routes.amend(
+                ClientsGrpc.getSubmitMethod(),
+                (caller, _) -> reply -> reply.toBuilder()
+                        .setZarrUrl(addressFor(caller, reply.getJob()))
+                        .build());
+        routes.amend(ClientsGrpc.getListJobsMethod(), (caller, request) -> reply -> {
+            JobList.Builder list = reply.toBuilder();
+            if (!request.getJob().isEmpty()) {
+                list.getJobsBuilderList().forEach(entry -> entry.setZarrUrl(addressFor(caller, entry.getJob())));
+            }
+            return list.build();
+        });
+    }
+
+    private String addressFor(Principal caller, String job) {
+        return caller instanceof Principal.Client
+                ? String.join("/", base, ROUTE, passFor(caller.user(), job), job + ENDING)
+                : "";
+    }
+
+    private String passFor(String user, String job) {
+        return user + "." + hmac.get().hashString(job + " " + user, StandardCharsets.UTF_8);
+    }
+
+    /** @param pass the part of an address before the job */
+    String userOf(String pass, String job) {
+        String user = pass.substring(0, Math.max(0, pass.lastIndexOf('.')));
+        byte[] expected = passFor(user, job).getBytes(StandardCharsets.UTF_8);
+        if (!MessageDigest.isEqual(expected, pass.getBytes(StandardCharsets.UTF_8))) {
+            throw new TrixelException(
+                    ErrorCode.FORBIDDEN, "This node did not sign this address. Copy it whole, or ask for a new one.");
+        }
+        return user;
+    }
+}

@@ -1,0 +1,153 @@
+package org.trixel.http.zarr;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.trixel.model.result.JobId;
+import org.trixel.node.crash.CrashGuard;
+import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.protocol.v1.BlockProto;
+import org.trixel.protocol.v1.ChunkSet;
+import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.LayoutProto;
+import org.trixel.protocol.v1.ResultFrame;
+
+/**
+ * Serves the results of jobs as stores of Zarr version 2, which both xarray and GDAL read. It is a client of its own
+ * node's {@code Fetch}, and asks only for the chunks that a reader wants. Readers fetch each variable apart, so it keeps
+ * those chunks for a while, packed. Every read checks afresh that its caller may still fetch the job. Thread-safe.
+ */
+public final class ZarrResults {
+    /** The most heap that making and sending one object takes: its values, their bytes, and those compressed. */
+    public static final int BYTES_TO_READ = 4 * ZarrVariable.MAX_CHUNK_BYTES;
+
+    /** Readers try again by themselves: xarray four times. */
+    private static final Duration REPLICA_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(10);
+    private static final Pattern CHUNK_KEY = Pattern.compile("([^/]+)/([-\\d][-\\d./]*)");
+    private static final int BYTES_A_BLOCK = 256;
+
+    private record ChunkKey(JobId job, int index) {}
+
+    /** The node's {@code Fetch}, for one caller. */
+    public interface Fetcher {
+        void fetch(FetchRequest request, Consumer<ResultFrame> frames);
+    }
+
+    private final SharedLoads<JobId, ZarrGroup> groups;
+    private final SharedLoads<ChunkKey, List<BlockProto>> chunks;
+    private final ParentBudget.Child arriving;
+
+    public ZarrResults(ParentBudget heap) {
+        groups = new SharedLoads<>(heap.heapBytes() / 32, ZarrGroup::heapBytes);
+        chunks = new SharedLoads<>(
+                heap.heapBytes() / 16,
+                blocks -> blocks.stream().mapToInt(ZarrResults::bytesOf).sum());
+        arriving = heap.newChild(ParentBudget.Role.HOLDER, BYTES_TO_READ);
+    }
+
+    /**
+     * Waits until an object of a job's store can be made, and returns what makes it. So no memory need be set aside
+     * while a job is waited for. The object is empty only for metadata, since readers take an absent chunk for missing
+     * values.
+     */
+    public Supplier<Optional<byte[]>> prepare(JobId job, String key, Fetcher fetcher) {
+        Read read = new Read(job, fetcher);
+        read.checkAccess();
+        Matcher chunk = CHUNK_KEY.matcher(key);
+        if (!chunk.matches()) {
+            var _ = read.group();
+            return () -> read.group().metadata(key);
+        }
+        for (int source : read.group().sourcesOf(chunk.group(1), chunk.group(2))) {
+            read.blocksOf(source, _ -> {});
+        }
+        return () -> Optional.of(read.group().encode(chunk.group(1), chunk.group(2), read::blocksOf));
+    }
+
+    private static int bytesOf(BlockProto block) {
+        return BYTES_A_BLOCK + block.getSerializedSize() + Long.BYTES * block.getTrixelsCount();
+    }
+
+    /** One request's calls. */
+    private final class Read {
+        private final JobId job;
+        private final Fetcher fetcher;
+
+        Read(JobId job, Fetcher fetcher) {
+            this.job = job;
+            this.fetcher = fetcher;
+        }
+
+        void checkAccess() {
+            fetcher.fetch(request().setOnly(ChunkSet.getDefaultInstance()).build(), _ -> {});
+        }
+
+        ZarrGroup group() {
+            return groups.get(job, this::fetchGroup);
+        }
+
+        void blocksOf(int chunk, Consumer<BlockProto> blocks) {
+            chunks.get(new ChunkKey(job, chunk), () -> fetchChunk(chunk)).forEach(blocks);
+        }
+
+        private ZarrGroup fetchGroup() {
+            List<ResultFrame> layouts = new ArrayList<>();
+            FetchRequest.Builder request = request().setOnly(ChunkSet.getDefaultInstance());
+            fetcher.fetch(request.setOmitLayout(false).setWantsHeader(true).build(), frame -> {
+                if (frame.hasLayout()) {
+                    layouts.add(frame);
+                }
+            });
+            LayoutProto layout = layouts.getFirst().getLayout();
+            long[] trixels = layout.getAxesList().stream()
+                    .filter(LayoutProto.Axis::hasTrixelLevel)
+                    .findAny()
+                    .map(axis -> trixelsAt(axis.getTrixelLevel()))
+                    .orElse(new long[0]);
+            return new ZarrGroup(layout, layouts.getFirst().getChunking(), trixels);
+        }
+
+        private long[] trixelsAt(int level) {
+            try (ParentBudget.Lease memory = arriving.newLease()) {
+                return TrixelAxis.idsAt(level, blocks -> fetchBlocks(request(), blocks), memory::grow);
+            }
+        }
+
+        private List<BlockProto> fetchChunk(int chunk) {
+            List<BlockProto> blocks = new ArrayList<>();
+            try (ParentBudget.Lease memory = arriving.newLease()) {
+                fetchBlocks(request().setOnly(ChunkSet.newBuilder().addIndices(chunk)), block -> {
+                    memory.grow(bytesOf(block));
+                    blocks.add(block);
+                });
+            }
+            return blocks;
+        }
+
+        private void fetchBlocks(FetchRequest.Builder request, Consumer<BlockProto> blocks) {
+            fetcher.fetch(request.build(), frame -> {
+                if (frame.hasBlock()) {
+                    blocks.accept(frame.getBlock());
+                }
+            });
+        }
+
+        private FetchRequest.Builder request() {
+            return FetchRequest.newBuilder()
+                    .setJob(job.text())
+                    .setOmitLayout(true)
+                    .setAcceptsPacked(true)
+                    // Readers retry by themselves, so a job that has crashed nodes gets no trial here.
+                    .setAgeMillis(CrashGuard.MAX_CRASH_AGE.toMillis())
+                    .setTimeoutMillis(REPLICA_TIMEOUT.toMillis())
+                    .setCatalogTimeoutMillis(CATALOG_TIMEOUT.toMillis());
+        }
+    }
+}

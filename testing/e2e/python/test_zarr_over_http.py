@@ -1,0 +1,169 @@
+"""Results as Zarr at a node's HTTP port, read by xarray and GDAL, against the command's files."""
+
+import json
+import socket
+import uuid
+from urllib.parse import urlsplit
+
+import numpy as np
+import pytest
+import rasterio
+import xarray as xr
+
+from harness.cluster import concurrently, eventually
+from harness.notebook_data import BASINS, LATITUDE, LONGITUDE
+from harness.web import Metrics, request, status
+
+RAIN = {
+    "from": "rain",
+    "join": {"cloud": {"match": "cell", "within": "30m"}},
+    "time": ["2015-01-30", "2015-02-06"],
+    "where": "cloud.mask == 0",
+    "group": {"degrees": 1, "time": "day"},
+    "compute": {"clear_rain": "mean(rain.rate)", "samples": "count(rain.rate)"},
+}
+WET = {"wet": {"of": "rain.rate", "bins": [0, 0.5, 4, 8, 12, 14, 16]}}
+GROUPS = {
+    "days": RAIN["group"],
+    "nothing": {},
+    "series": {"time": "step"},
+    "cycle": {"time": "hour_of_day", "degrees": 2},
+    "bands_of_rows": {"degrees": 0.25},
+    "classes": {"degrees": 1, "time": "month", "by": WET},
+    "zonal": {"degrees": 1, "keep": "lat"},
+    "regions": {"regions": BASINS, "time": "day"},
+    "coarse_trixels": {"trixel": 7, "time": "month", "by": WET},
+    "fine_trixels": {"trixel": 16, "time": "day"},
+}
+
+
+def submitted(cluster, folder, job):
+    (folder / "job.json").write_text(json.dumps(job))
+    return cluster.json("submit", folder / "job.json")
+
+
+def assert_like_the_file(cluster, folder, answer):
+    cluster.json("result", answer["job"], "-o", folder / "result.nc")
+    expected, served = xr.load_dataset(folder / "result.nc"), xr.open_zarr(answer["zarr_url"], chunks=None).load()
+    if "trixel" in served.dims:
+        others = served.drop_sel(trixel=expected.trixel)
+        assert others.clear_rain.isnull().all() and not others.samples.any()
+        served = served.sel(trixel=expected.trixel)
+    assert expected.samples.any()
+    xr.testing.assert_identical(served, expected)
+    return expected
+
+
+@pytest.fixture(scope="module")
+def answer(cluster, tmp_path_factory):
+    return submitted(cluster, tmp_path_factory.mktemp("job"), RAIN)
+
+
+@pytest.mark.usefixtures("one_jvm")
+@pytest.mark.parametrize("name", GROUPS)
+def test_xarray_reads_what_the_command_writes(cluster, tmp_path, name):
+    assert_like_the_file(cluster, tmp_path, submitted(cluster, tmp_path, RAIN | {"group": GROUPS[name]}))
+
+
+def test_a_curvilinear_result_of_several_chunks(cluster, store, tmp_path):
+    y, x = np.mgrid[:600, :500]
+    coords = {"lat": (("y", "x"), y / 20 + x / 100, LATITUDE), "lon": (("y", "x"), x / 20 + y / 100, LONGITUDE)}
+    xr.Dataset({"depth": (("y", "x"), 1000.0 * y + x)}, coords).to_netcdf(path := tmp_path / "sea.nc")
+    cluster.json("dataset", "create", "sea", like=path, timeless=True)
+    cluster.json("ingest", "sea", path)
+    job = {"from": "sea", "group": {"grid": "sea"}, "compute": {"samples": "max(sea.depth)"}}
+    expected = assert_like_the_file(cluster, tmp_path, submitted(cluster, tmp_path, job))
+    xr.testing.assert_equal(store.query(job).open().samples, expected.samples)
+
+
+def test_gdal_reads_a_map_with_its_place_on_earth(answer):
+    expected = xr.open_zarr(answer["zarr_url"], chunks=None).clear_rain[5]
+    with rasterio.open(f'ZARR:"/vsicurl/{answer["zarr_url"]}":/clear_rain:5') as raster:
+        np.testing.assert_array_equal(raster.read(1), expected)
+        assert raster.xy(135, 182) == (expected.lon[182], expected.lat[135]) and expected.notnull().any()
+        assert raster.crs.to_epsg() == 4326
+
+
+def test_python_gives_the_same_address(cluster, store, answer):
+    assert store.job(answer["job"]).zarr_url == answer["zarr_url"]
+    job = store["rain"].rate.mean("time").submit()
+    xr.testing.assert_equal(xr.open_zarr(job.zarr_url, chunks=None).rate, job.result().rate)
+
+
+def test_only_the_chunks_that_are_read_are_fetched_and_each_once(cluster, tmp_path):
+    def merges():
+        return Metrics(cluster, cluster.names()[0]).total("trixel_calls_total", method="Merge")
+
+    (tmp_path / "job.json").write_text(json.dumps(RAIN | {"time": ["2015-01-01", "2015-03-01"]}))
+    job = cluster.json("run", tmp_path / "job.json", "-o", tmp_path / "result.nc")["job"]
+    before = merges()
+    headers = {"Authorization": "Bearer " + cluster.env()["TRIXEL_TOKEN"]}
+    url = f"{cluster.nodes()[0]['http']}/results/{job}/"
+    served = xr.open_zarr(url, chunks=None, storage_options={"headers": headers})
+    assert merges() == before
+    days = concurrently(lambda _: served.isel(time=30).compute(), range(6), 6)
+    xr.testing.assert_identical(days[0], xr.load_dataset(tmp_path / "result.nc").isel(time=30))
+    assert 1 <= merges() - before <= 2
+
+
+def test_only_absent_metadata_is_not_found(cluster, answer):
+    url, token = answer["zarr_url"], cluster.env()["TRIXEL_TOKEN"]
+    expected = dict.fromkeys([".zgroup", ".zattrs", "lat/.zarray", "crs/0", "samples/1.0.0", "/samples/0.0.0"], 200)
+    expected |= dict.fromkeys(["zarr.json", ".zarray", "samples/.zgroup", "samples/zarr.json", "snow/.zarray"], 404)
+    expected |= dict.fromkeys(["samples/2.0.0", "samples/0.0", "samples/-1.0.0", "samples/" + "9" * 30, "snow/0"], 400)
+    for method in ("GET", "HEAD"):
+        assert {key: status(f"{url}/{key}", method=method) for key in expected} == expected
+    assert status(f"{url}/samples/0.0.0", method="PUT") == 405
+    base = cluster.nodes()[0]["http"]
+    assert status(f"{base}/results/{uuid.uuid4()}/samples/0.0.0", token) == 410
+    assert status(f"{base}/results/nonsense/samples/0.0.0", token) == 400
+
+
+def test_ranges(answer):
+    url = answer["zarr_url"] + "/clear_rain/0.0.0"
+    whole = request(url).content
+    assert request(url, method="HEAD").headers["Content-Length"] == str(len(whole))
+    for asked, part in {"3-9": whole[3:10], "-5": whole[-5:], "7-99999999": whole[7:]}.items():
+        response = request(url, headers={"Range": "bytes=" + asked})
+        assert (response.status_code, response.content) == (206, part)
+    assert status(url, headers={"Range": f"bytes={len(whole)}-"}) == 416
+
+
+def test_a_result_needs_a_token_or_its_own_signature(cluster, answer, tmp_path):
+    base, token = cluster.nodes()[0]["http"], cluster.env()["TRIXEL_TOKEN"]
+    for path in (f"/results/{answer['job']}/.zgroup", f"/results/{answer['job']}/samples/0.0.0", "/metrics"):
+        assert [status(base + path, each) for each in (token, None, token[:-8] + "0" * 8)] == [200, 401, 401]
+    assert [status(base + "/elsewhere", each) for each in (token, None)] == [404, 401]
+    url, other = answer["zarr_url"], submitted(cluster, tmp_path, RAIN)["job"]
+    for forged in (url.replace(answer["job"], other), url.replace("/shared.", "/ada."), base + "/signed"):
+        assert status(forged + "/.zgroup") == 403
+
+
+def test_a_cancelled_job_is_gone_though_its_chunks_were_read(store):
+    job = store.query(RAIN).submit()
+    url = job.zarr_url
+    served = xr.open_zarr(url, chunks=None)
+    assert served.samples[0].any()
+    job.cancel()
+    assert status(url + "/samples/0.0.0") == 410
+    with pytest.raises(Exception, match="410"):
+        served.clear_rain.load()
+
+
+def test_a_reader_that_hangs_up_frees_its_place(cluster, store):
+    def calls():
+        return Metrics(cluster, cluster.names()[0]).total("trixel_client_calls")
+
+    slow = "sum(" + " + ".join(f"sin(obs.tas * k + {i})" for i in range(40)) + ")"
+    job = {"from": "obs", "time": ["2000-01-01", "2003-01-01"], "for_each": {"k": "1..4000"}, "compute": {"s": slow}}
+    job = store.query(job).submit()
+    try:
+        assert list(xr.open_zarr(job.zarr_url, chunks=None)) == ["s"]
+        url = urlsplit(job.zarr_url)
+        with socket.create_connection((url.hostname, url.port)) as connection:
+            connection.sendall(f"GET {url.path}/s/0 HTTP/1.1\r\nHost: node\r\n\r\n".encode())
+            eventually(lambda: calls() == 1, "the request waits")
+        eventually(lambda: calls() == 0, "the request is given up")
+        assert job.status() == "running"
+    finally:
+        job.cancel()
