@@ -29,10 +29,16 @@ maven() {
     "$mvn_found" ${maven_offline:+--offline} --batch-mode --no-transfer-progress -Dstyle.color=never "$@"
 }
 
+# An unpacked release archive has jars in place of sources.
+is_release() {
+    [[ -f $root/jars/trixel.jar ]]
+}
+
 # Sets `build` to the folder of jars, `jvm_options` to a file of options for every JVM that runs them,
 # `client_cache` to the AOT cache for clients, which may be missing, and `bench_class_path`.
 ensure_build() {
-    until
+    build=$root/jars
+    is_release || until
         build=$root/.build/$(digest_sources "$root")
         [[ -d $build ]]
     do

@@ -58,6 +58,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
         footer = {
             "",
             "./trixel test runs all checks and tests.",
+            "./trixel package makes a release archive.",
             "",
             "Environment:",
             "  TRIXEL_URL    Nodes, comma-separated. `cluster env` prints this and the tokens.",
