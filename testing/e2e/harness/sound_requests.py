@@ -26,6 +26,8 @@ def dataset():
 
 
 HOME_TILE = model.TileProto(trixel=pieces.HOME, period=pieces.PERIOD)
+EXPORT = new_id()
+WINDOW = {"times": pieces.PERIOD, "south": -(9 * 10**7), "north": 9 * 10**7, "west": -(18 * 10**7), "east": 18 * 10**7}
 SOUND_REQUESTS = {
     "Compaction": lambda: compaction.CompactionRequest(**TIMEOUT),
     "ChangeMembers": lambda: client.MembersRequest(**TIMEOUT),
@@ -42,6 +44,8 @@ SOUND_REQUESTS = {
     "CommitParts": lambda: ingest.PartsRequest(bulk_ingest=new_id(), dataset="spare", parts=[new_id()], **TIMEOUT),
     "AbortParts": lambda: ingest.PartsRequest(bulk_ingest=new_id(), dataset="spare", **TIMEOUT),
     "Delete": lambda: model.DeleteRequest(id=new_id(), dataset="spare", steps=pieces.FIRST_STEP, **TIMEOUT),
+    "ListExport": lambda: client.ExportListRequest(id=EXPORT, dataset="target", window=WINDOW, **TIMEOUT),
+    "Export": lambda: client.ExportRequest(id=EXPORT, window=WINDOW, **TIMEOUT),
     "ShowMap": lambda: tile_map.MapRequest(selection={"times": pieces.PERIOD}, limit=10),
     "SplitTiles": lambda: tile_map.SplitRequest(tiles=[HOME_TILE], shape={"levels": 1, "parts": 1}, **TIMEOUT),
     "SetSplitting": lambda: tile_map.SplittingRequest(**TIMEOUT),

@@ -9,6 +9,7 @@ from typing import Any
 
 from trixel import times
 from trixel.errors import Error, Refused, Unavailable, bad_argument
+from trixel.rpc.failover import Federation
 from trixel.times import Duration
 
 
@@ -34,6 +35,11 @@ def run(*arguments: str, environment: Mapping[str, str] | None = None) -> dict[s
             answer["error"]["code"], answer["error"]["message"]
         )
     return answer
+
+
+def environment_of(federation: Federation) -> dict[str, str]:
+    urls = ",".join(f"https://{node.address}" for node in federation.nodes)
+    return {"TRIXEL_URL": urls, "TRIXEL_TOKEN": federation.trust.token}
 
 
 def flags(options: Mapping[str, Any]) -> list[str]:

@@ -12,7 +12,7 @@ from typing import Any, Self
 
 import pandas as pd
 
-from trixel import command, ingest, jobs, times
+from trixel import command, exports, ingest, jobs, times
 from trixel.api.arrays import Dataset
 from trixel.catalog import EDGES, Catalog
 from trixel.errors import NotFound, Refused, bad_argument
@@ -78,9 +78,11 @@ class Store:
         return jobs.submitted(self._catalog.federation)
 
     def export(self, name: str, folder: str | os.PathLike[str], *, time: Any = None, region: Any = None) -> list[Path]:
-        raise bad_argument(
-            "These nodes cannot export cells. For a grid's values, download x.resample(time='step').max() instead."
-        )
+        """Writes a dataset's cells as NetCDF files, as `trixel export` does, and returns their paths.
+
+        `time` is `(start, end)`, with the end excluded, and `region` is `(south, north, west, east)`.
+        """
+        return exports.write(self._catalog, name, Path(folder).expanduser().absolute(), time, region)
 
     def close(self) -> None:
         """Ends the connections, and stops a node that `local` started. A view leaves both to its store."""

@@ -37,10 +37,7 @@ def _store_files(
     catalog: Catalog, name: str, files: list[str], is_new: bool, options: Mapping[str, Any]
 ) -> dict[str, Any]:
     federation = catalog.federation
-    environment = {
-        "TRIXEL_URL": ",".join(f"https://{node.address}" for node in federation.nodes),
-        "TRIXEL_TOKEN": federation.trust.token,
-    }
+    environment = command.environment_of(federation)
     timeout = {"timeout": options.get("timeout", f"{federation.timeout_seconds:.3f}s")}
     if is_new:
         creation = {"like": files[0]} | {key: options[key] for key in options if key not in _ONLY_FOR_INGEST}

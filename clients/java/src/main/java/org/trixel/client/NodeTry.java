@@ -97,6 +97,16 @@ final class NodeTry implements AutoCloseable {
                                 deadline.timeout().dividedBy(2))));
     }
 
+    /** As {@link #call}, to a node that reads only at its own site. One that lacks cells is as good as cut off. */
+    <Q, R> void callWithinSite(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
+        try {
+            call(method, request, replies);
+        } catch (TrixelException e) {
+            wasCutOff |= e.code() == ErrorCode.DATA_UNAVAILABLE;
+            throw e;
+        }
+    }
+
     /** Makes a call that only its node can end, or that node's death. */
     <Q, R> void callUntimed(MethodDescriptor<Q, R> method, Q request, Consumer<R> replies) {
         node.connection().stream(method, request, replies);

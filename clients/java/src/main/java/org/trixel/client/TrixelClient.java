@@ -11,7 +11,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.trixel.model.cells.CellSink;
 import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.CellWindow;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -234,6 +236,16 @@ public final class TrixelClient implements AutoCloseable {
     /** Returns the version from which the granule is gone. */
     public long deleteGranule(String dataset, String granule) {
         return ingests.deleteGranule(dataset, granule);
+    }
+
+    /** Gives a sink, such as an {@code ExportFolder}, a dataset's cells in a window, all at one snapshot. */
+    public ExportReport export(
+            String dataset,
+            CellWindow window,
+            Optional<SnapshotName> snapshot,
+            CellSink sink,
+            ProgressListener progress) {
+        return new ExportDownload(nodes, timeout, window, sink).run(dataset, snapshot, progress);
     }
 
     public Explanation explain(JobText job, OptionalLong snapshot) {

@@ -6,6 +6,7 @@ import org.trixel.disk.PieceStore;
 import org.trixel.node.admin.AdminServices;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
+import org.trixel.node.export.ExportService;
 import org.trixel.node.ingest.IngestServices;
 import org.trixel.node.maintenance.MaintenanceServices;
 import org.trixel.node.metrics.MetricSink;
@@ -47,6 +48,7 @@ public final class NodeServices implements AutoCloseable {
         maintenance.route(routes);
         queries.route(routes, guard);
         new IngestServices(network, catalog, cpu, heap, data, scratch, maintenance.leaseRenewalPeriod()).route(routes);
+        new ExportService(network, catalog, data, heap, limits.resultBytes()).route(routes);
         new AdminServices(network, catalog, cpu, data, maintenance).route(routes);
     }
 

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.cli.command.CommandContext;
 import org.trixel.cli.dataset.DatasetCommand;
 import org.trixel.cli.dataset.DeleteCommand;
+import org.trixel.cli.dataset.ExportCommand;
 import org.trixel.cli.dataset.IngestCommand;
 import org.trixel.cli.dataset.InspectCommand;
 import org.trixel.cli.federation.ClusterCommand;
@@ -94,6 +95,7 @@ final class TrixelCommand implements CommandContext {
             DatasetCommand.class,
             IngestCommand.class,
             DeleteCommand.class,
+            ExportCommand.class,
             ExplainCommand.class,
             RunCommand.class,
             SubmitCommand.class,

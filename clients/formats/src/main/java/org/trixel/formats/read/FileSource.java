@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.ChunkCache;
@@ -64,7 +65,12 @@ record FileSource(
             try {
                 CfFile cells;
                 try {
-                    cells = new CfFile(arrays, baseName(path), paths, dataset, draft, new ChunkCache(cacheBytes));
+                    var cache = new ChunkCache(cacheBytes);
+                    Optional<ExportReading> export = ExportReading.of(arrays);
+                    cells = export.isPresent()
+                            ? export.get().interpret(baseName(path), paths, dataset, draft, cache)
+                            : new CfFile(
+                                    arrays, baseName(path), paths, dataset, draft, cache, UnaryOperator.identity());
                 } catch (UnreadableFile e) {
                     draft.ask(e.getMessage());
                     throw e;

@@ -150,10 +150,16 @@ final class NetcdfSkeleton {
         }
     }
 
-    private static Attribute attribute(String name, Object value) {
+    static Attribute attribute(String name, Object value) {
         return switch (value) {
             case Long whole when whole == whole.intValue() -> new Attribute(name, whole.intValue());
             case Number number -> new Attribute(name, number.doubleValue());
+            case List<?> numbers ->
+                new Attribute(
+                        name,
+                        Array.factory(numbers.stream()
+                                .mapToDouble(each -> ((Number) each).doubleValue())
+                                .toArray()));
             default -> new Attribute(name, value.toString());
         };
     }

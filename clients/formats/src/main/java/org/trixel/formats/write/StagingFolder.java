@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -75,6 +76,16 @@ final class StagingFolder implements Closeable {
             files.toList().parallelStream().forEach(StagingFolder::sync);
         }
         moveIntoPlace();
+        sync(requireNonNull(destination.getParent()));
+    }
+
+    /** For an output that is a folder of files: moves each of them beside the destination. */
+    synchronized void publishEach() throws IOException {
+        List<Path> files = MoreFiles.listFiles(output());
+        files.parallelStream().forEach(StagingFolder::sync);
+        for (Path file : files) {
+            Files.move(file, destination.resolveSibling(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+        }
         sync(requireNonNull(destination.getParent()));
     }
 

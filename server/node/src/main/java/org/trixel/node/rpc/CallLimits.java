@@ -32,6 +32,7 @@ final class CallLimits {
             entry(PeersGrpc.getGiveReceiptsMethod(), Duration.ofSeconds(30)),
             entry(PeersGrpc.getEstimateSplitMethod(), Duration.ofMinutes(2)),
             entry(PeersGrpc.getExtractMethod(), Duration.ofMinutes(2)),
+            entry(PeersGrpc.getReadExcerptsMethod(), Duration.ofSeconds(30)),
             entry(PeersGrpc.getReadStageMethod(), Duration.ofMinutes(2)),
             entry(PeersGrpc.getBuildCompactedMethod(), Duration.ofMinutes(5)),
             entry(PeersGrpc.getBackfillMethod(), Duration.ofMinutes(10)));

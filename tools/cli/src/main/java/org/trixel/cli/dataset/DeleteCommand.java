@@ -5,8 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
-import org.trixel.model.time.Calendar;
-import org.trixel.model.time.TimeRange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -46,22 +44,7 @@ public final class DeleteCommand extends NamedDatasetCommand {
                 "Deleting from " + name,
                 (client, _) -> granule.isPresent()
                         ? client.deleteGranule(name, granule.get())
-                        : client.deleteSteps(
-                                name,
-                                range(client.dataset(name).dataset().schema().calendar())));
+                        : client.deleteSteps(name, range(time, client)));
         terminal().answer(Map.of("version", version), () -> "Deleted from " + name + " as of version " + version + ".");
-    }
-
-    private TimeRange range(Calendar calendar) {
-        long start = calendar.parse(time.get(0));
-        long end = calendar.parse(time.get(1));
-        if (start > end) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT,
-                    "--time runs backwards, from %s to %s. Give the start first.",
-                    time.get(0),
-                    time.get(1));
-        }
-        return new TimeRange(start, end);
     }
 }

@@ -5,7 +5,7 @@ package org.trixel.formats.read.cf;
  * dataset's schema, and not as a bad file.
  */
 public final class AbsentVariable extends RuntimeException {
-    AbsentVariable(String name, String present) {
+    public AbsentVariable(String name, String present) {
         super("has no variable '%s'. It has: %s".formatted(name, present.isEmpty() ? "none" : present));
     }
 }

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.ChunkCache;
@@ -52,6 +53,7 @@ public final class CfFile {
      *
      * @param variables empty for all that can be used
      * @param dataset that which the file is to join; empty for a sample file
+     * @param declared completes the schema that CF gives
      */
     public CfFile(
             ArrayFile file,
@@ -59,7 +61,8 @@ public final class CfFile {
             List<String> variables,
             Optional<Schema> dataset,
             ReadingDraft draft,
-            ChunkCache cache)
+            ChunkCache cache,
+            UnaryOperator<Schema> declared)
             throws IOException {
         this.cache = cache;
         ArrayAttributes global = file.globalAttributes();
@@ -149,12 +152,12 @@ public final class CfFile {
                 isSample ? EndStamps.withDeclaredMethods(described, draft.settled()) : described, dataset);
         stored = Accumulations.stepsWorthStoring(chosen, levelOrder.variables(), frame, bounded);
         fileUnits = bounded.only(stored);
-        schema = new Schema(
+        schema = declared.apply(new Schema(
                 layout.geometry(positions),
                 fileUnits.timing(),
                 frame.calendar(),
                 levelOrder.variables(),
-                Accumulations.lengthOf(ofOneStepEach, frame, fileUnits));
+                Accumulations.lengthOf(ofOneStepEach, frame, fileUnits)));
 
         var harmless = new HarmlessNames(shipped, draft.settled());
         var constants = new SeriesConstants(directory, global, selection, harmless, cache);

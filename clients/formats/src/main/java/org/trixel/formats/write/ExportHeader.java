@@ -1,0 +1,213 @@
+package org.trixel.formats.write;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Doubles;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.trixel.formats.export.ExportNote;
+import org.trixel.model.cells.CellSink;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.dataset.Accumulation;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Restart;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
+import org.trixel.model.result.SnapshotName;
+
+/** The names, dimensions and attributes of one exported file, in CF's terms. Every array is float64. */
+final class ExportHeader {
+    private static final Pattern NOT_IN_NAMES = Pattern.compile("^[.@+-]|[^\\w.@+-]");
+
+    record Axis(String name, int length) {}
+
+    /** @param known its values; none if they come with the cells */
+    record Entry(String name, List<Axis> axes, Map<String, Object> attributes, double[] known) {
+        long count() {
+            return axes.stream().mapToLong(Axis::length).reduce(1, Math::multiplyExact);
+        }
+    }
+
+    final Dataset dataset;
+    final CellSink.Layout layout;
+
+    /** The rows, and any columns. */
+    final List<Axis> plane;
+
+    /** The coordinates, and then the dataset's variables in order. */
+    final List<Entry> entries = new ArrayList<>();
+
+    /** The names of the entries for {@code latitude}, {@code longitude} and any {@code time}. */
+    final Map<String, String> coordinates = new LinkedHashMap<>();
+
+    private final SnapshotName snapshot;
+    private final String file;
+    private final Set<String> taken = new HashSet<>();
+    private final List<String> variableNames;
+    private final Map<Variable.Dimension, Axis> levels = new HashMap<>();
+
+    ExportHeader(Dataset dataset, SnapshotName snapshot, CellSink.Layout layout, String file) {
+        this.dataset = dataset;
+        this.snapshot = snapshot;
+        this.layout = layout;
+        this.file = file;
+        List<Variable> variables = dataset.schema().variables();
+        variableNames =
+                variables.stream().map(variable -> unused(variable.name())).toList();
+        plane = addPositions();
+        List<Axis> steps = addTime();
+        variables.forEach(
+                variable -> variable.dimensions().forEach(each -> levels.computeIfAbsent(each, this::addLevels)));
+        for (int index = 0; index < variables.size(); index++) {
+            Variable variable = variables.get(index);
+            List<Axis> axes = Streams.concat(
+                            steps.stream(), variable.dimensions().stream().map(levels::get), plane.stream())
+                    .toList();
+            entries.add(new Entry(variableNames.get(index), axes, attributesOf(variable), new double[0]));
+        }
+    }
+
+    Map<String, Object> attributes() throws IOException {
+        Schema schema = dataset.schema();
+        var note = new ExportNote(
+                dataset.name(),
+                file,
+                layout.units().getFirst() instanceof IngestUnit.Granule(String name) ? name : file,
+                entries.stream().map(Entry::name).toList(),
+                coordinates,
+                Streams.zip(schema.variables().stream(), variableNames.stream(), ExportNote.Series::of)
+                        .toList(),
+                schema.accumulation().map(Accumulation::millis).orElse(0L),
+                dataset.readerOptions().getOrDefault(Restart.KEY, ""));
+        Map<String, Object> attributes = new LinkedHashMap<>();
+        attributes.put(ExportNote.ATTRIBUTE, note.toJson());
+        attributes.put("Conventions", "CF-1.11");
+        attributes.put("snapshot", snapshot.version());
+        attributes.put("snapshot_id", snapshot.toString());
+        attributes.putAll(described(dataset.metadata().attributes()));
+        return attributes;
+    }
+
+    private List<Axis> addPositions() {
+        String latitude = unused("lat");
+        String longitude = unused("lon");
+        List<Axis> axes = switch (dataset.schema().geometry()) {
+            case RectilinearGrid _ -> List.of(new Axis(latitude, layout.rows()), new Axis(longitude, layout.columns()));
+            case Geometry.CurvilinearGrid _ ->
+                List.of(new Axis(unused("y"), layout.rows()), new Axis(unused("x"), layout.columns()));
+            case Geometry.Swath _ -> List.of(new Axis(unused("cell"), layout.rows()));
+        };
+        boolean hasAxes = dataset.schema().geometry() instanceof RectilinearGrid;
+        addPosition("latitude", latitude, "degrees_north", hasAxes ? axes.subList(0, 1) : axes, layout.latitudes());
+        addPosition("longitude", longitude, "degrees_east", hasAxes ? axes.subList(1, 2) : axes, layout.longitudes());
+        return axes;
+    }
+
+    private void addPosition(String role, String name, String units, List<Axis> axes, int[] microdegrees) {
+        Map<String, Object> attributes = new TreeMap<>(Map.of("standard_name", role, "units", units));
+        if (dataset.schema().geometry() instanceof Geometry.CurvilinearGrid) {
+            attributes.put("_FillValue", Double.NaN);
+        }
+        coordinates.put(role, name);
+        entries.add(new Entry(
+                name,
+                axes,
+                attributes,
+                IntStream.of(microdegrees).mapToDouble(each -> each / 1e6).toArray()));
+    }
+
+    /** Returns the axis of steps, if there is one. */
+    private List<Axis> addTime() {
+        Schema schema = dataset.schema();
+        if (schema.isTimeless()) {
+            return List.of();
+        }
+        Axis steps = new Axis(unused("time"), layout.units().size());
+        coordinates.put("time", steps.name());
+        Map<String, Object> attributes = new TreeMap<>(Map.of(
+                "standard_name",
+                "time",
+                "units",
+                "milliseconds since 1970-01-01",
+                "calendar",
+                schema.calendar().cfName()));
+        if (schema.geometry() instanceof Geometry.Swath) {
+            entries.add(new Entry(steps.name(), plane, attributes, new double[0]));
+            return List.of();
+        }
+        entries.add(new Entry(steps.name(), List.of(steps), attributes, ofSteps(step -> LongStream.of(step.time()))));
+        if (schema.timing() == Schema.Timing.BOUNDED) {
+            String bounds = unused("time_bounds");
+            attributes.put("bounds", bounds);
+            entries.add(new Entry(
+                    bounds,
+                    List.of(steps, new Axis(unused("ends"), 2)),
+                    Map.of(),
+                    ofSteps(step ->
+                            LongStream.of(step.bounds().start(), step.bounds().end()))));
+        }
+        return List.of(steps);
+    }
+
+    private double[] ofSteps(Function<IngestUnit.Step, LongStream> times) {
+        return layout.units().stream()
+                .map(IngestUnit.Step.class::cast)
+                .flatMapToLong(times)
+                .asDoubleStream()
+                .toArray();
+    }
+
+    /** A meaning is the labels of levels that are only numbered, and otherwise their units. */
+    private Axis addLevels(Variable.Dimension dimension) {
+        Axis axis = new Axis(unused(dimension.name()), dimension.values().size());
+        String meaning = dimension.meaning();
+        Map<String, Object> attributes =
+                meaning.isEmpty() ? Map.of() : Map.of(meaning.contains(", ") ? "labels" : "units", meaning);
+        entries.add(new Entry(axis.name(), List.of(axis), attributes, Doubles.toArray(dimension.values())));
+        return axis;
+    }
+
+    private Map<String, Object> attributesOf(Variable variable) {
+        Map<String, Object> attributes =
+                new LinkedHashMap<>(described(dataset.metadata().attributesOf(variable.name())));
+        attributes.put("_FillValue", Double.NaN);
+        if (!variable.units().isEmpty()) {
+            attributes.put("units", variable.units());
+        }
+        if (!(dataset.schema().geometry() instanceof RectilinearGrid)) {
+            attributes.put("coordinates", String.join(" ", coordinates.values()));
+        }
+        String method = variable.sampling().method();
+        if (!method.isEmpty() && !variable.holdsRunningTotals() && coordinates.containsKey("time")) {
+            String along = coordinates.get("time") + ": ";
+            attributes.put("cell_methods", along + method.replace("then ", along));
+        }
+        return attributes;
+    }
+
+    /** Any client may have stored any attribute, and one such as {@code scale_factor} would change the values. */
+    private static Map<String, Object> described(Map<String, Object> stored) {
+        return Maps.filterKeys(
+                stored,
+                name -> name.matches(
+                        "title|long_name|standard_name|flag_(meanings|values|masks)|summary|description|institution|source|references|license|comment"));
+    }
+
+    private String unused(String wanted) {
+        String name = NOT_IN_NAMES.matcher(wanted).replaceAll("_");
+        return taken.add(name) ? name : unused(name + "_");
+    }
+}

@@ -1,0 +1,37 @@
+package org.trixel.model.cells;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.result.SnapshotName;
+
+/** Where an export puts a dataset's cells, such as a folder of NetCDF files. Thread-safe. */
+public interface CellSink {
+    /** A folder for temporary files, on a disk with room for the cells. */
+    Path scratch();
+
+    Sheet create(Dataset dataset, SnapshotName snapshot, Layout layout);
+
+    /** Called once, last, and only if every sheet is whole. */
+    void finish();
+
+    /**
+     * The shape of one sheet.
+     *
+     * @param units some steps in order of time, or one granule, whose cells are one column
+     * @param latitudes a rectilinear grid's, in microdegrees; otherwise empty
+     * @param longitudes likewise, rising, and so perhaps past 180 degrees
+     */
+    record Layout(List<IngestUnit> units, int rows, int columns, int[] latitudes, int[] longitudes) {}
+
+    /** One file's cells, which are numbered row by row. They may come in any order, from any thread, and twice. */
+    interface Sheet extends AutoCloseable {
+        /** For any but a rectilinear grid. Only a swath's time is used. A cell that is never placed has no position. */
+        void place(long cell, int latitude, int longitude, long time);
+
+        void write(int step, int layer, long firstCell, double[] values, int from, int count);
+
+        @Override
+        void close();
+    }
+}
