@@ -25,8 +25,8 @@ import org.trixel.protocol.v1.Lanes;
  * to a {@link BulkIngest}.
  */
 final class StreamedIngest implements IngestAttempts.Attempt {
-    /** A node reserves as much for more as for an unknown number. */
-    private static final long MAX_CELLS_COUNTED = 2_000_000;
+    /** A node with a heap of 2 GiB reserves as much for more as for an unknown number. */
+    private static final long MAX_CELLS_COUNTED = 32_000_000;
 
     private final FailoverNodes nodes;
     private final Duration timeout;

@@ -1,9 +1,12 @@
 package org.trixel.node.ingest;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.work.YieldPoint;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.piece.PieceBytes;
@@ -18,6 +21,9 @@ import org.trixel.piece.verify.PieceVerifier;
  * budget and by its share of the cores. Thread-safe.
  */
 final class BatchVerifier {
+    /** Between two slices the core goes to a scan, which keeps it for longer than a small piece takes. */
+    private static final long MAX_SLICE_BYTES = 1 << 20;
+
     private final Tiling tiling;
     private final CpuScheduler cpu;
     private final CellOwners owners;
@@ -33,17 +39,39 @@ final class BatchVerifier {
     /** Passes on each piece once it is found valid, and returns only if together they are what the batch says. */
     void verify(Dataset dataset, Batch batch, BiConsumer<Tile, byte[]> valid) {
         PieceVerifier verifier = new PieceVerifier(dataset, dataset.ingestHalo(), tiling, owners);
-        batch.planned().forEach((tile, planned) -> valid.accept(tile, encode(dataset, tile, planned, verifier)));
+        Map<Tile, PlannedPiece> slice = new LinkedHashMap<>();
+        long bytes = 0;
+        for (Map.Entry<Tile, PlannedPiece> next : batch.planned().entrySet()) {
+            if (!slice.isEmpty() && bytes + next.getValue().maxBytes() > MAX_SLICE_BYTES) {
+                encode(dataset, slice, verifier).forEach(valid);
+                slice = new LinkedHashMap<>();
+                bytes = 0;
+            }
+            slice.put(next.getKey(), next.getValue());
+            bytes += next.getValue().maxBytes();
+        }
+        encode(dataset, slice, verifier).forEach(valid);
         verifier.checkHasSeenAllOf(batch);
     }
 
-    private byte[] encode(Dataset dataset, Tile tile, PlannedPiece planned, PieceVerifier verifier) {
+    private Map<Tile, byte[]> encode(Dataset dataset, Map<Tile, PlannedPiece> slice, PieceVerifier verifier) {
+        long kept = 0;
+        long peak = 0;
+        for (PlannedPiece planned : slice.values()) {
+            peak = Math.max(peak, kept + PieceVerifier.maxHeapBytes(dataset, planned));
+            kept += planned.maxBytes();
+        }
         try (ParentBudget.Lease lease = memory.newLease()) {
-            lease.grow(PieceVerifier.maxHeapBytes(dataset, planned));
+            lease.grow(peak);
             return cpu.compute(cpu.ingests(), () -> {
-                byte[] piece = planned.encode();
-                verifier.verify(tile, PieceBytes.of(piece));
-                return piece;
+                Map<Tile, byte[]> pieces = new LinkedHashMap<>();
+                slice.forEach((tile, planned) -> {
+                    YieldPoint.offer();
+                    byte[] piece = planned.encode();
+                    verifier.verify(tile, PieceBytes.of(piece));
+                    pieces.put(tile, piece);
+                });
+                return pieces;
             });
         }
     }

@@ -1,5 +1,6 @@
 package org.trixel.node.ingest;
 
+import com.google.common.primitives.Doubles;
 import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.model.dataset.Dataset;
 
@@ -18,6 +19,12 @@ record IngestMemoryPlan(long shareBytes) {
     private static final long MIN_SHARE_BYTES = 512 << 10;
 
     private static final long MIN_LAYER_BYTES = 64 << 10;
+
+    /** A feed sends an hour of each of its datasets at once, and they should not wait for each other's commits. */
+    private static final int SIDE_BY_SIDE = 6;
+
+    /** With this much, and a byte for each value, an ingest has the same batches as with more. The rest is spooled. */
+    private static final long MIN_SPOOLING_SHARE_BYTES = 5 << 20;
 
     /** A value, and a position with the indexes that sort it; twice, so that a band holds a whole step. */
     private static final int VALUE_BYTES = 2 * Double.BYTES;
@@ -38,10 +45,16 @@ record IngestMemoryPlan(long shareBytes) {
                 : MIN_SHARE_BYTES
                         + layers * MIN_LAYER_BYTES
                         + (double) maxCells * (layers * VALUE_BYTES + POSITION_BYTES);
+        double enough = maxCells == 0
+                ? Double.POSITIVE_INFINITY
+                : Doubles.max(
+                        (double) maxBytes / SHARES / SIDE_BY_SIDE,
+                        MIN_SPOOLING_SHARE_BYTES + layers * MIN_LAYER_BYTES,
+                        (double) maxCells * layers);
         // Twice the dataset, in all: an ingest keeps it alive even if it is dropped, and a source has its own schema.
         double forSchemas = 2.0 * DatasetCheck.heapBytes(dataset) / SHARES;
-        return new IngestMemoryPlan(
-                (long) Math.min(wanted * copies + forSchemas, (double) Math.min(MAX_SHARE_BYTES, maxBytes / SHARES)));
+        return new IngestMemoryPlan((long) Math.min(
+                Math.min(wanted, enough) * copies + forSchemas, (double) Math.min(MAX_SHARE_BYTES, maxBytes / SHARES)));
     }
 
     /** How many ingests of unknown size fit in so many bytes, if they fit more than one. */
