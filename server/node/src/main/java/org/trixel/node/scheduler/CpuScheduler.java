@@ -43,8 +43,15 @@ public final class CpuScheduler implements AutoCloseable {
     private final LongSupplier nanoClock;
     private final JobShare maintenance = new JobShare("", WorkClass.MAINTENANCE);
     private final JobShare ingests = new JobShare("", WorkClass.INGEST);
-    private final ExecutorService threads = Executors.newCachedThreadPool(
-            Thread.ofPlatform().name("cpu-", 0).daemon().factory());
+
+    /** Of the lowest priority, which the launcher has the system honour, so that sockets and Raft go first. */
+    @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+    private final ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .name("cpu-", 0)
+            .priority(Thread.MIN_PRIORITY)
+            .daemon()
+            .factory());
+
     private final FairShareQueue fairShareQueue = new FairShareQueue();
     private final List<Slice> waiting = new ArrayList<>();
     private int running;
