@@ -55,6 +55,7 @@ public final class QueryServices implements AutoCloseable {
                 memory.scans(),
                 data.pieces()::bytesStored,
                 holder::isScanning,
+                catalog::isReady,
                 new WarmUpNotices(network, catalog.view()));
     }
 

@@ -8,7 +8,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.model.work.YieldPoint;
 import org.trixel.node.scheduler.CpuScheduler;
-import org.trixel.node.scheduler.PeriodicTask;
 import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -16,7 +15,7 @@ import org.trixel.protocol.rpc.Stopwatch;
 
 /**
  * Runs the {@link SampleJobs} until the JIT has compiled the scanners, which are dozens of times slower before that. It
- * gives way to every real scan, and to a load. A node that starts with data meanwhile asks its site's mergers to prefer its twins. A node
+ * gives way to joining the catalog, to every real scan, and to a load. A node that starts with data meanwhile asks its site's mergers to prefer its twins. A node
  * with little data has only short scans, and does none of this. See {@code journal/decisions/scanner-warm-up.md}.
  */
 public final class WarmUp implements AutoCloseable {
@@ -42,12 +41,11 @@ public final class WarmUp implements AutoCloseable {
     /** A node that has been too busy to finish has been warmed by its real scans. */
     private static final Duration MAX_AVOIDED = Duration.ofSeconds(90);
 
-    private static final Duration BETWEEN_NOTICES = Duration.ofSeconds(5);
-
     private final CpuScheduler cpu;
     private final MemoryBudget memory;
     private final LongSupplier bytesStored;
     private final BooleanSupplier isScanning;
+    private final BooleanSupplier hasJoined;
     private final Consumer<Duration> avoidThisNode;
     private final Thread thread;
     private final IdleTimeout beforeLull = new IdleTimeout(LULL);
@@ -60,11 +58,13 @@ public final class WarmUp implements AutoCloseable {
             MemoryBudget memory,
             LongSupplier bytesStored,
             BooleanSupplier isScanning,
+            BooleanSupplier hasJoined,
             Consumer<Duration> avoidThisNode) {
         this.cpu = cpu;
         this.memory = memory;
         this.bytesStored = bytesStored;
         this.isScanning = isScanning;
+        this.hasJoined = hasJoined;
         this.avoidThisNode = avoidThisNode;
         thread = Thread.ofPlatform().name("warm-up").daemon().start(this::runQuietly);
     }
@@ -83,28 +83,19 @@ public final class WarmUp implements AutoCloseable {
 
     private void run() {
         bytesSeen = bytesStored.getAsLong();
+        while (!hasJoined.getAsBoolean()) {
+            InterruptibleWaits.sleep(PAUSE);
+        }
         if (bytesSeen < MIN_BYTES_STORED) {
             while (isBeingLoaded() || bytesSeen < MIN_BYTES_STORED) {
                 InterruptibleWaits.sleep(LULL.dividedBy(5));
             }
-            rehearse();
         } else {
-            rehearseWhileAvoided();
+            avoidThisNode.accept(MAX_AVOIDED);
         }
+        rehearse();
         // Even if it was not avoided, since this opens the connections that its first large job needs.
         avoidThisNode.accept(Duration.ZERO);
-    }
-
-    private void rehearseWhileAvoided() {
-        IdleTimeout avoided = new IdleTimeout(MAX_AVOIDED);
-        // Each notice lapses by itself, in case the last one is lost.
-        try (var _ = new PeriodicTask("warm-up-notices", BETWEEN_NOTICES, () -> {
-            if (!avoided.isOver()) {
-                avoidThisNode.accept(BETWEEN_NOTICES.multipliedBy(3));
-            }
-        })) {
-            rehearse();
-        }
     }
 
     private boolean isBeingLoaded() {

@@ -22,6 +22,7 @@ class WarmUpTest {
 
     private final BlockingQueue<Duration> notices = new LinkedBlockingQueue<>();
     private final AtomicBoolean isScanning = new AtomicBoolean();
+    private final AtomicBoolean hasJoined = new AtomicBoolean(true);
     private final AtomicLong stored = new AtomicLong();
 
     @Test
@@ -61,9 +62,22 @@ class WarmUpTest {
         assertThat(cpu.steps()).isZero();
     }
 
+    @Test
+    void aNodeJoinsTheCatalogBeforeItCallsItsSiteOrComputes() throws InterruptedException {
+        hasJoined.set(false);
+        try (var _ = warmUpWith(1 << 30)) {
+            InterruptibleWaits.sleep(Duration.ofMillis(500));
+            assertThat(notices).isEmpty();
+            assertThat(cpu.steps()).isZero();
+
+            hasJoined.set(true);
+            assertThat(notices.take()).isPositive();
+        }
+    }
+
     private WarmUp warmUpWith(long bytesStored) {
         stored.set(bytesStored);
         JobMemory memory = JobMemory.within(new ParentBudget(1 << 30, () -> 0));
-        return new WarmUp(cpu, memory.scans(), stored::get, isScanning::get, notices::add);
+        return new WarmUp(cpu, memory.scans(), stored::get, isScanning::get, hasJoined::get, notices::add);
     }
 }
