@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.slf4j.event.Level;
 
 /**
  * A gRPC channel without reconnection backoff: every call really tries to connect. Our callers pace their own retries,
@@ -26,7 +25,6 @@ final class EagerChannel extends Dialer.CloseableChannel {
     private final ManagedChannelBuilder<?> builder;
     private ManagedChannel current;
     private @Nullable ManagedChannel watched;
-    private boolean wasStuck;
 
     EagerChannel(NettyChannelBuilder builder) {
         this(builder, Duration.ofMinutes(10));
@@ -66,18 +64,15 @@ final class EagerChannel extends Dialer.CloseableChannel {
             return;
         }
         watched = null;
-        boolean isStuck = current.getState(false) == ConnectivityState.CONNECTING;
-        if (isStuck) {
-            // A dead machine is tried for as long as it is dead.
-            LOG.atLevel(wasStuck ? Level.DEBUG : Level.WARN)
-                    .log(
-                            "A connection to {} was not made in {} s, and is tried anew.",
-                            authority(),
-                            MAX_CONNECT.toSeconds());
+        if (current.getState(false) == ConnectivityState.CONNECTING) {
+            // The calls fail, and a node warns once of a peer that does not answer.
+            LOG.debug(
+                    "A connection to {} was not made in {} s, and is tried anew.",
+                    authority(),
+                    MAX_CONNECT.toSeconds());
             current.shutdownNow();
             current = builder.build();
         }
-        wasStuck = isStuck;
     }
 
     @Override

@@ -22,6 +22,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.AskAllRequest;
+import org.trixel.protocol.v1.NodeAnswer;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /**
@@ -32,6 +33,8 @@ import org.trixel.protocol.v1.PeersGrpc;
  */
 final class FanOut<Q, R> {
     static final int BRANCHES = 8;
+
+    private static final int MANY_BLAMED = 3;
 
     private static final Duration POLL = Duration.ofMillis(250);
 
@@ -148,23 +151,51 @@ final class FanOut<Q, R> {
                 .build();
         reliedOn.add(branch);
         calls.start(() -> {
+            HeadsWord word = new HeadsWord(branch.head());
             try {
                 network.stream(
-                        branch.head(),
-                        PeersGrpc.getAskAllMethod(),
-                        all,
-                        stallLimit.plus(HEAD_MARGIN),
-                        answer -> events.add(new Answer<>(
-                                answer.getNode(),
-                                Optional.of(answer.getReply())
-                                        .filter(_ -> answer.hasReply())
-                                        .map(reply -> method.parseResponse(reply.newInput())))));
+                        branch.head(), PeersGrpc.getAskAllMethod(), all, stallLimit.plus(HEAD_MARGIN), word::add);
+                word.end();
             } catch (TrixelException _) {
                 // Those that it has not answered for are asked in another way.
             } finally {
                 events.add(new Ended<>(branch));
             }
         });
+    }
+
+    /** Passes a head's answers on, unless it reaches none of its many nodes. It is then the likelier one to be at fault. */
+    private final class HeadsWord {
+        private final Member head;
+        private final List<Answer<R>> heldBack = new ArrayList<>();
+        private boolean isBelieved;
+
+        HeadsWord(Member head) {
+            this.head = head;
+            // One at another site has heads of its own, and most of that site may really be down.
+            isBelieved = !network.isAtThisSite(head);
+        }
+
+        void add(NodeAnswer answer) {
+            if (answer.hasReply()) {
+                events.add(new Answer<>(
+                        answer.getNode(),
+                        Optional.of(method.parseResponse(answer.getReply().newInput()))));
+                isBelieved |= !answer.getNode().equals(head.name());
+            } else {
+                heldBack.add(new Answer<>(answer.getNode(), Optional.empty()));
+            }
+            if (isBelieved) {
+                events.addAll(heldBack);
+                heldBack.clear();
+            }
+        }
+
+        void end() {
+            if (heldBack.size() < MANY_BLAMED) {
+                events.addAll(heldBack);
+            }
+        }
     }
 
     private void askUnlessSuspect(Member node) {

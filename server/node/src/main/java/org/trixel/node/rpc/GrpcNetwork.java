@@ -45,7 +45,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private static final int MAX_GATEWAYS_TRIED = 3;
     private static final Duration FORWARDED_PING_LIMIT = Duration.ofSeconds(10);
 
-    /** More than fail together short of a whole site. If so many pings are late at once, this node is congested. */
+    /** If so many pings are late at once, this node may be congested. */
     private static final int MANY_NEIGHBOURS = 3;
 
     private static final Duration LATE_TOGETHER = Duration.ofSeconds(1);
@@ -364,10 +364,20 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         } else {
             lateNeighbours.put(member, new IdleTimeout(LATE_TOGETHER));
             lateNeighbours.values().removeIf(IdleTimeout::isOver);
-            if (lateNeighbours.size() >= MANY_NEIGHBOURS) {
+            if (lateNeighbours.size() >= MANY_NEIGHBOURS && isLatenessGeneral()) {
                 health().neighboursAreLate(lateNeighbours.size());
             }
         }
+    }
+
+    /** While most of the site answers promptly, the fault lies with those that do not, as when a rack has died. */
+    private boolean isLatenessGeneral() {
+        List<Member> sample = siteFor(self.site()).sample().stream()
+                .filter(node -> !isSuspect(node))
+                .toList();
+        return 2 * sample.stream().filter(lateNeighbours::containsKey).count() > sample.size()
+                || 4 * lateNeighbours.size()
+                        > members.get().membersAt(self.site()).size();
     }
 
     /** A wrong guess about this node's own site would send its work to another, so none is made. */

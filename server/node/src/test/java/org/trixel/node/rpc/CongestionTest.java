@@ -63,6 +63,19 @@ class CongestionTest {
         }
     }
 
+    @Test
+    void soIsARackWhileTheRestOfItsSiteAnswers() {
+        List<Member> rack = NODES.subList(6, 11);
+        try (GrpcNetwork network = networkThatDelays(
+                host -> rack.stream().anyMatch(node -> node.host().equals(host)))) {
+            TaskGroup.forEach(
+                    rack,
+                    node -> assertThatThrownBy(() -> store(network, node)).hasMessageContaining("stopped answering"));
+
+            assertThat(health.factor()).isEqualTo(1);
+        }
+    }
+
     private static void store(GrpcNetwork network, Member node) {
         var _ = network.call(node, PeersGrpc.getStoreMethod(), Parcel.getDefaultInstance());
     }
