@@ -147,7 +147,8 @@ public final class MembershipManager implements AutoCloseable {
             superviseVoter(voter.get());
         }
         supervisor.examineDisk();
-        ready = ready && node.replica().isRegistered(node.identity().registration());
+        // Also if its write timed out. When all nodes start at once they all do, and repeating them keeps it so.
+        setReady(node.replica().isRegistered(node.identity().registration()));
         boolean shouldStart = node.voter().isEmpty() && (hasSeatOrOffer() || mayHaveUnknownSeat());
         if (!ready || shouldStart) {
             join(shouldStart);
@@ -320,14 +321,19 @@ public final class MembershipManager implements AutoCloseable {
         boolean isWritten = joinMemberRegistry() && write(Command.newBuilder().setRegister(start));
         joining.ended(writer.knowsLeader() ? "registering" : "finding the leader");
         if (isWritten) {
-            ready = node.replica().isRegistered(start);
-            if (ready) {
-                LOG.info("{} has joined the catalog, after {}.", node.self(), joining);
-            } else {
+            setReady(node.replica().isRegistered(start));
+            if (!ready) {
                 LOG.warn("The disk of {} was rolled back. It counts as a new one from now on.", node.self());
                 renewDisk();
             }
         }
+    }
+
+    private void setReady(boolean isRegistered) {
+        if (isRegistered && !ready) {
+            LOG.info("{} has joined the catalog, after {}.", node.self(), joining);
+        }
+        ready = isRegistered;
     }
 
     /** A new node adds itself, on the authority of its certificate. So a node that never starts is never waited for. */

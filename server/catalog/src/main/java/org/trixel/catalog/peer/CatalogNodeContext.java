@@ -283,7 +283,7 @@ public final class CatalogNodeContext {
     /** See {@link ProposalQueue#submit}. */
     CompletableFuture<ProposeReply> propose(Proposal proposal) {
         return replica.view().format() >= SharedConfirmations.FIRST_FORMAT
-                ? proposals.submitToShare(proposal)
+                ? proposals.submitToShare(proposal, replica.view().federation())
                 : proposals.submit(proposal);
     }
 

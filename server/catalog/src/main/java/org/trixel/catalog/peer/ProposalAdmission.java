@@ -12,13 +12,14 @@ import java.util.function.Function;
 import org.trixel.catalog.v1.CostClass;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.catalog.v1.ProposeReply;
+import org.trixel.model.federation.Federation;
 
 /**
  * Admission control by cost, on the Raft leader. Every node must apply whatever is in the log, even after its client
  * has left, so the leader keeps little unapplied work there. The rest waits in a {@link ProposalQueue} for each of the
  * {@code CostClasses}, from which it can still be dropped. Small entries go many at a time. Those of each other class
  * go singly, with a duty cycle of a half, which leaves time for small ones and lets slower nodes keep up.
- * {@link SharedConfirmations} have a queue of their own. Thread-safe.
+ * {@link SharedConfirmations} and {@link SharedRegistrations} have a queue each. Thread-safe.
  */
 final class ProposalAdmission {
     /** Seconds of work at most, and enough to keep a link between continents busy. */
@@ -29,6 +30,7 @@ final class ProposalAdmission {
 
     private final Map<CostClass, ProposalQueue> lanes = new EnumMap<>(CostClass.class);
     private final ProposalQueue confirmations;
+    private final ProposalQueue registrations;
 
     /** @param lastApplyTime how long this node took over the latest entry of a class */
     ProposalAdmission(
@@ -36,6 +38,7 @@ final class ProposalAdmission {
             Function<CostClass, Duration> lastApplyTime,
             Executor threads) {
         confirmations = ProposalQueue.forConfirmations(append, threads);
+        registrations = ProposalQueue.forRegistrations(append, threads);
         for (CostClass costClass : CostClass.values()) {
             lanes.put(
                     costClass,
@@ -49,9 +52,12 @@ final class ProposalAdmission {
         }
     }
 
-    /** As {@link #submit}, but a confirmation may be merged with others. */
-    CompletableFuture<ProposeReply> submitToShare(Proposal proposal) {
-        return SharedConfirmations.canShare(proposal) ? confirmations.submit(proposal) : submit(proposal);
+    /** As {@link #submit}, but a confirmation or a registration may be merged with others. */
+    CompletableFuture<ProposeReply> submitToShare(Proposal proposal, Federation federation) {
+        if (SharedConfirmations.canShare(proposal)) {
+            return confirmations.submit(proposal);
+        }
+        return SharedRegistrations.canShare(proposal, federation) ? registrations.submit(proposal) : submit(proposal);
     }
 
     /** See {@link ProposalQueue#submit}. */

@@ -8,6 +8,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -66,7 +67,10 @@ final class ProposalQueue {
     private final Map<ByteString, Pending> waiting = new LinkedHashMap<>();
     private final Map<ByteString, Pending> uncommitted = new HashMap<>();
     private final Rest rest;
-    private final boolean merges;
+
+    /** Empty if each proposal has an entry of its own. */
+    private final Optional<Function<List<Proposal>, Proposal>> merge;
+
     private long waitingBytes;
     private int appending;
     private int freePermits;
@@ -82,7 +86,7 @@ final class ProposalQueue {
             Executor threads,
             int slots,
             Supplier<Duration> rest) {
-        this(append, threads, slots, (_, _) -> rest.get(), /* merges= */ false);
+        this(append, threads, slots, (_, _) -> rest.get(), Optional.empty());
     }
 
     private ProposalQueue(
@@ -90,10 +94,10 @@ final class ProposalQueue {
             Executor threads,
             int slots,
             Rest rest,
-            boolean merges) {
+            Optional<Function<List<Proposal>, Proposal>> merge) {
         this.freePermits = slots;
         this.rest = rest;
-        this.merges = merges;
+        this.merge = merge;
         this.append = append;
         this.threads = threads;
     }
@@ -101,7 +105,15 @@ final class ProposalQueue {
     /** With one entry under way at a time, the slower the leader is, the more share the next. */
     static ProposalQueue forConfirmations(
             Function<Proposal, CompletableFuture<ProposeReply>> append, Executor threads) {
-        return new ProposalQueue(append, threads, 1, SharedConfirmations::restAfter, /* merges= */ true);
+        return new ProposalQueue(
+                append, threads, 1, SharedConfirmations::restAfter, Optional.of(SharedConfirmations::merge));
+    }
+
+    /** Likewise, for {@link SharedRegistrations}. */
+    static ProposalQueue forRegistrations(
+            Function<Proposal, CompletableFuture<ProposeReply>> append, Executor threads) {
+        return new ProposalQueue(
+                append, threads, 1, SharedConfirmations::restAfter, Optional.of(SharedRegistrations::merge));
     }
 
     /** Never blocks. Cancel the result to give the proposal up, which may be too late to keep it out of the log. */
@@ -146,9 +158,11 @@ final class ProposalQueue {
             Stopwatch committing = new Stopwatch();
             var _ = CompletableFuture.completedFuture(
                             entry.stream().map(pending -> pending.proposal).toList())
-                    .thenApply(SharedConfirmations::merge)
+                    .thenApply(merge.orElse(List::getFirst))
                     .thenCompose(append)
-                    .orTimeout((merges ? MAX_SHARED_APPEND_TIME : MAX_APPEND_TIME).toMillis(), TimeUnit.MILLISECONDS)
+                    .orTimeout(
+                            (merge.isPresent() ? MAX_SHARED_APPEND_TIME : MAX_APPEND_TIME).toMillis(),
+                            TimeUnit.MILLISECONDS)
                     .whenComplete((reply, failure) -> finish(entry, committing.elapsed(), reply, failure));
         }
     }
@@ -177,7 +191,9 @@ final class ProposalQueue {
     }
 
     private boolean fitOneEntry(int proposals, long bytes) {
-        return merges && proposals <= SharedConfirmations.MAX_PROPOSALS && bytes <= SharedConfirmations.MAX_BYTES;
+        return merge.isPresent()
+                && proposals <= SharedConfirmations.MAX_PROPOSALS
+                && bytes <= SharedConfirmations.MAX_BYTES;
     }
 
     private void finish(List<Pending> entry, Duration commitTime, ProposeReply reply, @Nullable Throwable failure) {

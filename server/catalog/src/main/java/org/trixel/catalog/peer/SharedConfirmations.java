@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.CostClass;
@@ -37,17 +39,25 @@ public final class SharedConfirmations {
 
     /** A renewal goes alone, since it counts for nothing in an entry that repeats its job's confirmation. */
     public static boolean canShare(Proposal proposal) {
+        return isSmallAnd(
+                proposal,
+                command -> command.hasConfirm() && command.getConfirm().getRenewedCount() == 0);
+    }
+
+    static boolean isSmallAnd(Proposal proposal, Predicate<Command> isOfTheKind) {
         return proposal.getCostClass() == CostClass.SMALL
                 && !proposal.getGzipped()
                 && proposal.getCommand().size() <= MAX_BYTES
                 && ProposalCodec.isKnown(proposal)
-                && confirmationIn(proposal)
-                        .filter(confirm -> confirm.getRenewedCount() == 0)
-                        .isPresent();
+                && commandIn(proposal).filter(isOfTheKind).isPresent();
     }
 
     /** @param proposals a single one of any kind, or several that {@link #canShare} */
     public static Proposal merge(List<Proposal> proposals) {
+        return merge(proposals, (shared, one) -> shared.getConfirmBuilder().mergeFrom(one.getConfirm()));
+    }
+
+    static Proposal merge(List<Proposal> proposals, BiConsumer<Command.Builder, Command> add) {
         if (proposals.size() == 1) {
             return proposals.getFirst();
         }
@@ -56,7 +66,7 @@ public final class SharedConfirmations {
                 .setId(ByteString.copyFromUtf8(UUID.randomUUID().toString()))
                 .setCostClass(CostClass.SMALL);
         for (Proposal proposal : proposals) {
-            command.getConfirmBuilder().mergeFrom(confirmationIn(proposal).orElseThrow());
+            add.accept(command, commandIn(proposal).orElseThrow());
             merged.addMergedIds(proposal.getId());
         }
         return merged.setCommand(command.build().toByteString()).build();
@@ -73,11 +83,9 @@ public final class SharedConfirmations {
         return hadCompany ? Comparators.max(tick.minus(commitTime), Duration.ZERO) : Duration.ZERO;
     }
 
-    private static Optional<Command.Confirm> confirmationIn(Proposal proposal) {
+    private static Optional<Command> commandIn(Proposal proposal) {
         try {
-            return Optional.of(Command.parseFrom(proposal.getCommand()))
-                    .filter(Command::hasConfirm)
-                    .map(Command::getConfirm);
+            return Optional.of(Command.parseFrom(proposal.getCommand()));
         } catch (InvalidProtocolBufferException _) {
             return Optional.empty();
         }

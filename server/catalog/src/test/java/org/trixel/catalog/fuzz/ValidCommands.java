@@ -80,6 +80,12 @@ final class ValidCommands {
                             "register",
                             (it, command) -> command.setRegister(
                                     registration(it.view.federation().members().getFirst())))
+                    .put(
+                            "register_all",
+                            (it, command) -> it.view.federation().members().stream()
+                                    .limit(2)
+                                    .forEach(member ->
+                                            command.getRegisterAllBuilder().addStarts(registration(member))))
                     .put("renew", (it, command) -> command.getRenewBuilder().setIngest(it.newId()))
                     .put(
                             "abort",

@@ -143,6 +143,12 @@ public final class CatalogStateMachine {
             case COLLECT ->
                 new GarbageCollection(transition).collect(datasets.byName().values());
             case REGISTER -> DiskTable.register(transition, federation, command.getRegister());
+            case REGISTER_ALL -> {
+                command.getRegisterAll()
+                        .getStartsList()
+                        .forEach(start -> DiskTable.register(transition, federation, start));
+                yield transition.head().getVersion();
+            }
             case RENEW -> LeaseCommands.renew(transition, command.getRenew());
             case ABORT -> LeaseCommands.abort(transition, command.getAbort());
             case HANDOFF -> new HintedCopyCommands(transition).handoff(command.getHandoff());
