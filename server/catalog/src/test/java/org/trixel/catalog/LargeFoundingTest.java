@@ -4,6 +4,7 @@ import static org.trixel.catalog.TestFederation.await;
 import static org.trixel.catalog.TestFederation.each;
 
 import com.google.common.collect.Lists;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
- * The benchmark of founding, which runs only with {@code -DnodesPerSite=333} or another size above 33. Every node is a
+ * The benchmark of founding and of restarting all nodes, which runs only with {@code -DnodesPerSite=333} or another size above 33. Every node is a
  * real catalog, with TLS and a store on disk, but without the rest of a node. The voters run in this process. The others
  * run in three more, since one process could not open enough files.
  */
@@ -35,21 +36,37 @@ class LargeFoundingTest {
     @Test
     void everyNodeBecomesReady() throws Exception {
         int size = Integer.getInteger("nodesPerSite");
-        List<Process> crowds = new ArrayList<>();
         try (TestFederation nodes = new TestFederation(root, size, size, size)) {
+            for (String event : List.of("Founding", "Restarting")) {
+                System.out.println(event);
+                startAndStopAll(nodes, size);
+            }
+        }
+    }
+
+    private void startAndStopAll(TestFederation nodes, int size) throws Exception {
+        List<Process> crowds = new ArrayList<>();
+        try {
             List<String> voters = Lists.transform(InitialVoters.of(nodes.federation), Member::name);
-            each(voters.subList(0, voters.size() - 1), nodes::start);
+            // Too few for a bootstrap, and for an election.
+            List<String> early = voters.subList(0, voters.size() / 2);
+            each(early, nodes::start);
             for (String site : nodes.federation.sites()) {
                 crowds.add(spawn(site, nodes.federation.members().getFirst().port(), size));
             }
             awaitAll(nodes.federation, "started");
 
             Stopwatch clock = new Stopwatch();
-            nodes.start(voters.getLast());
+            each(voters.subList(early.size(), voters.size()), nodes::start);
             nodes.awaitReady(voters);
             System.out.printf("The voters are ready %s after the last began to start.%n", clock.elapsed());
             awaitAll(nodes.federation, "ready");
-            System.out.printf("All %d nodes are ready after %s.%n", 3 * size, clock.elapsed());
+            System.out.printf(
+                    "All %d nodes are ready after %s, at entry %d.%n",
+                    3 * size,
+                    clock.elapsed(),
+                    nodes.catalog(voters.getFirst()).view().index());
+            each(voters, nodes::stop);
         } finally {
             for (Process crowd : crowds) {
                 crowd.destroyForcibly().waitFor();
@@ -57,9 +74,10 @@ class LargeFoundingTest {
         }
     }
 
-    private void awaitAll(Federation federation, String stage) throws InterruptedException {
+    private void awaitAll(Federation federation, String stage) throws InterruptedException, IOException {
         for (String site : federation.sites()) {
             await("site %s is %s".formatted(site, stage), () -> Files.exists(root.resolve(site + "." + stage)));
+            Files.delete(root.resolve(site + "." + stage));
         }
     }
 

@@ -2,7 +2,9 @@ package org.trixel.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.grpc.ForwardingServerCall;
+import io.grpc.ForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerCall;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,6 +38,7 @@ import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.catalog.v1.CatalogPeerGrpc;
+import org.trixel.catalog.v1.ProposeRequest;
 import org.trixel.catalog.v1.Standing;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -56,6 +60,10 @@ final class TestNode implements AutoCloseable {
     final LocalHealth health = new LocalHealth();
 
     final AtomicBoolean diskHasFailed = new AtomicBoolean();
+
+    /** Proposals get other ids here, so their writers hear no outcome, as if each had come just after its timeout. */
+    final AtomicBoolean hidesOutcomes = new AtomicBoolean();
+
     final CompletableFuture<TrixelException> fatal = new CompletableFuture<>();
 
     /** How often other nodes have asked this one to describe itself. */
@@ -149,6 +157,19 @@ final class TestNode implements AutoCloseable {
         }
         if (call.getMethodDescriptor() == CatalogPeerGrpc.getSurveyMethod()) {
             return next.startCall(holdingBackFence(call), headers);
+        }
+        if (hidesOutcomes.get() && call.getMethodDescriptor() == CatalogPeerGrpc.getProposeMethod()) {
+            return new ForwardingServerCallListener.SimpleForwardingServerCallListener<>(
+                    next.startCall(call, headers)) {
+                @Override
+                public void onMessage(Q message) {
+                    ProposeRequest.Builder request = ((ProposeRequest) message).toBuilder();
+                    request.getProposalBuilder()
+                            .setId(ByteString.copyFromUtf8(UUID.randomUUID().toString()));
+                    super.onMessage(call.getMethodDescriptor()
+                            .parseRequest(request.build().toByteString().newInput()));
+                }
+            };
         }
         if (diversion.isEmpty() || call.getMethodDescriptor() != CatalogPeerGrpc.getProposeMethod()) {
             return next.startCall(call, headers);

@@ -49,7 +49,7 @@ record IngestMemoryPlan(long shareBytes) {
                 ? Double.POSITIVE_INFINITY
                 : Doubles.max(
                         (double) maxBytes / SHARES / SIDE_BY_SIDE,
-                        MIN_SPOOLING_SHARE_BYTES + layers * MIN_LAYER_BYTES,
+                        (double) MIN_SPOOLING_SHARE_BYTES + layers * MIN_LAYER_BYTES,
                         (double) maxCells * layers);
         // Twice the dataset, in all: an ingest keeps it alive even if it is dropped, and a source has its own schema.
         double forSchemas = 2.0 * DatasetCheck.heapBytes(dataset) / SHARES;
