@@ -30,6 +30,7 @@ class Tally:
     def as_json(self) -> dict[str, Any]:
         return {
             "cells_scanned": self.counts.cells_scanned,
+            "cells_reused": min(self.counts.cells_scanned, self._usage.cells_reused),
             "bytes_read": self._usage.bytes_read,
             "unmatched": dict(sorted(self.counts.unmatched.items())),
             "retried_tasks": self._usage.retried_tasks + self.resumptions,
@@ -43,6 +44,7 @@ class Tally:
             setattr(own, kind, max(getattr(own, kind), getattr(getattr(so_far, way), kind)))
         self._usage.retried_tasks = max(self._usage.retried_tasks, so_far.retried_tasks)
         self._usage.bytes_read = max(self._usage.bytes_read, so_far.bytes_read)
+        self._usage.cells_reused = max(self._usage.cells_reused, so_far.cells_reused)
 
     def _add_chunk(self, done: ChunkDone) -> None:
         self.done_chunks.add(done.chunk)

@@ -21,4 +21,12 @@ public record JobReport(
         long cellsScanned,
         Map<String, Long> unmatched,
         Usage usage,
-        List<String> warnings) {}
+        List<String> warnings) {
+    /**
+     * How many of the {@link #cellsScanned} came from summaries that earlier jobs had left. A task that was done twice
+     * may count twice.
+     */
+    public long cellsReused() {
+        return Math.min(cellsScanned, usage.getCellsReused());
+    }
+}

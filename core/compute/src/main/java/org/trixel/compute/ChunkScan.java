@@ -1,7 +1,9 @@
 package org.trixel.compute;
 
+import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.grid.GridScanner;
 import org.trixel.compute.plain.PlainScanner;
@@ -36,7 +38,9 @@ public final class ChunkScan {
 
     private final Job job;
     private final ScanState state;
-    private final TileScanner scanner;
+
+    /** A scan that takes all from summaries needs none. */
+    private final Supplier<TileScanner> scanner;
 
     /**
      * @param query from {@link ChunkMerge#quantileQuery}
@@ -47,10 +51,12 @@ public final class ChunkScan {
     }
 
     ChunkScan(Job job, ScanState state, BiFunction<Job, ScanState, TileScanner> scanners) {
-        MemoryAccount.current().add(MemoryUse.FORMULAS, GridScanner.LAYOUT_BYTES);
         this.job = job;
         this.state = state;
-        this.scanner = scanners.apply(job, state);
+        this.scanner = Suppliers.memoize(() -> {
+            MemoryAccount.current().add(MemoryUse.FORMULAS, GridScanner.LAYOUT_BYTES);
+            return scanners.apply(job, state);
+        });
     }
 
     private static TileScanner fastestScanner(Job job, ScanState state) {
@@ -77,7 +83,11 @@ public final class ChunkScan {
      */
     public void add(TileInput tile) {
         TileMemory.charge(job, tile);
-        scanner.scan(tile);
+        scanner.get().scan(tile);
+    }
+
+    public ScanState state() {
+        return state;
     }
 
     /**

@@ -98,6 +98,21 @@ public final class Job {
                 spec, driver, joins, gridDataset, inputs, exchangingAliases, formulas, grouping.withTime(periods));
     }
 
+    /** The same joins and aggregates, with other groups, and a filter that reads no more than this job does. */
+    public Job with(Optional<Expression> where, Grouping groups) {
+        return new Job(spec, driver, joins, gridDataset, inputs, exchangingAliases, formulas.with(where), groups);
+    }
+
+    /** False if it, or the job whose stage it is, says {@code reuse: false}. */
+    public boolean mayReuse() {
+        return spec.mayReuse();
+    }
+
+    /** A copy of its text's keys and values, which are strings, lists and maps. */
+    public Map<String, Object> toMap() {
+        return spec.toMap();
+    }
+
     /** Every stored dataset that it or its stages name, some perhaps twice. */
     public Stream<Dataset> datasets() {
         return withStages()

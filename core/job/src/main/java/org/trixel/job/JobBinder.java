@@ -101,7 +101,6 @@ final class JobBinder {
                     .refusal("the job has no running values to restart. Add 'running', or remove this.");
         }
         checkNamesInResult(grouping);
-        // No job keeps summaries of cells for others, so there is nothing to turn off.
         spec.get("reuse").optional().ifPresent(reuse -> reuse.oneOf("true", "false", "True", "False"));
         return new Job(spec, driver, joins, grid, inputs, exchangingAliases(), formulas, grouping);
     }

@@ -19,9 +19,11 @@ public final class JobSpec {
     private final String text;
     private final JobField root;
     private final JobFormats formats;
+    private final boolean mayReuse;
     private final Map<String, JobSpec> stages = new LinkedHashMap<>();
 
-    private JobSpec(String text, JobField root, JobFormats formats) {
+    private JobSpec(String text, JobField root, JobFormats formats, boolean mayReuse) {
+        this.mayReuse = mayReuse;
         this.formats = formats;
         this.text = text;
         this.root = root;
@@ -29,7 +31,7 @@ public final class JobSpec {
 
     /** Takes YAML or JSON. Only its syntax and its outermost keys are checked here. */
     public static JobSpec parse(String text) {
-        JobSpec outer = of(text, JobTextParser.read(text));
+        JobSpec outer = of(text, JobTextParser.read(text), true);
         JobField with = outer.get("with");
         if (with.members().size() > MAX_STAGES) {
             throw with.refusal(
@@ -44,7 +46,7 @@ public final class JobSpec {
             if (stage.get("with").isPresent()) {
                 throw stage.get("with").refusal("a stage has no stages of its own. Move them to the job's 'with'.");
             }
-            outer.stages.put(name, of("", stage));
+            outer.stages.put(name, of("", stage, outer.mayReuse));
         });
         if (outer.regionsFiles().count() > 1) {
             throw with.refusal(
@@ -53,7 +55,7 @@ public final class JobSpec {
         return outer;
     }
 
-    private static JobSpec of(String text, JobField root) {
+    private static JobSpec of(String text, JobField root, boolean outerMayReuse) {
         root.withKeys(
                 "from",
                 "join",
@@ -72,18 +74,24 @@ public final class JobSpec {
         root.get("from").required("Name the driving dataset, as in 'from: rain'.");
         root.get("compute").required("Say what to compute, as in 'compute: {total: sum(rain.rate)}'.");
         root.get("group").withKeys("degrees", "trixel", "regions", "label", "time", "grid", "keep", "by", "regrid");
-        return new JobSpec(text, root, JobFormats.NEWEST);
+        JobField reuse = root.get("reuse");
+        boolean forbidsReuse = reuse.isSingleValue() && reuse.text().equalsIgnoreCase("false");
+        return new JobSpec(text, root, JobFormats.NEWEST, outerMayReuse && !forbidsReuse);
     }
 
     /** The same job and stages, in other formats than the newest. */
     public JobSpec in(JobFormats others) {
-        JobSpec spec = new JobSpec(text, root, others);
+        JobSpec spec = new JobSpec(text, root, others, mayReuse);
         stages.forEach((name, stage) -> spec.stages.put(name, stage.in(others)));
         return spec;
     }
 
     JobFormats formats() {
         return formats;
+    }
+
+    boolean mayReuse() {
+        return mayReuse;
     }
 
     String text() {

@@ -97,6 +97,11 @@ public interface Layer {
      */
     boolean addClasses(int step, int classes, long whenMissing, long[] passing, int at);
 
+    /** True only if each of a step's values is a whole number, and none is minus zero. Decodes nothing. */
+    default boolean hasOnlyWholeNumbers(int step) {
+        return false;
+    }
+
     /** False only if no cell in a step's non-zero bitmap compares equal to zero, as minus zero does. */
     boolean mayHideZeros(int step);
 

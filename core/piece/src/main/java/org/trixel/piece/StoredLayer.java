@@ -114,6 +114,11 @@ final class StoredLayer implements Layer {
     }
 
     @Override
+    public boolean hasOnlyWholeNumbers(int step) {
+        return frames.hasOnlyWholeNumbers(frameOfStep[step]);
+    }
+
+    @Override
     public boolean mayHideZeros(int step) {
         return at(step).mayHideZeros();
     }

@@ -6,7 +6,7 @@ import org.trixel.protocol.v1.Usage;
 
 /**
  * Adds up a job's {@link Usage} counters: the bytes sent within and between sites, the tasks that were retried,
- * and the bytes that were read.
+ * the bytes that were read, and the cells that were reused.
  */
 public final class UsageCounters {
     private UsageCounters() {}
@@ -17,6 +17,7 @@ public final class UsageCounters {
                 .setWithinSite(sum(a.getWithinSite(), b.getWithinSite()))
                 .setRetriedTasks(a.getRetriedTasks() + b.getRetriedTasks())
                 .setBytesRead(a.getBytesRead() + b.getBytesRead())
+                .setCellsReused(a.getCellsReused() + b.getCellsReused())
                 .setHasGaps(a.getHasGaps() || b.getHasGaps())
                 .build();
     }
@@ -28,6 +29,7 @@ public final class UsageCounters {
                 .setWithinSite(max(a.getWithinSite(), b.getWithinSite()))
                 .setRetriedTasks(Math.max(a.getRetriedTasks(), b.getRetriedTasks()))
                 .setBytesRead(Math.max(a.getBytesRead(), b.getBytesRead()))
+                .setCellsReused(Math.max(a.getCellsReused(), b.getCellsReused()))
                 .build();
     }
 

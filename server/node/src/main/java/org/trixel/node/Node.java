@@ -26,6 +26,7 @@ import org.trixel.node.ingest.ScratchFolder;
 import org.trixel.node.maintenance.gc.BallastFiles;
 import org.trixel.node.maintenance.gc.InitialRetention;
 import org.trixel.node.query.merge.ChunkResultCache;
+import org.trixel.node.query.reuse.SummaryFolder;
 import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CarrierThreads;
@@ -114,6 +115,7 @@ public final class Node implements AutoCloseable {
                 catalog,
                 store,
                 new ChunkResultCache(dir.resolve("results"), store::hasRoom),
+                own(new SummaryFolder(dir, store)).service(),
                 new ScratchFolder(dir, store::hasRoom),
                 guard,
                 heap,

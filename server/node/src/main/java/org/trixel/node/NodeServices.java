@@ -13,6 +13,7 @@ import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.query.QueryServices;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.query.merge.ChunkResultCache;
+import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.CpuScheduler;
@@ -36,13 +37,14 @@ public final class NodeServices implements AutoCloseable {
             Catalog catalog,
             PieceStore store,
             ChunkResultCache results,
+            ReuseService reuse,
             ScratchSpace scratch,
             CrashGuard guard,
             ParentBudget heap,
             RpcRoutes routes) {
         DataServices data = DataServices.create(network, catalog, store, cpu, heap);
         maintenance = new MaintenanceServices(network, catalog, cpu, heap, data, sweepAfter);
-        queries = new QueryServices(network, catalog, cpu, heap, data, limits, results, maintenance.scanLoad());
+        queries = new QueryServices(network, catalog, cpu, heap, data, limits, results, reuse, maintenance.scanLoad());
 
         data.route(routes);
         maintenance.route(routes);

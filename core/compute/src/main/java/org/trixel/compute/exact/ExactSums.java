@@ -247,7 +247,7 @@ public final class ExactSums {
             add(index, value);
         }
         if ((flags & HAS_WIDE) != 0) {
-            changeWide(index, sum -> sum.merge(in));
+            changeWide(index, sum -> sum.merge(in, 1));
         }
     }
 
@@ -269,20 +269,29 @@ public final class ExactSums {
 
     /** Adds as many sums as were written together. */
     public void merge(int[] indexes, WireReader in) {
-        mergeColumn(indexes, in);
-        mergeColumn(indexes, in);
+        merge(indexes, in, 1);
+    }
+
+    /** Likewise, but takes them away if the sign is -1. Skips negative indexes. */
+    public void merge(int[] indexes, WireReader in, int sign) {
+        mergeColumn(indexes, in, sign);
+        mergeColumn(indexes, in, sign);
         for (int left = in.readLength(); left > 0; left--) {
             long place = in.readUnsigned();
             in.require(place >= 0 && place < indexes.length);
-            changeWide(indexes[(int) place], sum -> sum.merge(in));
+            if (indexes[(int) place] < 0) {
+                new WideSum().merge(in, sign);
+            } else {
+                changeWide(indexes[(int) place], sum -> sum.merge(in, sign));
+            }
         }
     }
 
-    private void mergeColumn(int[] indexes, WireReader in) {
+    private void mergeColumn(int[] indexes, WireReader in, double sign) {
         long[] bits = in.readColumn(indexes.length);
         for (int i = 0; i < bits.length; i++) {
-            double value = Double.longBitsToDouble(bits[i]);
-            if (bits[i] != 0 && !addsToHigh(parts, indexes[i], value)) {
+            double value = sign * Double.longBitsToDouble(bits[i]);
+            if (bits[i] != 0 && indexes[i] >= 0 && !addsToHigh(parts, indexes[i], value)) {
                 in.require(Double.isFinite(value));
                 add(indexes[i], value);
             }

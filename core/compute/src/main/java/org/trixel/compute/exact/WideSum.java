@@ -114,12 +114,13 @@ final class WideSum {
         }
     }
 
-    void merge(WireReader in) {
+    /** @param sign 1 to add the sum that was written, or -1 to take it away */
+    void merge(WireReader in, int sign) {
         long first = in.readSigned();
         int length = in.readLength();
         in.require(first >= -MAX_DIGIT && first <= MAX_DIGIT - length);
         for (int i = 0; i < length; i++) {
-            add(in.readSigned(), (int) (first + i) * DIGIT_BITS);
+            add(sign * in.readSigned(), (int) (first + i) * DIGIT_BITS);
         }
     }
 }

@@ -57,7 +57,7 @@ final class GridPipeline {
         List<Expression> tested = new ArrayList<>();
         List<Expression> rest = new ArrayList<>();
         List<ThresholdRange> ranges = new ArrayList<>();
-        for (Expression part : job.where().map(ThresholdRange::conjunctsOf).orElse(List.of())) {
+        for (Expression part : job.where().map(Expression::conjuncts).orElse(List.of())) {
             boolean isRange = isOneSum
                     && ThresholdRange.of(part, stored.getFirst().argument())
                             .map(ranges::add)

@@ -6,9 +6,7 @@ import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.GroupRouter;
 import org.trixel.compute.scan.ScanState;
-import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
-import org.trixel.job.expression.UnaryOperator;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.Layer;
@@ -37,19 +35,7 @@ final class SparseCollector implements GridCollector {
         this.value = value;
         cells = new CellCollector(targets, router);
         grain = CellClasses.Grain.of(ExpressionInputs.of(arguments));
-        missings = arguments.stream().allMatch(this::isMissingWithValue) ? null : new ClassCounts();
-    }
-
-    /** True only if the expression is missing wherever the value is. */
-    private boolean isMissingWithValue(Expression expression) {
-        return switch (expression) {
-            case Expression.Unary(var operator, var _) when operator == UnaryOperator.MISSING -> false;
-            case Expression.Binary(var operator, var _, var _)
-            when operator == BinaryOperator.AND || operator == BinaryOperator.OR -> false;
-            case Expression.If(var condition, var _, var _) -> isMissingWithValue(condition);
-            default ->
-                expression.equals(value) || expression.operands().stream().anyMatch(this::isMissingWithValue);
-        };
+        missings = arguments.stream().allMatch(argument -> argument.isMissingWith(value)) ? null : new ClassCounts();
     }
 
     @Override

@@ -1,11 +1,9 @@
 package org.trixel.compute.grid;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.eval.ThresholdCondition;
-import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
 
 /**
@@ -14,16 +12,6 @@ import org.trixel.job.expression.Expression;
  */
 record ThresholdRange(double least, double limit) {
     static final ThresholdRange ALL = new ThresholdRange(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
-
-    /** The parts of a condition that must all hold. */
-    static List<Expression> conjunctsOf(Expression condition) {
-        if (condition instanceof Expression.Binary(var operator, var x, var y) && operator == BinaryOperator.AND) {
-            List<Expression> parts = new ArrayList<>(conjunctsOf(x));
-            parts.addAll(conjunctsOf(y));
-            return parts;
-        }
-        return List.of(condition);
-    }
 
     /** Empty unless the condition is a threshold on that value. */
     static Optional<ThresholdRange> of(Expression condition, Expression value) {

@@ -4,6 +4,8 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.trixel.compute.quantile.KeyRange;
 import org.trixel.compute.quantile.QuantileCandidates;
 import org.trixel.compute.quantile.QuantileQuery;
@@ -11,11 +13,14 @@ import org.trixel.compute.state.AggregateStates;
 import org.trixel.compute.state.CellCounts;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.GroupTable;
+import org.trixel.compute.state.MergedState;
+import org.trixel.compute.state.Moments;
 import org.trixel.compute.state.PairState;
 import org.trixel.compute.state.RunningTable;
 import org.trixel.compute.state.StatePlan;
 import org.trixel.compute.state.ValueState;
 import org.trixel.compute.task.Partial;
+import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
@@ -37,6 +42,21 @@ public final class ScanState {
 
     public record PairTarget(StatePlan.Pair arguments, PairState state) {}
 
+    /** Carries the groups of another scan's partial over to this one's chunk. */
+    public interface KeyTranslation {
+        /** Replaces each key, given as its distance from the least, by one of this chunk, or a negative number for none. */
+        void translate(long least, long[] keys);
+
+        static KeyTranslation shiftedBy(long distance) {
+            return (least, keys) -> {
+                for (int i = 0; i < keys.length; i++) {
+                    keys[i] += least + distance;
+                }
+            };
+        }
+    }
+
+    private final Job job;
     private final Chunk chunk;
     private final QuantileQuery quantileQuery;
     private final List<Target> targets = new ArrayList<>();
@@ -54,6 +74,7 @@ public final class ScanState {
     public ScanState(Job job, Chunk chunk, byte[] queryBytes, boolean mayShareValues) {
         StatePlan plan = new StatePlan(job.aggregates());
         int quantiles = plan.ranks().size();
+        this.job = job;
         this.chunk = chunk;
         if (queryBytes.length > 0) {
             MemoryAccount.current().raiseTo(MemoryUse.GROUPS, QuantileQuery.BYTES_PER_WIRE_BYTE * queryBytes.length);
@@ -162,6 +183,38 @@ public final class ScanState {
         MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
         clearGroups();
         return new Partial(out.toBytes(), rawBytes);
+    }
+
+    /** Adds all of a partial of the same aggregates, of which none is a quantile. Each group must have a key here. */
+    public void add(byte[] partial, KeyTranslation keys) {
+        read(partial, cellCounts, keys, (in, found) -> state -> ((MergedState) state).merge(found, in));
+    }
+
+    /** Adds a partial of {@link Moments} alone, without its cell counts. */
+    public void addGroups(byte[] partial, KeyTranslation keys) {
+        read(partial, new CellCounts(job), keys, (in, found) -> state -> ((Moments) state).merge(found, in));
+    }
+
+    /** The inverse of {@link #addGroups}. */
+    public void subtractGroups(byte[] partial, KeyTranslation keys) {
+        read(partial, new CellCounts(job), keys, (in, found) -> state -> ((Moments) state).subtract(found, in));
+    }
+
+    private void read(
+            byte[] partial,
+            CellCounts counts,
+            KeyTranslation translation,
+            BiFunction<WireReader, int[], Consumer<GroupState>> stateReaders) {
+        WireReader in = new WireReader(partial);
+        in.require(in.readUnsigned() == quantileQuery.pass());
+        counts.merge(in);
+        int[] groupIndexes = new int[in.readLength()];
+        long least = in.readUnsigned();
+        long[] keys = in.readColumn(groupIndexes.length);
+        translation.translate(least, keys);
+        groups.addAll(keys, 0, 0, groupIndexes);
+        states().forEach(stateReaders.apply(in, groupIndexes));
+        in.require(in.isAtEnd());
     }
 
     private int[] filledGroupIndexes() {

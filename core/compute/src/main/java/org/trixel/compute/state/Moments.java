@@ -1,5 +1,7 @@
 package org.trixel.compute.state;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
@@ -25,6 +27,8 @@ public final class Moments implements ValueState, MergedState {
         MIN,
         MAX
     }
+
+    public static final Set<Part> SUBTRACTABLE_PARTS = Set.of(Part.SUM, Part.SQUARES);
 
     private final EnumSet<Part> parts = EnumSet.noneOf(Part.class);
     private final boolean hasSum;
@@ -217,24 +221,42 @@ public final class Moments implements ValueState, MergedState {
 
     @Override
     public void merge(int[] groupIndexes, WireReader in) {
-        addCounts(groupIndexes, in.readColumn(groupIndexes.length), groupIndexes.length);
-        if (hasSum) {
-            sums.merge(groupIndexes, in);
-        }
-        if (hasSquares) {
-            squares.merge(groupIndexes, in);
-        }
+        mergeTotals(groupIndexes, in, 1);
         if (hasMin) {
             long[] least = in.readColumn(groupIndexes.length);
             for (int i = 0; i < groupIndexes.length; i++) {
-                addExtremes(groupIndexes[i], Double.longBitsToDouble(least[i]), Double.NaN);
+                if (groupIndexes[i] != NO_GROUP) {
+                    addExtremes(groupIndexes[i], Double.longBitsToDouble(least[i]), Double.NaN);
+                }
             }
         }
         if (hasMax) {
             long[] greatest = in.readColumn(groupIndexes.length);
             for (int i = 0; i < groupIndexes.length; i++) {
-                addExtremes(groupIndexes[i], Double.NaN, Double.longBitsToDouble(greatest[i]));
+                if (groupIndexes[i] != NO_GROUP) {
+                    addExtremes(groupIndexes[i], Double.NaN, Double.longBitsToDouble(greatest[i]));
+                }
             }
+        }
+    }
+
+    /** The inverse of {@link #merge}, for values that were added before. */
+    public void subtract(int[] groupIndexes, WireReader in) {
+        checkState(needsOnly(SUBTRACTABLE_PARTS), "Values cannot be taken out of %s", parts);
+        mergeTotals(groupIndexes, in, -1);
+    }
+
+    private void mergeTotals(int[] groupIndexes, WireReader in, int sign) {
+        long[] more = in.readColumn(groupIndexes.length);
+        for (int i = 0; sign < 0 && i < more.length; i++) {
+            more[i] = -more[i];
+        }
+        addCounts(groupIndexes, more, groupIndexes.length);
+        if (hasSum) {
+            sums.merge(groupIndexes, in, sign);
+        }
+        if (hasSquares) {
+            squares.merge(groupIndexes, in, sign);
         }
     }
 

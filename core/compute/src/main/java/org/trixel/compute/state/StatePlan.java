@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongUnaryOperator;
@@ -109,6 +110,11 @@ public final class StatePlan {
                         .sum()
                 + (long) ValueAtMaximum.BYTES_PER_GROUP * maxima.size()
                 + (long) QUANTILE_BYTES * ranks.size();
+    }
+
+    /** The parts of each expression's {@link Moments}, in a partial's order. Empty if it has any other kind of state. */
+    public Optional<Map<Expression, Set<Moments.Part>>> onlyMoments() {
+        return Optional.of(parts).filter(_ -> squares.isEmpty() && maxima.isEmpty() && ranks.isEmpty());
     }
 
     /** What its quantiles need: one for each, or two if it is interpolated. */

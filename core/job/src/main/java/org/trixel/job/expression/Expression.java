@@ -3,6 +3,7 @@ package org.trixel.job.expression;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * The syntax tree of a formula, with its names resolved. Values are finite, or NaN for missing. Equal formulas are
@@ -52,6 +53,24 @@ public sealed interface Expression {
     /** Whether it is the same for all cells that have one time, at one visit. */
     default boolean isUniform() {
         return !contains(part -> part instanceof Input && !(part instanceof Uniform));
+    }
+
+    /** True only if it is missing wherever a value is. */
+    default boolean isMissingWith(Value value) {
+        return switch (this) {
+            case Unary(var operator, var _) when operator == UnaryOperator.MISSING -> false;
+            case Binary(var operator, var _, var _)
+            when operator == BinaryOperator.AND || operator == BinaryOperator.OR -> false;
+            case If(var condition, var _, var _) -> condition.isMissingWith(value);
+            default -> equals(value) || operands().stream().anyMatch(operand -> operand.isMissingWith(value));
+        };
+    }
+
+    /** The parts of a condition that must all hold. */
+    default List<Expression> conjuncts() {
+        return this instanceof Binary(var operator, var x, var y) && operator == BinaryOperator.AND
+                ? Stream.concat(x.conjuncts().stream(), y.conjuncts().stream()).toList()
+                : List.of(this);
     }
 
     /** A leaf that varies from cell to cell, or from group to group. */

@@ -23,6 +23,10 @@ public record JobFormulas(
         List<Aggregate> aggregates,
         List<ComputeEntry> entries,
         boolean usesAnalyses) {
+    public JobFormulas with(Optional<Expression> filter) {
+        return new JobFormulas(loops, selections, running, filter, groupKeys, aggregates, entries, usesAnalyses);
+    }
+
     /** The layers that may be read from one join, or from {@link Expression.Value#DRIVER}, ascending. */
     public int[] layersOf(int join) {
         BitSet layers = new BitSet();

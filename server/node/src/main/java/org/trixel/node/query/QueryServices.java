@@ -12,6 +12,7 @@ import org.trixel.node.query.merge.ChunkResultCache;
 import org.trixel.node.query.merge.MergerRole;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.query.plan.PlanMemory;
+import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.query.scan.HolderRole;
 import org.trixel.node.query.warm.WarmUp;
 import org.trixel.node.query.warm.WarmUpNotices;
@@ -42,6 +43,7 @@ public final class QueryServices implements AutoCloseable {
             DataServices data,
             JobLimits limits,
             ChunkResultCache results,
+            ReuseService reuse,
             ScanLoadTracker scanLoad) {
         memory = JobMemory.within(heap);
         PlanMemory planMemory = new PlanMemory(cpu, memory);
@@ -49,7 +51,7 @@ public final class QueryServices implements AutoCloseable {
                 catalog, data.datasets(), catalog.view().federation().tiling(), planMemory);
         coordinator = new CoordinatorRole(network, catalog, cpu, memory, plans, planMemory, limits);
         merger = new MergerRole(network, catalog, cpu, memory, plans, limits, results);
-        holder = new HolderRole(network, catalog, cpu, memory, plans, heap, data, scanLoad, results.stages());
+        holder = new HolderRole(network, catalog, cpu, memory, plans, heap, data, scanLoad, results.stages(), reuse);
         warmUp = () -> new WarmUp(
                 cpu,
                 memory.scans(),

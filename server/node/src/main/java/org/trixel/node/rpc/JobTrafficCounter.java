@@ -184,6 +184,13 @@ public final class JobTrafficCounter {
         account.get().add(Usage.newBuilder().setBytesRead(bytes).build());
     }
 
+    /** Driving cells that a scan took from summaries. */
+    public void countReused(long cells) {
+        if (cells > 0) {
+            account.get().add(Usage.newBuilder().setCellsReused(cells).build());
+        }
+    }
+
     /** Notes that some of the job's rows may never come back with a reply. */
     public void noteGap() {
         account.get().noteGap();

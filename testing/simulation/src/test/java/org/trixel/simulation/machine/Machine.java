@@ -16,6 +16,7 @@ import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.query.merge.ChunkResultCache;
+import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.memory.ParentBudget;
@@ -175,6 +176,7 @@ public final class Machine {
                     opened,
                     disk.openedBy(process),
                     new ChunkResultCache(cluster.folder().resolve(member.name()), () -> true),
+                    ReuseService.NONE,
                     ScratchSpace.NONE,
                     new CrashGuard(ActiveJobTable.inMemory()),
                     ParentBudget.ofThisHeap(opened.view()::heapBytes),

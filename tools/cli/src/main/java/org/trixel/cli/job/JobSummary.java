@@ -26,6 +26,7 @@ public record JobSummary(
         @Nullable String snapshotId,
         double seconds,
         long cellsScanned,
+        long cellsReused,
         long bytesRead,
         Map<String, Long> unmatched,
         long retriedTasks,
@@ -59,6 +60,7 @@ public record JobSummary(
                 Strings.emptyToNull(report.snapshotId()),
                 took.toMillis() / 1000.0,
                 report.cellsScanned(),
+                report.cellsReused(),
                 report.usage().getBytesRead(),
                 report.unmatched(),
                 report.usage().getRetriedTasks(),
@@ -72,9 +74,12 @@ public record JobSummary(
         List<String> lines = new ArrayList<>();
         lines.add("Wrote %s in %s s: job %s, at snapshot %s."
                 .formatted(output, seconds, job, requireNonNullElse(snapshotId, snapshot)));
-        lines.add("Scanned %s; read %s; retried %s."
+        lines.add("Scanned %s%s; read %s; retried %s."
                 .formatted(
                         HumanFormat.count(cellsScanned, "cell"),
+                        cellsReused == 0
+                                ? ""
+                                : " (%s from summaries)".formatted(HumanFormat.count(cellsReused, "cell")),
                         HumanFormat.bytes(bytesRead),
                         HumanFormat.count(retriedTasks, "task")));
         unmatched.forEach((alias, cells) ->

@@ -26,6 +26,7 @@ class JobSummaryTest {
                 .setWithinSite(Traffic.newBuilder().setRaw(6))
                 .setRetriedTasks(1)
                 .setBytesRead(700)
+                .setCellsReused(600)
                 .build();
         var summary = JobSummary.of(
                 new JobReport(
@@ -42,7 +43,7 @@ class JobSummaryTest {
         assertThat(out.toString()).isEqualToIgnoringWhitespace("""
                 {"job": "123e4567-e89b-42d3-a456-426614174000",
                  "snapshot": 17, "snapshot_id": "17@5c1e0a9b3f27d684",
-                 "seconds": 1.5, "cells_scanned": 900, "bytes_read": 700, "unmatched": {"highCloud": 8},
+                 "seconds": 1.5, "cells_scanned": 900, "cells_reused": 600, "bytes_read": 700, "unmatched": {"highCloud": 8},
                  "retried_tasks": 1, "bytes": {
                    "cross_site": {"raw": 0, "halo": 2, "partial": 3, "result": 4, "control": 5},
                    "within_site": {"raw": 6, "halo": 0, "partial": 0, "result": 0, "control": 0}},

@@ -205,6 +205,14 @@ public final class FrameReader {
                         in.array(), starts[frame], starts[frame + 1], cells, classes, whenMissing, passing, at);
     }
 
+    /** Tells from any frame's flags alone. The cursor does not move. */
+    public boolean hasOnlyWholeNumbers(int frame) {
+        int first = in.array()[starts[frame]] & 0xFF;
+        return (first & FrameEncoder.PACKED_FLAG) == 0
+                && (FrameBitmaps.planesIn(first) > 0
+                        || first >> FrameEncoder.CODING_SHIFT == ValueCoding.INTEGER.ordinal());
+    }
+
     public boolean mayHideZeros() {
         return (flags & FrameEncoder.PACKED_FLAG) != 0
                 || coding() == ValueCoding.FLOAT32

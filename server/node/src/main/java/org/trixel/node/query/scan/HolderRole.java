@@ -12,6 +12,7 @@ import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.maintenance.split.ScanLoadTracker;
 import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.query.stage.StagePages;
 import org.trixel.node.query.stage.StageStore;
 import org.trixel.node.rpc.PeerNetwork;
@@ -39,7 +40,8 @@ public final class HolderRole {
             ParentBudget heap,
             DataServices data,
             ScanLoadTracker scanLoad,
-            StageStore stages) {
+            StageStore stages,
+            ReuseService reuse) {
         stagePages = new StagePages(network, catalog.view(), plans, stages, memory.cacheBytes());
         summaries = new TrixelSummaryService(network, catalog.view(), plans, data.pieces(), cpu, memory);
         scans = new ScanService(
@@ -50,6 +52,7 @@ public final class HolderRole {
                 data.haloExchange(),
                 summaries,
                 new StageLoader(stagePages, new OwnedCells(memory.cacheBytes() / 2), cpu),
+                reuse,
                 cpu,
                 scanLoad,
                 memory.scans(),

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.ChunkScan;
+import org.trixel.compute.reuse.ChunkReuse;
+import org.trixel.compute.reuse.LaneScans;
+import org.trixel.compute.reuse.TileWork;
 import org.trixel.compute.state.Carry;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TileInput;
@@ -45,6 +48,7 @@ import org.trixel.node.data.LocalPieces;
 import org.trixel.node.maintenance.split.ScanLoadTracker;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ProgressSigns;
@@ -94,6 +98,7 @@ public final class ScanService {
     private final HaloExchange supplements;
     private final TrixelSummaryService trixelSummaryService;
     private final StageLoader stageLoader;
+    private final ReuseService reuseService;
     private final CpuScheduler cpu;
     private final ScanLoadTracker load;
     private final MemoryBudget memory;
@@ -110,6 +115,7 @@ public final class ScanService {
             HaloExchange supplements,
             TrixelSummaryService trixelSummaryService,
             StageLoader stageLoader,
+            ReuseService reuseService,
             CpuScheduler cpu,
             ScanLoadTracker load,
             MemoryBudget memory,
@@ -121,6 +127,7 @@ public final class ScanService {
         this.supplements = supplements;
         this.trixelSummaryService = trixelSummaryService;
         this.stageLoader = stageLoader;
+        this.reuseService = reuseService;
         this.cpu = cpu;
         this.load = load;
         this.memory = memory;
@@ -172,6 +179,7 @@ public final class ScanService {
         /** Whether a tile's input is all on this node, as a rule. */
         private final boolean loadsAlone;
 
+        private final Optional<ChunkReuse> reuse;
         private final TileQueue queue;
         private final TileReadAhead readAhead;
 
@@ -198,7 +206,11 @@ public final class ScanService {
                                     && join.dataset().halo().covers(plan.reach(join)));
             isByTrixel = ChunkScan.reusesLayouts(plan.job());
             queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
-            readAhead = new TileReadAhead(chunk, item -> new TileInputLoader(plan, tiles.get(item), pieces));
+            reuse = loadsAlone && !isProbe ? reuseService.forScan(plan, chunk) : Optional.empty();
+            readAhead = new TileReadAhead(
+                    chunk,
+                    item -> new TileInputLoader(plan, tiles.get(item), pieces),
+                    item -> reuse.isPresent() && reuse.get().mayServe(tiles.get(item)));
         }
 
         /**
@@ -233,7 +245,7 @@ public final class ScanService {
             /** By the join's alias. */
             private final Map<String, HaloPrefetch> prefetches = new HashMap<>();
 
-            private @Nullable ChunkScan scan;
+            private @Nullable LaneScans scans;
 
             @SuppressWarnings("NullAway.Init") // Each run of scanTiles sets it first.
             private MemoryAccount account;
@@ -263,10 +275,11 @@ public final class ScanService {
                         }
                     }
                     if (!covered.isEmpty()) {
-                        send(cpu.compute(share, () -> account.call(requireNonNull(scan)::drain)));
+                        send(cpu.compute(
+                                share, () -> account.call(requireNonNull(scans).total()::drain)));
                     }
                 } finally {
-                    scan = null;
+                    scans = null;
                     prefetches.clear();
                     covered.stream()
                             .filter(item -> !unfinished.contains(item))
@@ -286,7 +299,7 @@ public final class ScanService {
             private void scanTile(int item) {
                 Tile tile = tiles.get(item);
                 TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
-                loader.attempt(() -> inTurn(() -> fetched(tile, loader))).ifPresent(input -> {
+                loader.attempt(() -> inTurn(() -> fetched(tile, loader))).ifPresent(work -> {
                     covered.add(item);
                     if (isProbe) {
                         send(new Partial(new byte[0], 0));
@@ -295,40 +308,48 @@ public final class ScanService {
                     Optional<Optional<Partial>> scanned = loader.attempt(() -> cpu.compute(
                             share,
                             rank(),
-                            () -> account.call(() -> YieldPoint.alsoDuring(() -> add(input), preemption::check))));
-                    traffic.countRead(loader.bytesRead());
+                            () -> account.call(() -> YieldPoint.alsoDuring(() -> add(tile, work), preemption::check))));
+                    traffic.countRead(loader.bytesRead() + work.summaryBytesRead());
+                    if (scanned.isPresent()) {
+                        traffic.countReused(work.cellsReused());
+                        work.save();
+                    }
                     scanned.ifPresentOrElse(partial -> partial.ifPresent(this::send), this::startAfresh);
                 });
             }
 
-            private TileInput inTurn(Supplier<TileInput> loading) {
+            private TileWork inTurn(Supplier<TileWork> loading) {
                 return loadsAlone ? diskTurns.during(share, loading) : loading.get();
             }
 
             /** Waits for the disk here, while other scans have the core. */
-            private TileInput fetched(Tile tile, TileInputLoader loader) {
-                TileInput input = input(tile, loader);
-                if (!isProbe) {
-                    if (readAhead.fetch(loader, input, cursor) && !share.isSmall()) {
-                        recentDiskReads.note(tile.trixel());
+            private TileWork fetched(Tile tile, TileInputLoader loader) {
+                TileWork work = reuse.isPresent() ? reuse.get().lookUp(tile) : new TileWork.Plain();
+                if (work.needsCells()) {
+                    TileInput read = work.plan(input(tile, loader));
+                    if (!isProbe) {
+                        if (readAhead.fetch(loader, read, cursor) && !share.isSmall()) {
+                            recentDiskReads.note(tile.trixel());
+                        }
+                        loader.awaitFetched();
                     }
-                    loader.awaitFetched();
                 }
-                return input;
+                return work;
             }
 
-            private Optional<Partial> add(TileInput input) {
-                if (scan == null) {
-                    scan = new ChunkScan(plan.job(), chunk, quantileQuery, mayShareValues);
-                    scan.resumeFrom(carries);
+            private Optional<Partial> add(Tile tile, TileWork work) {
+                if (scans == null) {
+                    scans = new LaneScans(() -> new ChunkScan(plan.job(), chunk, quantileQuery, mayShareValues));
+                    scans.total().resumeFrom(carries);
                 }
-                ChunkScan current = scan;
-                boolean wasCold = DiskWaits.happenDuring(() -> load.measure(input.tile(), () -> current.add(input)));
+                LaneScans current = scans;
+                boolean wasCold = DiskWaits.happenDuring(() -> load.measure(tile, () -> work.addTo(current)));
                 if (wasCold && !share.isSmall()) {
-                    recentDiskReads.note(input.tile().trixel());
+                    recentDiskReads.note(tile.trixel());
                 }
+                ChunkScan scan = current.total();
                 boolean isFull = scan.bytesHeld() >= PARTIAL_BYTES;
-                Optional<Partial> partial = isFull || isDue(current) ? Optional.of(scan.drain()) : Optional.empty();
+                Optional<Partial> partial = isFull || isDue(scan) ? Optional.of(scan.drain()) : Optional.empty();
                 // A drain keeps the state's room.
                 if (isFull) {
                     dropScan();
@@ -356,7 +377,7 @@ public final class ScanService {
             }
 
             private void dropScan() {
-                scan = null;
+                scans = null;
                 account.release(MemoryUse.values());
             }
 

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.trixel.compute.task.TileInput;
 import org.trixel.disk.DiskWaits;
 import org.trixel.job.group.Chunk;
@@ -27,14 +28,19 @@ final class TileReadAhead {
 
     private final Chunk chunk;
     private final IntFunction<TileInputLoader> loaders;
+    private final IntPredicate isSummarised;
     private final Set<Integer> withHeaders = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Long> bytesByTile = new ConcurrentHashMap<>();
 
     /** Whether the last tiles that it fetched ahead had to come from the disk. */
     private volatile boolean isAheadCold;
 
-    /** @param loaders makes one for a tile, by its index in the request */
-    TileReadAhead(Chunk chunk, IntFunction<TileInputLoader> loaders) {
+    /**
+     * @param loaders makes one for a tile, by its index in the request
+     * @param isSummarised holds for the tiles whose cells will hardly be read
+     */
+    TileReadAhead(Chunk chunk, IntFunction<TileInputLoader> loaders, IntPredicate isSummarised) {
+        this.isSummarised = isSummarised;
         this.chunk = chunk;
         this.loaders = loaders;
     }
@@ -43,7 +49,9 @@ final class TileReadAhead {
     boolean fetch(TileInputLoader loader, TileInput input, TileQueue.Cursor cursor) {
         boolean isCold = DiskWaits.happenDuring(() -> loader.fetch(chunk, input)) || isAheadCold;
         if (isCold) {
-            List<Integer> upcoming = cursor.upcoming(TILES_OF_HEADERS);
+            List<Integer> upcoming = cursor.upcoming(TILES_OF_HEADERS).stream()
+                    .filter(item -> withHeaders.contains(item) || !isSummarised.test(item))
+                    .toList();
             upcoming.stream().filter(withHeaders::add).forEach(item -> {
                 TileInputLoader next = loaders.apply(item);
                 next.attempt(() -> {

@@ -1,0 +1,46 @@
+package org.trixel.node.query.reuse;
+
+import com.google.common.hash.HashCode;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.WeakHashMap;
+import org.trixel.compute.reuse.ChunkReuse;
+import org.trixel.compute.reuse.JobReuse;
+import org.trixel.compute.reuse.ReusePolicy;
+import org.trixel.compute.reuse.SummaryStore;
+import org.trixel.job.Job;
+import org.trixel.job.group.Chunk;
+import org.trixel.node.query.plan.JobPlan;
+
+/** Lets this node's scans use and leave summaries. Thread-safe. */
+public final class ReuseService {
+    public static final ReuseService NONE = new ReuseService(Optional.empty(), ReusePolicy.WORTHWHILE);
+
+    private record OfJob(JobReuse reuse, HashCode definitions) {}
+
+    private final Optional<SummaryStore> store;
+    private final ReusePolicy policy;
+
+    /** The values hold no plan, so they go when the plans do. */
+    private final Map<JobPlan, Optional<OfJob>> jobs = Collections.synchronizedMap(new WeakHashMap<>());
+
+    public ReuseService(Optional<SummaryStore> store, ReusePolicy policy) {
+        this.store = store;
+        this.policy = policy;
+    }
+
+    /** For a job whose tiles have all their input on this node. Empty if summaries do not suit it. */
+    public Optional<ChunkReuse> forScan(JobPlan plan, Chunk chunk) {
+        if (store.isEmpty() || !plan.job().mayReuse()) {
+            return Optional.empty();
+        }
+        return jobs.computeIfAbsent(plan, _ -> prepare(plan.job()))
+                .map(job -> new ChunkReuse(job.reuse, chunk, new TileContents(plan, job.definitions)::during));
+    }
+
+    private Optional<OfJob> prepare(Job job) {
+        return JobReuse.of(job, store.orElseThrow(), policy)
+                .map(reuse -> new OfJob(reuse, TileContents.definitionsOf(job)));
+    }
+}
