@@ -32,6 +32,20 @@ def job_count():
 
 
 @pytest.fixture(scope="module")
+def keeps_summaries(request):
+    """Elsewhere, a job that is run again after a fault or a change must read the pieces again."""
+    return request.path.parent.name in ("answers", "python", "bench")
+
+
+@pytest.fixture(scope="module", autouse=True)
+def summary_limit(keeps_summaries):
+    with pytest.MonkeyPatch.context() as patch:
+        if not keeps_summaries:
+            patch.setenv("TRIXEL_SUMMARY_BYTES", "0")
+        yield
+
+
+@pytest.fixture(scope="module")
 def cluster_options():
     """Small, so that several fit on a laptop. A module overrides this fixture to get another shape."""
     return {"sites": 2, "nodes_per_site": 2}

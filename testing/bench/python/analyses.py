@@ -117,7 +117,7 @@ def trixel(*arguments: object) -> str:
 
 def compare(folder: Path, name: str) -> None:
     dataset, job, in_xarray = ANALYSES[name]
-    (folder / "job.yaml").write_text(job)
+    (folder / "job.yaml").write_text("{reuse: false, " + job.removeprefix("{"))
     seconds: dict[str, list[float]] = {"command": [], "job": [], "xarray": []}
     for _ in range(1 + RUNS):
         start = time.perf_counter()

@@ -38,7 +38,7 @@ def stored_megabytes(cluster):
 def measure(mirror, way, **extra):
     for partner, job in JOBS.items():
         job = job | {"time": DAYS, "group": {"degrees": 1}} | extra
-        reports = [mirror.run(job) for _ in range(6)][3:]
+        reports = [mirror.run(job | {"reuse": False}) for _ in range(6)][3:]
         seconds = [report["seconds"] for report in reports]
         answer = xarray.load_dataset(reports[-1]["output"])
         assert answers.setdefault(partner, answer).equals(answer), f"{way} gave another answer"

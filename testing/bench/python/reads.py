@@ -109,7 +109,7 @@ def globe(degrees: float) -> tuple[np.ndarray, np.ndarray]:
 
 
 def job_of(name: str, answer: str, **more: object) -> dict[str, Any]:
-    return {"from": name, "time": ["2010-01-01", "2020-01-01"], "compute": {"answer": answer}, **more}
+    return {"from": name, "time": ["2010-01-01", "2020-01-01"], "compute": {"answer": answer}, "reuse": False, **more}
 
 
 def levels(node: Node) -> tuple[int, list[Case]]:

@@ -18,6 +18,7 @@ def test_a_job_reads_only_its_level_and_no_block_that_bounds_rule_out(mirror, ra
     job = {
         "from": "tall",
         "time": ["2016-01-01", "2016-01-02"],
+        "reuse": False,
         "select": {"tall": {"level": 5}},
         "compute": {"total": "sum(tall.x)"},
     }

@@ -18,6 +18,11 @@ NODE_OPTIONS = "-Dtrixel.vectors=always -Dtrixel.cellsBeforeCompiling=1 -Dtrixel
 
 
 @pytest.fixture(scope="module")
+def keeps_summaries():
+    return False
+
+
+@pytest.fixture(scope="module")
 def mirror(tmp_path_factory):
     """One node, so that a repeated job meets what the first left behind. The user's own options come last, and win."""
     folder = tmp_path_factory.mktemp("federation")

@@ -53,7 +53,7 @@ def test_results_equal_the_commands_files(cluster, store, tmp_path, grouping):
     cluster.json("run", job, "-o", tmp_path / "command.csv")
     tables = [pd.read_csv(path) for path in (lazy.download(tmp_path / "python.csv"), tmp_path / "command.csv")]
     pd.testing.assert_frame_equal(*tables, check_exact=True)
-    varying = dict.fromkeys(["job", "seconds", "bytes_read"])
+    varying = dict.fromkeys(["job", "seconds", "bytes_read", "cells_reused"])
     assert submitted.report() | varying == report | varying
     assert lazy.explain() == cluster.json("explain", job)
 

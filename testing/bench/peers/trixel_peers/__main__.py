@@ -39,6 +39,7 @@ def parse():
     add("--sites", type=_positive, default=1, help="Trixel's (default: 1)")
     add("--nodes-per-site", type=_positive, default=1, metavar="N", help="Trixel's (default: 1)")
     add("--cluster", type=shlex.split, default=[], metavar="TEXT", help="more for `cluster up`: --cluster='--heap 4g'")
+    add("--reuse", action="store_true", help="time Trixel's jobs from summaries too, in rows of their own")
     add("--keep", action="store_true", help="leave the federation up, to profile it")
     add("--output", type=Path, default=Path("bench-output"), help="for the federation (default: bench-output)")
     add("--json", action="store_true", help="print every figure as JSON, and the tables to standard error")
@@ -72,7 +73,7 @@ def measure(options):
     shape = ("--sites", options.sites, "--nodes-per-site", options.nodes_per_site, *options.cluster)
     if "trixel" in options.only:
         with federation(method, options.output, shape, options.keep) as started:
-            figures |= scans.measure(started, data, jobs, fields)
+            figures |= scans.measure(started, data, jobs, fields, options.reuse)
     figures["peers"] = {}
     for job in jobs:
         peers = {module: title for part in options.only for module, title in others.modules(part, job).items()}

@@ -30,7 +30,7 @@ class Job:
     def hours_in_period(self, days):
         return {"hour": 1, "day": HOURS, None: HOURS * days}[self.period]
 
-    def text(self, days):
+    def text(self, days, reuse=False):
         joins = ", ".join(f"{partner.name}: {{match: cell, within: 30m}}" for partner in self.partners)
         space = "regions: regions.geojson" if self.polygons else f"degrees: {self.degrees}"
         return (
@@ -39,6 +39,7 @@ class Job:
             f"time: [{START}, {np.datetime64(START) + days}]\n"
             f"where: {self.where}\n"
             f"group: {{{space}{f', time: {self.period}' if self.period else ''}}}\n"
+            f"reuse: {str(reuse).lower()}\n"
             "compute:\n"
             f"  value: {self.aggregate}\n"
             f"  samples: count({self.driver.name}.{self.driver.variable})\n"

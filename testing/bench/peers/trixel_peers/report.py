@@ -4,7 +4,7 @@ from .jobs import JOBS, MAIN
 
 
 def describe(figures):
-    sections = (_setting, _headlines, _generality, _ingest, _acknowledgements, _bulk, _cost, _series)
+    sections = (_setting, _headlines, _generality, _reusing, _ingest, _acknowledgements, _bulk, _cost, _series)
     return "\n\n".join(text for section in sections if (text := section(figures)))
 
 
@@ -33,6 +33,16 @@ def _generality(figures):
         if not JOBS[name].peer
     ]
     return _table(["Trixel", "s (range)", "M/s/core", "CPU s", "over main", "error"], rows)
+
+
+def _reusing(figures: dict) -> str:
+    rows = []
+    for name, timed in figures.get("jobs_reusing", {}).items():
+        peers = [jobs[name] for jobs in figures["peers"].values() if name in jobs]
+        best = max(peers, key=lambda peer: peer["cells_per_second_per_core"], default=None)
+        ratios = _ratio(timed, figures["jobs"][name]), _ratio(timed, best) if best else ""
+        rows.append([name, *_timing(timed), *ratios, _check(timed)])
+    return _table(["Trixel, reusing", "s (range)", "M/s/core", "CPU s", "over its scan", "over best peer", "error"], rows)
 
 
 def _ingest(figures):

@@ -22,6 +22,7 @@ from: {0}
 time: [{1}, {2}]
 region: {{south: 10.3, north: 10.4, west: 20.5, east: 20.6}}
 group: {{time: hour}}
+reuse: false
 compute: {{rain: mean({0}.rate)}}
 """
 

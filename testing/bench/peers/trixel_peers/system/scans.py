@@ -9,7 +9,7 @@ from ..others.stores import zstd_bytes
 from ..timing import processor_time
 
 
-def measure(federation, data, jobs, fields):
+def measure(federation, data, jobs, fields, reuse):
     ingests = {field.name: _ingest(federation, data, field) for field in fields}
     # The disk's own writing would otherwise go on beside the first jobs.
     os.sync()
@@ -17,7 +17,9 @@ def measure(federation, data, jobs, fields):
         for field in fields:
             sizes = {"bytes": client.ask(describe=field.name)["bytes"], "zarr_zstd_bytes": zstd_bytes(data, field)}
             ingests[field.name] |= sizes
-        return {"ingest": ingests, "jobs": {job.name: _time(federation, client, data, job) for job in jobs}}
+        scanning = {job.name: _time(federation, client, data, job, False) for job in jobs}
+        reusing = {job.name: _time(federation, client, data, job, True) for job in jobs if reuse}
+        return {"ingest": ingests, "jobs": scanning, "jobs_reusing": reusing}
 
 
 def _ingest(federation, data, field):
@@ -36,9 +38,9 @@ def _ingest(federation, data, field):
     }
 
 
-def _time(federation, client, data, job):
+def _time(federation, client, data, job, reuse):
     say(f"Timing Trixel: {job.name}")
-    text = job.text(data.days)
+    text = job.text(data.days, reuse)
     (federation.folder / f"{job.name}.yaml").write_text(text)
     processes = [client.process, *federation.processes()]
     run = partial(client.run, text, regions.geojson(job.polygons) if job.polygons else "")

@@ -1,10 +1,12 @@
 package org.trixel.compute;
 
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
@@ -28,6 +30,7 @@ final class RandomArchives {
     private static final int DEGREE = 1_000_000;
 
     private final Random random;
+    private final Queue<DoubleSupplier> chosenKinds = new ArrayDeque<>();
 
     RandomArchives(Random random) {
         this.random = random;
@@ -43,6 +46,17 @@ final class RandomArchives {
                 .map(cell -> grid.longitude(cell % grid.columns()))
                 .toArray();
         return stepped(name, grid, timing, grid.columns(), latitudes, longitudes);
+    }
+
+    /** A grid whose {@code a} is as a rule a few classes, and whose {@code b} is small values with rare outliers. */
+    Archive everyday(String name, Schema.Timing timing) {
+        int least = random.nextInt(-1, 1);
+        double scale = random.nextInt(3) == 0 ? 0x1p-200 : 1;
+        chosenKinds.add(() -> random.nextInt(100_000) == 0 ? 0.5 : random.nextInt(least, 4));
+        chosenKinds.add(() -> random.nextInt(20_000) == 0
+                ? 50 * random.nextInt(-2, 3)
+                : random.nextInt(3) * (random.nextBoolean() ? scale : 1) * random.nextFloat());
+        return grid(name, timing);
     }
 
     Archive curvilinear(String name) {
@@ -175,6 +189,9 @@ final class RandomArchives {
     }
 
     private DoubleSupplier values() {
+        if (!chosenKinds.isEmpty()) {
+            return chosenKinds.remove();
+        }
         return switch (random.nextInt(8)) {
             case 0, 1 -> () -> random.nextInt(8) > 0 ? 0 : (float) Math.exp(3 * random.nextGaussian());
             case 2 -> () -> random.nextInt(-1, 3);

@@ -8,7 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.trixel.compute.reuse.LaneScans;
+import org.trixel.compute.reuse.TileWork;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TileInput;
 import org.trixel.compute.task.TooManyGroups;
@@ -16,6 +19,7 @@ import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Grouping;
 import org.trixel.model.result.ResultBlock;
+import org.trixel.model.tile.Tile;
 
 /** Runs a job as nodes might: small chunks, tiles dealt out to scans at random, and partials merged in any order. */
 final class ShuffledRun {
@@ -25,15 +29,22 @@ final class ShuffledRun {
         ChunkScan start(Job job, Chunk chunk, byte[] query, boolean mayShareValues);
     }
 
+    /** Stands between the scans of a chunk and its tiles. */
+    interface Reuse {
+        Function<Tile, TileWork> of(Job job, Chunk chunk);
+    }
+
     private final Job job;
     private final Store store;
     private final Random random;
     private final Scans scans;
+    private final Reuse reuse;
     private final Map<Answer.Group, List<Double>> groups = new HashMap<>();
     private final Map<String, Long> unmatched = new HashMap<>();
     private long cellsScanned;
 
-    private ShuffledRun(Job job, Store store, Random random, Scans scans) {
+    private ShuffledRun(Job job, Store store, Random random, Scans scans, Reuse reuse) {
+        this.reuse = reuse;
         this.job = job;
         this.store = store;
         this.random = random;
@@ -41,7 +52,11 @@ final class ShuffledRun {
     }
 
     static Answer run(Job job, Store store, Random random, Scans scans) {
-        ShuffledRun run = new ShuffledRun(job, store, random, scans);
+        return run(job, store, random, scans, (_, _) -> _ -> new TileWork.Plain());
+    }
+
+    static Answer run(Job job, Store store, Random random, Scans scans, Reuse reuse) {
+        ShuffledRun run = new ShuffledRun(job, store, random, scans, reuse);
         int groupsPerChunk = random.nextBoolean() ? job.groupsPerChunk() : 4000;
         new Grouping(
                         job.timeGroups(),
@@ -77,22 +92,28 @@ final class ShuffledRun {
     }
 
     private List<Partial> scan(Chunk chunk, List<TileInput> tiles, byte[] query) {
-        ChunkScan near = scans.start(job, chunk, query, true);
-        ChunkScan far = scans.start(job, chunk, query, false);
+        LaneScans near = new LaneScans(() -> scans.start(job, chunk, query, true));
+        LaneScans far = new LaneScans(() -> scans.start(job, chunk, query, false));
+        Function<Tile, TileWork> works = reuse.of(job, chunk);
         List<Partial> partials = new ArrayList<>();
         double shareNear = random.nextInt(3) / 2.0;
         Collections.shuffle(tiles, random);
         for (TileInput tile : tiles) {
-            ChunkScan scan = random.nextDouble() < shareNear ? near : far;
-            scan.add(tile);
+            LaneScans scan = random.nextDouble() < shareNear ? near : far;
+            TileWork work = works.apply(tile.tile());
+            if (work.needsCells()) {
+                work.plan(tile);
+            }
+            work.addTo(scan);
+            work.save();
             if (random.nextInt(3) == 0) {
-                partials.add(scan.drain());
+                partials.add(scan.total().drain());
                 assertThat(scan == near || partials.getLast().rawBytes() == 0)
                         .as("no values leave a site")
                         .isTrue();
             }
         }
-        partials.addAll(List.of(near.drain(), far.drain()));
+        partials.addAll(List.of(near.total().drain(), far.total().drain()));
         Collections.shuffle(partials, random);
         return partials;
     }

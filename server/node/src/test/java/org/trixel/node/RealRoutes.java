@@ -1,5 +1,6 @@
 package org.trixel.node;
 
+import org.trixel.node.query.reuse.ReuseService;
 import io.grpc.InsecureChannelCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,7 +47,7 @@ public final class RealRoutes {
                             catalog,
                             store,
                             new ChunkResultCache(folder.resolve("results"), () -> true),
-                            ScratchSpace.NONE,
+                            ReuseService.NONE, ScratchSpace.NONE,
                             guard,
                             ParentBudget.ofThisHeap(() -> 0),
                             routes)

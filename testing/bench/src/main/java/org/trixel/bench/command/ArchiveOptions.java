@@ -1,6 +1,8 @@
 package org.trixel.bench.command;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.trixel.synthetic.ArchiveSpec;
 import org.trixel.synthetic.SyntheticArchive;
 import picocli.CommandLine.Option;
@@ -33,6 +35,15 @@ final class ArchiveOptions {
 
     /** The names keep it apart from real datasets, and from other seeds'. */
     SyntheticArchive archive() {
+        return archiveOf(seed);
+    }
+
+    /** That one, and those of the next seeds. */
+    List<SyntheticArchive> archives(int count) {
+        return IntStream.range(seed, seed + count).mapToObj(this::archiveOf).toList();
+    }
+
+    private SyntheticArchive archiveOf(int seed) {
         int withSwaths = swathDays.orElse(Math.min(2, days));
         return new SyntheticArchive(
                 new ArchiveSpec(

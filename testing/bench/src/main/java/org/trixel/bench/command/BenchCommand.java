@@ -1,5 +1,7 @@
 package org.trixel.bench.command;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,6 +115,12 @@ final class BenchCommand extends StagedCommand {
             description = "Leaves these kinds of job out of the mix: ${COMPLETION-CANDIDATES}.")
     Set<QueryKind> without = Set.of();
 
+    @Option(names = "--reuse", description = "Lets jobs use and leave summaries. Without it, they scan every cell.")
+    boolean reuse;
+
+    @Option(names = "--archives", paramLabel = "N", description = "Sets of datasets, for load and mix (default: 1).")
+    int archives = 1;
+
     @Option(names = "--checks", paramLabel = "N", description = "Jobs to compare with the reference (default: 35).")
     int checks = 35;
 
@@ -128,9 +136,14 @@ final class BenchCommand extends StagedCommand {
     @Mixin
     ClusterOptions shape;
 
-    /** What was not run is null. */
+    /**
+     * What was not run is null.
+     *
+     * @param shareReused of the cells of all jobs, untimed ones included; null unless they might reuse
+     */
     record Figures(
             int cores,
+            @Nullable Double shareReused,
             ArchiveSpec archive,
             List<ArchiveLoader.Report> load,
             MainJob.@Nullable Report main,
@@ -149,6 +162,7 @@ final class BenchCommand extends StagedCommand {
                                             HumanFormat.count(cores, "core"),
                                             HumanFormat.count(archive.days(), "day"))),
                             load.stream().map(BenchReportText::of),
+                            Stream.ofNullable(shareReused).map(BenchReportText::ofReuse),
                             Stream.ofNullable(main).map(BenchReportText::of),
                             Stream.ofNullable(point).map(BenchReportText::of),
                             Stream.ofNullable(mix).map(BenchReportText::of),
@@ -192,10 +206,16 @@ final class BenchCommand extends StagedCommand {
         if (!STEPS.containsAll(steps)) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "The steps are %s, not %s.", STEPS, steps);
         }
-        if (cores < 1 || repeats < 1 || checks < 1 || largeJobs < 0 || duration.isZero() || timeout.isZero()) {
+        if (cores < 1
+                || archives < 1
+                || repeats < 1
+                || checks < 1
+                || largeJobs < 0
+                || duration.isZero()
+                || timeout.isZero()) {
             throw new TrixelException(
                     ErrorCode.BAD_ARGUMENT,
-                    "--cores, --repeats, --checks, --duration and --timeout must be above 0, and --large-jobs 0 or more.");
+                    "--cores, --archives, --repeats, --checks, --duration and --timeout must be above 0, and --large-jobs 0 or more.");
         }
     }
 
@@ -204,24 +224,34 @@ final class BenchCommand extends StagedCommand {
             throws IOException {
         try (ClientPool clients = new ClientPool(environment, timeout, share)) {
             List<JobAnswer> answers = new ArrayList<>();
-            List<ArchiveLoader.Report> load = wanted.contains("load") ? load(archive, share, clients) : List.of();
+            List<ArchiveLoader.Report> load = wanted.contains("load") ? load(share, clients) : List.of();
             MainJob.Report main = wanted.contains("main") ? main(archive, clients, answers) : null;
             PointSeries.Report point = wanted.contains("point") ? point(archive, clients, answers) : null;
             MixReport mix = wanted.contains("mix") ? mix(archive, share, clients, answers) : null;
             CheckVerdict verdict = answers.isEmpty()
                     ? null
                     : stage("Checking", () -> new AnswerChecker(output).check(answers, checks));
-            Figures figures = new Figures(cores, archive.spec(), load, main, point, mix, verdict);
+            Figures figures = new Figures(
+                    cores, reuse ? shareReused(answers) : null, archive.spec(), load, main, point, mix, verdict);
             terminal().answer(figures, figures::describe);
             return figures.wentWell();
         }
     }
 
-    private List<ArchiveLoader.Report> load(SyntheticArchive archive, DriverPart share, ClientPool clients)
-            throws IOException {
+    private static double shareReused(List<JobAnswer> answers) {
+        long cells = answers.stream()
+                .mapToLong(answer -> answer.report().cellsScanned())
+                .sum();
+        return answers.stream()
+                        .mapToDouble(answer -> answer.report().cellsReused())
+                        .sum()
+                / Math.max(1, cells);
+    }
+
+    private List<ArchiveLoader.Report> load(DriverPart share, ClientPool clients) throws IOException {
         ArchiveLoader loader = new ArchiveLoader(share);
         List<ArchiveLoader.Report> reports = new ArrayList<>();
-        for (SyntheticProduct product : toLoad(archive)) {
+        for (SyntheticProduct product : Iterables.concat(Lists.transform(data.archives(archives), this::toLoad))) {
             TrixelClient client = clients.of(share.number() + reports.size());
             reports.add(stage(
                     "Loading " + product.name(),
@@ -246,8 +276,8 @@ final class BenchCommand extends StagedCommand {
             throws IOException {
         List.of(archive.rain(), archive.cloud()).forEach(product -> ArchiveLoader.checkLoaded(product, clients.of(0)));
         Files.writeString(
-                output.resolve("main-job.yaml"), BenchQuery.main(archive).text());
-        MainJob job = new MainJob(archive);
+                output.resolve("main-job.yaml"), BenchQuery.main(archive).text(reuse));
+        MainJob job = new MainJob(archive, reuse);
         MainJob.Report report =
                 stage("Running the main job", () -> job.run(clients.of(0), cold ? 0 : WARM_UPS, repeats, cores));
         answers.addAll(job.answers());
@@ -257,7 +287,7 @@ final class BenchCommand extends StagedCommand {
     private PointSeries.Report point(SyntheticArchive archive, ClientPool clients, List<JobAnswer> answers)
             throws IOException {
         List.of(archive.rain(), archive.cloud()).forEach(product -> ArchiveLoader.checkLoaded(product, clients.of(0)));
-        PointSeries series = new PointSeries(archive);
+        PointSeries series = new PointSeries(archive, reuse);
         PointSeries.Report report = stage("Running series at points", () -> series.run(clients.of(0), repeats));
         answers.addAll(series.answers());
         return report;
@@ -268,7 +298,10 @@ final class BenchCommand extends StagedCommand {
         archive.products().forEach(product -> ArchiveLoader.checkLoaded(product, clients.of(0)));
         int large = without.containsAll(Set.of(QueryKind.DAILY_MAP, QueryKind.PERIOD_MAP)) ? 0 : largeJobs;
         MixDriver mix = new MixDriver(
-                        archive, new MixSpec(cores, large, 1, warmUp, duration, share, !noIngests), clients)
+                        data.archives(archives),
+                        new MixSpec(cores, large, 1, warmUp, duration, share, !noIngests),
+                        clients,
+                        reuse)
                 .without(without);
         MixReport report =
                 stage("Running the mix for %d s".formatted(warmUp.plus(duration).toSeconds()), mix::run);

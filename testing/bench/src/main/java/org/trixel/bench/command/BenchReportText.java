@@ -30,6 +30,12 @@ final class BenchReportText {
                 load.bytesPerCell());
     }
 
+    static String ofReuse(double share) {
+        return format(
+                "WITH REUSE: summaries served %.0f%% of all jobs' cells, so these are not speeds of scans.",
+                100 * share);
+    }
+
     static String of(MainJob.Report main) {
         return format(
                 "Main job alone: %s cells in %.3f s (median of %d, from %.3f to %.3f), %.0f M cells/s a core; %.3f bytes read a cell; %s between sites.",

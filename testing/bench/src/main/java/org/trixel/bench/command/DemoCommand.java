@@ -107,13 +107,13 @@ final class DemoCommand extends StagedCommand {
     private JobReport runJob(BenchQuery query, ResultSample sample, Path result, LocalCluster cluster)
             throws IOException {
         String site = cluster.federation().sites().getLast();
-        Files.writeString(jobFile(), query.text());
+        Files.writeString(jobFile(), query.text(true));
         terminal()
                 .note("Running this job at %s:\n\n%s"
-                        .formatted(site, query.text().indent(4)));
+                        .formatted(site, query.text(true).indent(4)));
         try (TrixelClient client = cluster.client(cluster.nodesAt(site), TIMEOUT);
                 ResultFile file = ResultFile.create(result)) {
-            JobText job = new JobText(query.text());
+            JobText job = new JobText(query.text(true));
             return stage(
                     "Running", () -> client.run(job, OptionalLong.empty(), sample.beside(file), ProgressListener.NONE));
         }

@@ -58,7 +58,7 @@ public record ScanComparison(TrixelClient client, GridProduct bulk, GridProduct 
 
     private double seconds(GridProduct rain, String shape, Set<Map<Long, List<Double>>> answers) {
         String value = rain.name() + "." + rain.variable();
-        String text = "from: %s\ntime: [%s, %s]\n%s\ncompute: {average: mean(%s), samples: count(%s)}\n"
+        String text = "from: %s\nreuse: false\ntime: [%s, %s]\n%s\ncompute: {average: mean(%s), samples: count(%s)}\n"
                 .formatted(
                         rain.name(),
                         Calendar.STANDARD.format(rain.times().start()),

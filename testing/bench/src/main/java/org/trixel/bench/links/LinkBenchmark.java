@@ -37,6 +37,7 @@ public final class LinkBenchmark {
     private static final String JOB = """
             from: temperature
             time: [2015-01-01, 2015-01-01T01:00:00]
+            reuse: false
             compute: {air: mean(temperature.air)}
             """;
     private static final JobText TINY = new JobText(JOB + "region: {south: 0, north: 1, west: 0, east: 1}");

@@ -71,14 +71,19 @@ public record BenchQuery(
         };
     }
 
+    /** Of a job that scans every cell. */
     public String text() {
+        return text(false);
+    }
+
+    public String text(boolean mayReuse) {
         String value = driver.name() + "." + driver.variable();
         return """
                 from: %s
                 join:
                   %s: {%s}
                 time: [%s, %s]
-                %swhere: %s
+                %s%swhere: %s
                 group: {%s}
                 compute:
                   %s: mean(%s)
@@ -90,6 +95,7 @@ public record BenchQuery(
                         Calendar.STANDARD.format(time.start()),
                         Calendar.STANDARD.format(time.end()),
                         region.equals(Box.WORLD) ? "" : regionLine(),
+                        mayReuse ? "" : "reuse: false\n",
                         mask.where(),
                         grouping.text,
                         entry,

@@ -26,6 +26,7 @@ public final class MainJob {
     private final List<JobAnswer> answers = new ArrayList<>();
     private final BenchQuery query;
     private final int windows;
+    private final boolean mayReuse;
 
     /**
      * @param start and {@code end} of the timed runs, in seconds since 1970
@@ -41,7 +42,8 @@ public final class MainJob {
             double bytesReadPerCell,
             long crossSiteBytes) {}
 
-    public MainJob(SyntheticArchive archive) {
+    public MainJob(SyntheticArchive archive, boolean mayReuse) {
+        this.mayReuse = mayReuse;
         query = BenchQuery.main(archive);
         windows = Math.max(MIN_WINDOWS, archive.spec().days() / DAYS_A_WINDOW);
     }
@@ -53,7 +55,7 @@ public final class MainJob {
             ResultSample sample = new ResultSample(query, windows, new SplittableRandom(run));
             Stopwatch watch = Stopwatch.createStarted();
             JobReport report =
-                    client.run(new JobText(query.text()), OptionalLong.empty(), sample, ProgressListener.NONE);
+                    client.run(new JobText(query.text(mayReuse)), OptionalLong.empty(), sample, ProgressListener.NONE);
             if (run >= 0) {
                 seconds.add(watch.elapsed().toNanos() / 1e9);
             }

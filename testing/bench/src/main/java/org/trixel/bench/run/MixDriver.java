@@ -18,6 +18,7 @@ import org.trixel.bench.load.ArchiveLoader;
 import org.trixel.bench.query.BenchQuery;
 import org.trixel.bench.query.QueryGenerator;
 import org.trixel.bench.query.QueryKind;
+import org.trixel.bench.query.Zipf;
 import org.trixel.bench.setup.ClientPool;
 import org.trixel.bench.setup.CpuClock;
 import org.trixel.client.JobReport;
@@ -43,7 +44,9 @@ public final class MixDriver {
     private final SyntheticArchive archive;
     private final MixSpec spec;
     private final ClientPool clients;
-    private final QueryGenerator queryGenerator;
+    private final List<QueryGenerator> generators;
+    private final Zipf popularity;
+    private final boolean mayReuse;
     private final Queue<TimedRequest> requests = new ConcurrentLinkedQueue<>();
     /** Counts unfinished jobs too, as far as the federation says that they have come. */
     private final LongAdder largeCells = new LongAdder();
@@ -52,10 +55,21 @@ public final class MixDriver {
     private volatile boolean isOver;
 
     public MixDriver(SyntheticArchive archive, MixSpec spec, ClientPool clients) {
-        this.archive = archive;
+        this(List.of(archive), spec, clients, false);
+    }
+
+    /** @param archives jobs choose among them by Zipf's law, and the first gets the ingests */
+    public MixDriver(List<SyntheticArchive> archives, MixSpec spec, ClientPool clients, boolean mayReuse) {
+        this.archive = archives.getFirst();
         this.spec = spec;
         this.clients = clients;
-        this.queryGenerator = new QueryGenerator(archive);
+        this.mayReuse = mayReuse;
+        generators = archives.stream().map(QueryGenerator::new).toList();
+        popularity = new Zipf(archives.size());
+    }
+
+    private QueryGenerator generator(SplittableRandom random) {
+        return generators.get(generators.size() == 1 ? 0 : popularity.next(random));
     }
 
     /** Draws the same jobs, but does not send those of these kinds. At least one kind of large job must remain. */
@@ -118,7 +132,7 @@ public final class MixDriver {
 
     private void keepOneLargeJobRunning(int user, SplittableRandom random) {
         while (!isOver) {
-            BenchQuery query = queryGenerator.large(spec.largeSizes(), random);
+            BenchQuery query = generator(random).large(spec.largeSizes(), random);
             if (leftOut.contains(query.kind())) {
                 continue;
             }
@@ -141,7 +155,7 @@ public final class MixDriver {
         try (TaskGroup jobs = new TaskGroup(Integer.MAX_VALUE)) {
             for (Instant next = afterGap(Instant.now(), random); next.isBefore(end); next = afterGap(next, random)) {
                 Instant due = next;
-                BenchQuery query = queryGenerator.small(random);
+                BenchQuery query = generator(random).small(random);
                 ResultSample sample = new ResultSample(query, 1, random);
                 int user = random.nextInt(USERS);
                 sleepUntil(due);
@@ -161,7 +175,8 @@ public final class MixDriver {
     private boolean run(BenchQuery query, ResultSample sample, int user, Instant due, ProgressListener progress) {
         String kind = query.kind().toString();
         try {
-            JobReport report = clients.of(user).run(new JobText(query.text()), OptionalLong.empty(), sample, progress);
+            JobReport report =
+                    clients.of(user).run(new JobText(query.text(mayReuse)), OptionalLong.empty(), sample, progress);
             Optional<JobAnswer> answer = Optional.of(new JobAnswer(query, report, sample));
             requests.add(new TimedRequest(kind, due, Instant.now(), report.cellsScanned(), answer, ""));
             return true;

@@ -21,11 +21,13 @@ public final class PointSeries {
 
     private final List<JobAnswer> answers = new ArrayList<>();
     private final QueryGenerator queries;
+    private final boolean mayReuse;
 
     /** @param seconds of each job, in the order that they ran; the steps and bytes are of the last */
     public record Report(long steps, List<Double> seconds, double medianSeconds, long bytesRead) {}
 
-    public PointSeries(SyntheticArchive archive) {
+    public PointSeries(SyntheticArchive archive, boolean mayReuse) {
+        this.mayReuse = mayReuse;
         queries = new QueryGenerator(archive);
     }
 
@@ -37,7 +39,7 @@ public final class PointSeries {
             ResultSample sample = new ResultSample(query, WINDOWS, random);
             Stopwatch watch = Stopwatch.createStarted();
             JobReport report =
-                    client.run(new JobText(query.text()), OptionalLong.empty(), sample, ProgressListener.NONE);
+                    client.run(new JobText(query.text(mayReuse)), OptionalLong.empty(), sample, ProgressListener.NONE);
             seconds.add(watch.elapsed().toNanos() / 1e9);
             answers.add(new JobAnswer(query, report, sample));
         }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -98,8 +99,8 @@ public final class SummaryLog implements SummaryStore {
             for (Map.Entry<HashCode, SummaryIndex.Entry> each : entries.entrySet()) {
                 bytes += each.getValue().length();
                 if (bytes <= MAX_BYTES_AT_ONCE) {
-                    ByteBuffer record = ByteBuffer.allocate(each.getValue().length());
-                    file.read(record, each.getValue().place() % LAP);
+                    byte[] record = new byte[each.getValue().length()];
+                    file.read(ByteBuffer.wrap(record), each.getValue().place() % LAP);
                     summaryIn(record, each.getKey()).ifPresent(summary -> found.put(each.getKey(), summary));
                 }
             }
@@ -109,13 +110,12 @@ public final class SummaryLog implements SummaryStore {
         return found;
     }
 
-    private static Optional<byte[]> summaryIn(ByteBuffer record, HashCode key) {
+    private static Optional<byte[]> summaryIn(byte[] bytes, HashCode key) {
         byte[] name = key.asBytes();
-        byte[] bytes = record.array();
         int start = Integer.BYTES + name.length;
         boolean isSound = bytes.length >= start
                 && Arrays.equals(bytes, Integer.BYTES, start, name, 0, name.length)
-                && record.getInt(0) == checksumOf(bytes);
+                && Ints.fromByteArray(bytes) == checksumOf(bytes);
         return isSound ? Optional.of(Arrays.copyOfRange(bytes, start, bytes.length)) : Optional.empty();
     }
 
