@@ -24,7 +24,8 @@ def cluster_options():
 class Pair:
     """Rain every three hours, and a mask whose step at midnight is the partner of 21:00 and of 00:00."""
 
-    def __init__(self, mirror, random, name):
+    def __init__(self, mirror, random, name, east=0):
+        self.lon = AXIS + east
         self.mirror, self.random, self.rain, self.cloud = mirror, random, f"{name}_rain", f"{name}_cloud"
         self._paths = (mirror.folder / f"{name}-{number}.nc" for number in itertools.count())
         mirror.load(self.rain, self.rain_file(range(0, 24, 3)))
@@ -35,11 +36,13 @@ class Pair:
     def rain_file(self, hours):
         rate = np.float32(self.random.random((len(hours), len(AXIS), len(AXIS))))
         rate[0, 5:9, 5:9] = 100
-        return write_grid(next(self._paths), AXIS, AXIS, np.array(hours), {"rate": rate})
+        return write_grid(next(self._paths), AXIS, self.lon, np.array(hours), {"rate": rate})
 
     def cloud_file(self, hours):
         mask = np.int8(self.random.integers(0, 4, (len(hours), 48, 48)))
-        return write_grid(next(self._paths), AXIS[::2] + 1 / 16, AXIS[::2] + 1 / 16, np.array(hours), {"mask": mask})
+        return write_grid(
+            next(self._paths), AXIS[::2] + 1 / 16, self.lon[::2] + 1 / 16, np.array(hours), {"mask": mask}
+        )
 
     def reused(self, where="c.mask == 0", snapshot=None, **keys):
         """Checks a job, and returns how many days' cells came from summaries."""
@@ -72,7 +75,8 @@ def test_one_jobs_summaries_serve_others_on_few_bytes(mirror, random):
 
 
 def test_a_rerun_scans_what_has_changed_and_old_snapshots_keep_their_answers(mirror, random):
-    pair = Pair(mirror, random, "changes")
+    # In another trixel, since it is split.
+    pair = Pair(mirror, random, "changes", east=90)
     assert pair.reused_in_both_shapes() == {0}
 
     mirror.ingest(pair.rain, pair.rain_file([30, 33, 36]))
@@ -91,7 +95,7 @@ def test_a_rerun_scans_what_has_changed_and_old_snapshots_keep_their_answers(mir
     mirror.cluster.json("compaction", "--on", "--quiet", "0s")
     eventually(lambda: mirror.cluster.json("compaction")["batches_made"], "batches are compacted")
     mirror.cluster.json("compaction", "--off")
-    assert mirror.cluster.json("split", "--at=25,25", "--time", *TIME, levels=1, parts=2)["split"]
+    assert mirror.cluster.json("split", "--at=25,115", "--time", *TIME, levels=1, parts=2)["split"]
     for snapshot in (None, None, replaced, pair.first):
         pair.reused_in_both_shapes(snapshot=snapshot)
 

@@ -27,7 +27,9 @@ def worst(comparisons):
 
 def wrong_answers(figures):
     wrong = [f"Trixel: {job}" for job, timed in figures.get("jobs", {}).items() if not timed["bit_exact"]]
-    wrong += [f"Trixel, reusing: {job}" for job, timed in figures.get("jobs_reusing", {}).items() if not timed["bit_exact"]]
+    wrong += [
+        f"Trixel, reusing: {job}" for job, timed in figures.get("jobs_reusing", {}).items() if not timed["bit_exact"]
+    ]
     if not figures.get("series", {}).get("bit_exact", True):
         wrong.append("Trixel: the series")
     for peer, jobs in figures["peers"].items():

@@ -42,7 +42,9 @@ def _reusing(figures: dict) -> str:
         best = max(peers, key=lambda peer: peer["cells_per_second_per_core"], default=None)
         ratios = _ratio(timed, figures["jobs"][name]), _ratio(timed, best) if best else ""
         rows.append([name, *_timing(timed), *ratios, _check(timed)])
-    return _table(["Trixel, reusing", "s (range)", "M/s/core", "CPU s", "over its scan", "over best peer", "error"], rows)
+    return _table(
+        ["Trixel, reusing", "s (range)", "M/s/core", "CPU s", "over its scan", "over best peer", "error"], rows
+    )
 
 
 def _ingest(figures):

@@ -1,6 +1,5 @@
 package org.trixel.node;
 
-import org.trixel.node.query.reuse.ReuseService;
 import io.grpc.InsecureChannelCredentials;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import org.trixel.node.crash.CrashGossip;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.query.merge.ChunkResultCache;
+import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.rpc.FakeNetwork;
 import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
@@ -47,7 +47,8 @@ public final class RealRoutes {
                             catalog,
                             store,
                             new ChunkResultCache(folder.resolve("results"), () -> true),
-                            ReuseService.NONE, ScratchSpace.NONE,
+                            ReuseService.NONE,
+                            ScratchSpace.NONE,
                             guard,
                             ParentBudget.ofThisHeap(() -> 0),
                             routes)

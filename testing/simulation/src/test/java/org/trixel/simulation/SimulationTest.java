@@ -28,6 +28,7 @@ import org.trixel.simulation.scenario.Overlaps;
 import org.trixel.simulation.scenario.Player;
 import org.trixel.simulation.scenario.Schedules;
 import org.trixel.simulation.scenario.SharedEntries;
+import org.trixel.simulation.scenario.Summaries;
 import org.trixel.simulation.scenario.WideSites;
 
 /**
@@ -103,6 +104,7 @@ class SimulationTest {
     private static final Map<String, Class<?>> SCRIPTS = Map.ofEntries(
             Map.entry("overlaps", Overlaps.class),
             Map.entry("analyses", Analyses.class),
+            Map.entry("summaries", Summaries.class),
             Map.entry("wide", WideSites.class),
             Map.entry("shared", SharedEntries.class),
             Map.entry("bulk", BulkIngests.class),
@@ -198,6 +200,24 @@ class SimulationTest {
         assertThat(outcomes)
                 .flatMap(outcome -> outcome.tally().keySet())
                 .contains("running values handed on", "job done after retries", "worst loss");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void noSummaryGivesAStaleAnswer() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, Summaries.class).play(seeds(System.getProperty("seeds", "1-20")), JVMS);
+
+        assertThat(outcomes)
+                .allSatisfy(outcome -> assertThat(outcome.failure())
+                        .as("-Dsummaries -Dreplay=%d", outcome.seed())
+                        .isEmpty())
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains(
+                        "job partly from summaries",
+                        "job wholly from summaries",
+                        "batch removed by COMPACT",
+                        "split in time");
     }
 
     @Test

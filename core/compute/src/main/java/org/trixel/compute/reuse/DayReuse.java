@@ -3,6 +3,7 @@ package org.trixel.compute.reuse;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
+import com.google.common.math.LongMath;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -33,6 +34,13 @@ final class DayReuse {
 
     /** @param cells those of the summary's that are the chunk's */
     private record Source(DayRecipe recipe, DaySummary summary, DaySummary.Combination parts, long cells) {
+        /** The same share as of all the summary's cells. */
+        long unmatched(int join) {
+            long all = summary.unmatched()[join];
+            long divisor = LongMath.gcd(all, summary.cells());
+            return all == 0 ? 0 : cells / (summary.cells() / divisor) * (all / divisor);
+        }
+
         boolean needsCorrection() {
             return cells > 0 && !parts.added().isEmpty() && recipe.thresholds().mayReject(summary.bounds());
         }
@@ -61,9 +69,10 @@ final class DayReuse {
 
     private @Nullable Source sourceOf(DayRecipe recipe, DaySummary summary) {
         long cells = chunk.boxes.get().cellsOf(summary.census());
-        for (long unmatched : summary.unmatched()) {
-            // It does not say in which boxes those are.
-            if (unmatched != 0 && unmatched != summary.cells() && cells != summary.cells()) {
+        for (int join = 0; join < job.joins().size() && cells != summary.cells(); join++) {
+            long unmatched = summary.unmatched()[join];
+            if (unmatched != 0 && unmatched != summary.cells() && !chunk.reuse.failsOnlyWholeSteps(join)) {
+                // The summary does not say in which boxes those cells are.
                 return null;
             }
         }
@@ -160,8 +169,7 @@ final class DayReuse {
         ScanState total = scans.total().state();
         total.cellCounts().addScanned(from.cells);
         for (int join = 0; join < job.joins().size(); join++) {
-            total.cellCounts()
-                    .addUnmatched(join, Math.min(from.cells, from.summary.unmatched()[join]));
+            total.cellCounts().addUnmatched(join, from.unmatched(join));
         }
         ScanState.KeyTranslation groups = chunk.boxes.get().into(day.period());
         from.parts.added().forEach(part -> total.addGroups(part.partial(), groups));

@@ -1,16 +1,23 @@
 package org.trixel.compute.reuse;
 
+import com.google.common.base.Suppliers;
 import com.google.common.hash.HashCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.trixel.compute.state.StatePlan;
 import org.trixel.job.Job;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.group.StampRule;
 import org.trixel.job.group.StepPeriods;
+import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
+import org.trixel.model.dataset.GridExtents;
+import org.trixel.model.dataset.RectilinearGrid;
 
 /** What all scans of one job share in order to use and leave summaries. Thread-safe. */
 public final class JobReuse {
@@ -25,11 +32,16 @@ public final class JobReuse {
     /** Of all that the job says, but for its range of time. */
     final HashCode digest;
 
+    private final List<Supplier<Boolean>> coverings;
+
     private JobReuse(Job job, SummaryStore store, ReusePolicy policy) {
         this.job = job;
         this.store = store;
         this.policy = policy;
         dayRecipes = DayRecipe.allOf(job);
+        coverings = job.joins().stream()
+                .<Supplier<Boolean>>map(join -> Suppliers.memoize(() -> coversDriver(join)))
+                .toList();
         Map<String, Object> text = new TreeMap<>(job.toMap());
         text.keySet().removeAll(Set.of("time", "reuse"));
         digest = SummaryKeys.of(
@@ -38,6 +50,23 @@ public final class JobReuse {
                 job.formats().hasEarlierRules(),
                 job.notesOccupiedRegions(),
                 job.spaceGroups() instanceof SpaceGroups.Regions regions ? regions.sha256() : "");
+    }
+
+    /** True only if, at each step, either all of a rectilinear driver's cells have a partner in a join, or none has. */
+    boolean failsOnlyWholeSteps(int join) {
+        return coverings.get(join).get();
+    }
+
+    private boolean coversDriver(Join join) {
+        if (!(join.match() instanceof Match.Cell
+                && join.dataset().schema().geometry() instanceof RectilinearGrid partner
+                && job.driver().schema().geometry() instanceof RectilinearGrid driver)) {
+            return false;
+        }
+        GridExtents extents = GridExtents.of(partner);
+        return IntStream.range(0, driver.rows()).allMatch(row -> extents.rowOf(driver.latitude(row)) >= 0)
+                && IntStream.range(0, driver.columns())
+                        .allMatch(column -> extents.columnOf(driver.longitude(column)) >= 0);
     }
 
     /** Empty if the job forbids it, or if a tile's partial depends on more than the stored cells in reach of the tile. */

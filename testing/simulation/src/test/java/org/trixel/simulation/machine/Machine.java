@@ -1,12 +1,17 @@
 package org.trixel.simulation.machine;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.v1.Registration;
+import org.trixel.compute.reuse.ReusePolicy;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
@@ -17,6 +22,7 @@ import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.query.coordinator.JobLimits;
 import org.trixel.node.query.merge.ChunkResultCache;
 import org.trixel.node.query.reuse.ReuseService;
+import org.trixel.node.query.reuse.SummaryLog;
 import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.memory.ParentBudget;
@@ -30,6 +36,12 @@ import org.trixel.simulation.world.World;
  */
 public final class Machine {
     private static final double REPAIR_BYTES_A_SECOND = 4e5;
+
+    /** So few that the log often wraps. */
+    private static final int SUMMARY_BYTES = 4000;
+
+    /** Real files, which outlast every fault: a wiped or rolled-back node finds summaries of what it no longer has. */
+    private Optional<Path> summaries = Optional.empty();
 
     /** All that the disk held at some moment. */
     public static final class Image {
@@ -76,6 +88,17 @@ public final class Machine {
 
     public Disk disk() {
         return disk;
+    }
+
+    /** Before its node starts. */
+    public void keepSummaries() {
+        Path folder = cluster.folder().resolve(member.name() + "-summaries");
+        try {
+            MoreFiles.deleteDirectoryContents(Files.createDirectories(folder), RecursiveDeleteOption.ALLOW_INSECURE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        summaries = Optional.of(folder);
     }
 
     /** Its latest process. */
@@ -176,7 +199,8 @@ public final class Machine {
                     opened,
                     disk.openedBy(process),
                     new ChunkResultCache(cluster.folder().resolve(member.name()), () -> true),
-                    ReuseService.NONE,
+                    new ReuseService(
+                            summaries.map(folder -> new SummaryLog(folder, () -> SUMMARY_BYTES)), ReusePolicy.ALWAYS),
                     ScratchSpace.NONE,
                     new CrashGuard(ActiveJobTable.inMemory()),
                     ParentBudget.ofThisHeap(opened.view()::heapBytes),

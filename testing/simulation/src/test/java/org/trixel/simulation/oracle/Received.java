@@ -92,6 +92,9 @@ public final class Received implements ResultSink {
         if (got.unmatched() < got.cellsScanned()) {
             world.count("partners found by " + question.partners());
         }
+        if (report.cellsReused() > 0) {
+            world.count("job " + (report.cellsReused() < got.cellsScanned() ? "partly" : "wholly") + " from summaries");
+        }
         if (report.usage().getRetriedTasks() > 0) {
             world.count("job done after retries");
         }

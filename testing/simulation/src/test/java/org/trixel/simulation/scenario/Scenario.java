@@ -101,6 +101,12 @@ final class Scenario {
         play();
     }
 
+    void playWithSummaries() {
+        cluster.machines().forEach(Machine::keepSummaries);
+        users.askAgain();
+        play();
+    }
+
     void playInParts() {
         users.ingestInParts();
         play();

@@ -57,7 +57,9 @@ final class Users {
     private final Multiset<Archive> cancelsBegun = EnumMultiset.create(Archive.class);
     private final Multiset<Archive> cancelsAcknowledged = EnumMultiset.create(Archive.class);
 
+    private final List<Question> asked = new ArrayList<>();
     private boolean asksForAnalyses;
+    private boolean asksAgain;
     private PartLimits partLimits = PartLimits.DEFAULT;
 
     Users(World world, Requests requests, History history, Promises promises, FullDisks fullDisks) {
@@ -90,6 +92,18 @@ final class Users {
 
     void askForAnalyses() {
         asksForAnalyses = true;
+    }
+
+    void askAgain() {
+        asksAgain = true;
+    }
+
+    /** In place of a question that was drawn. */
+    private Question adapt(Question plain) {
+        if (asksAgain && asked.size() < 3 && !plain.median()) {
+            asked.add(plain);
+        }
+        return asksForAnalyses ? plain.asAnalysis(dice) : asked.isEmpty() ? plain : dice.pick(asked);
     }
 
     void ingestInParts() {
@@ -145,7 +159,7 @@ final class Users {
     }
 
     void run(Question plain) {
-        Question question = asksForAnalyses ? plain.asAnalysis(dice) : plain;
+        Question question = adapt(plain);
         long acknowledged = history.newestAcknowledged();
         OptionalLong pinned =
                 dice.chance(0.2) ? OptionalLong.of(dice.between(0, (int) acknowledged)) : OptionalLong.empty();
@@ -225,7 +239,7 @@ final class Users {
     }
 
     private void submit(Question plain) {
-        Question question = asksForAnalyses ? plain.asAnalysis(dice) : plain;
+        Question question = adapt(plain);
         requests.make(
                 "submit",
                 question,

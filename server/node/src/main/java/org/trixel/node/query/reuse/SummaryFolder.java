@@ -21,7 +21,7 @@ public final class SummaryFolder implements AutoCloseable {
 
     /** For tests, whose datasets are too small to gain by summaries. */
     private static final ReusePolicy POLICY =
-            Boolean.getBoolean("trixel.summariseAll") ? ReusePolicy.ALWAYS : ReusePolicy.WORTHWHILE;
+            System.getenv().containsKey("TRIXEL_SUMMARISE_ALL") ? ReusePolicy.ALWAYS : ReusePolicy.WORTHWHILE;
 
     /** One kind of summary takes about a hundredth of its cells' bytes. */
     private static final int SHARE_OF_PIECES = 8;

@@ -25,7 +25,8 @@ class ScanListMemoryTest {
                 .build();
         try (CpuScheduler cpu = new CpuScheduler(1);
                 var _ = lists.hold(MORE_THAN_FIT)) {
-            ScanService scanService = new ScanService(null, null, null, null, null, null, null, null, cpu, null, null, lists);
+            ScanService scanService =
+                    new ScanService(null, null, null, null, null, null, null, null, cpu, null, null, lists);
 
             assertThatThrownBy(() -> scanService.scan(null, request, _ -> {}))
                     .isInstanceOfSatisfying(
