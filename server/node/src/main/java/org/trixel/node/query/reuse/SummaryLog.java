@@ -25,6 +25,7 @@ import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.compute.reuse.SummaryStore;
+import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 
 /**
@@ -105,6 +106,7 @@ public final class SummaryLog implements SummaryStore {
                 }
             }
         } catch (IOException e) {
+            TrixelException.throwIfInterrupted();
             LOG.debug("Cannot read summaries", e);
         }
         return found;
@@ -162,6 +164,7 @@ public final class SummaryLog implements SummaryStore {
                 }
             }
         } catch (IOException e) {
+            TrixelException.throwIfInterrupted();
             LOG.debug("Cannot write summaries", e);
         }
     }
