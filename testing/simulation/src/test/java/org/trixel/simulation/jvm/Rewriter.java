@@ -178,6 +178,7 @@ final class Rewriter {
         switch (call.name().stringValue()) {
             case "ofPlatform" -> code.invokestatic(call.owner().asSymbol(), "ofVirtual", type);
             case "daemon" -> {}
+            case "priority" -> code.pop();
             default -> code.invokeinterface(VIRTUAL_BUILDER, call.name().stringValue(), type);
         }
     }
