@@ -48,6 +48,11 @@ public final class ScanParallelism {
         }
     }
 
+    /** Whether large jobs have so many lanes that some will read while others compute, though none reads ahead. */
+    public synchronized boolean isCrowded() {
+        return ofLargeJobs.size() > 2 * cores;
+    }
+
     private void runThenLeave(Request request, Runnable lane) {
         try {
             lane.run();

@@ -14,6 +14,18 @@ import org.trixel.protocol.rpc.TaskGroup;
 class DiskTurnsTest {
     @Test
     @Timeout(60)
+    void largeJobsYieldToASmallOneButAreNotStarvedByIt() {
+        DiskTurns turns = new DiskTurns(1);
+        JobShare small = new JobShare("user", 1);
+        assertThat(turns.turns()).isEqualTo(4);
+        assertThat(turns.during(small, turns::turns)).isZero();
+        assertThat(turns.turns()).isEqualTo(2);
+        assertThat(turns.<String>during(small, () -> turns.during(new JobShare("user", Long.MAX_VALUE), () -> "read")))
+                .isEqualTo("read");
+    }
+
+    @Test
+    @Timeout(60)
     void readsThatHangHoldUpLargeJobsForAWhileAndSmallOnesNotAtAll() {
         DiskTurns turns = new DiskTurns(1);
         JobShare large = new JobShare("user", 10_000_000_000L);

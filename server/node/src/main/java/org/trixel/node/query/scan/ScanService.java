@@ -210,7 +210,8 @@ public final class ScanService {
             readAhead = new TileReadAhead(
                     chunk,
                     item -> new TileInputLoader(plan, tiles.get(item), pieces),
-                    item -> reuse.isPresent() && reuse.get().mayServe(tiles.get(item)));
+                    item -> reuse.isPresent() && reuse.get().mayServe(tiles.get(item)),
+                    () -> share.isSmall() || !scanParallelism.isCrowded());
         }
 
         /**
@@ -299,7 +300,7 @@ public final class ScanService {
             private void scanTile(int item) {
                 Tile tile = tiles.get(item);
                 TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
-                loader.attempt(() -> inTurn(() -> fetched(tile, loader))).ifPresent(work -> {
+                loader.attempt(() -> inTurn(() -> fetched(item, loader))).ifPresent(work -> {
                     covered.add(item);
                     if (isProbe) {
                         send(new Partial(new byte[0], 0));
@@ -323,9 +324,11 @@ public final class ScanService {
             }
 
             /** Waits for the disk here, while other scans have the core. */
-            private TileWork fetched(Tile tile, TileInputLoader loader) {
+            private TileWork fetched(int item, TileInputLoader loader) {
+                Tile tile = tiles.get(item);
                 TileWork work = reuse.isPresent() ? reuse.get().lookUp(tile) : new TileWork.Plain();
                 if (work.needsCells()) {
+                    readAhead.fetchHeaders(item, cursor);
                     TileInput read = work.plan(input(tile, loader));
                     if (!isProbe) {
                         if (readAhead.fetch(loader, read, cursor) && !share.isSmall()) {

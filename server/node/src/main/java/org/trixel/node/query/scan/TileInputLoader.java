@@ -284,16 +284,21 @@ final class TileInputLoader {
         return reads.bytesRead();
     }
 
-    /** Starts to fetch the headers of this tile's pieces, of the datasets that another tile's loader has read. */
-    void prefetchHeadersLike(TileInputLoader other, Chunk chunk) {
-        if (other.hasLoadedDriver) {
-            prefetchHeaders(plan.job().driver(), tile, chunk.times().intersection(tile.period()));
+    /** Starts to fetch the headers of all this tile's pieces that the job reads. */
+    void prefetchHeaders(Chunk chunk) {
+        prefetchHeaders(plan.job().driver(), tile, chunk.times().intersection(tile.period()));
+        for (Join join : plan.job().joins()) {
+            if (TrixelSummaryService.coarseTrixel(join, tile).isEmpty()) {
+                Dataset dataset = join.dataset();
+                prefetchHeaders(dataset, homeIn(dataset), timesReached(dataset, chunk.times(), plan.reach(join)));
+            }
         }
-        other.joinsLoaded.forEach((join, dataset) ->
-                prefetchHeaders(dataset, homeIn(dataset), timesReached(dataset, chunk.times(), plan.reach(join))));
     }
 
-    /** Likewise, its blocks. It waits for the headers, and asks no other node for anything. */
+    /**
+     * Starts to fetch its blocks, of the datasets that another tile's loader has read. It waits for the headers, and asks no
+     * other node for anything.
+     */
     void prefetchBlocksLike(TileInputLoader other, Chunk chunk) {
         if (other.hasLoadedDriver) {
             List<Patch> driving = driving(chunk);

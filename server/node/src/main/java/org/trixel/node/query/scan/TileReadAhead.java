@@ -1,9 +1,11 @@
 package org.trixel.node.query.scan;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.trixel.compute.task.TileInput;
@@ -19,8 +21,9 @@ import org.trixel.model.work.MemoryAccount;
  * while all that is asked for is in the page cache already. Thread-safe.
  */
 final class TileReadAhead {
-    private static final int TILES_OF_HEADERS = 24;
-    private static final int TILES_OF_BLOCKS = 8;
+    private static final int TILES_OF_HEADERS = 40;
+    private static final int TILES_OF_BLOCKS = 24;
+    private static final int MIN_TILES_OF_BLOCKS = 8;
     private static final long BYTES_OF_BLOCKS = 6 << 20;
 
     /** Some thousands of patches. */
@@ -29,6 +32,7 @@ final class TileReadAhead {
     private final Chunk chunk;
     private final IntFunction<TileInputLoader> loaders;
     private final IntPredicate isSummarised;
+    private final BooleanSupplier mayReadBlocksAhead;
     private final Set<Integer> withHeaders = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Long> bytesByTile = new ConcurrentHashMap<>();
 
@@ -39,35 +43,69 @@ final class TileReadAhead {
      * @param loaders makes one for a tile, by its index in the request
      * @param isSummarised holds for the tiles whose cells will hardly be read
      */
-    TileReadAhead(Chunk chunk, IntFunction<TileInputLoader> loaders, IntPredicate isSummarised) {
+    TileReadAhead(
+            Chunk chunk,
+            IntFunction<TileInputLoader> loaders,
+            IntPredicate isSummarised,
+            BooleanSupplier mayReadBlocksAhead) {
         this.isSummarised = isSummarised;
         this.chunk = chunk;
         this.loaders = loaders;
+        this.mayReadBlocksAhead = mayReadBlocksAhead;
     }
 
-    /** Starts to fetch a lane's tile, and the next ones if the disk is needed. Returns whether it is. */
+    /** Starts to fetch the headers of a lane's tile and, if the disk is needed, those of the next ones. */
+    void fetchHeaders(int item, TileQueue.Cursor cursor) {
+        if (DiskWaits.happenDuring(() -> fetchHeaders(item))) {
+            upcoming(cursor).forEach(this::fetchHeaders);
+        }
+    }
+
+    /** Likewise, the blocks. Returns whether the disk is needed. */
     boolean fetch(TileInputLoader loader, TileInput input, TileQueue.Cursor cursor) {
-        boolean isCold = DiskWaits.happenDuring(() -> loader.fetch(chunk, input)) || isAheadCold;
+        boolean readsAhead = mayReadBlocksAhead.getAsBoolean();
+        boolean isCold = DiskWaits.happenDuring(() -> loader.fetch(chunk, input)) || (readsAhead && isAheadCold);
         if (isCold) {
-            List<Integer> upcoming = cursor.upcoming(TILES_OF_HEADERS).stream()
-                    .filter(item -> withHeaders.contains(item) || !isSummarised.test(item))
-                    .toList();
-            upcoming.stream().filter(withHeaders::add).forEach(item -> {
-                TileInputLoader next = loaders.apply(item);
-                next.attempt(() -> {
-                    next.prefetchHeadersLike(loader, chunk);
-                    return true;
-                });
-            });
-            long ahead = 0;
-            for (int place = 0;
-                    place < Math.min(TILES_OF_BLOCKS, upcoming.size()) && ahead < BYTES_OF_BLOCKS;
-                    place++) {
-                Long known = bytesByTile.putIfAbsent(upcoming.get(place), 0L);
-                ahead += known == null ? fetchBlocks(upcoming.get(place), loader) : known;
+            List<Integer> upcoming = upcoming(cursor);
+            upcoming.forEach(this::fetchHeaders);
+            if (readsAhead && isRunningLow(upcoming)) {
+                refill(upcoming, loader);
             }
         }
         return isCold;
+    }
+
+    private List<Integer> upcoming(TileQueue.Cursor cursor) {
+        return cursor.upcoming(TILES_OF_HEADERS).stream()
+                .filter(item -> withHeaders.contains(item) || !isSummarised.test(item))
+                .toList();
+    }
+
+    private void fetchHeaders(int item) {
+        if (withHeaders.add(item)) {
+            TileInputLoader loader = loaders.apply(item);
+            loader.attempt(() -> {
+                loader.prefetchHeaders(chunk);
+                return true;
+            });
+        }
+    }
+
+    /** Each refill may wait behind other jobs' reads, so they are few. */
+    private boolean isRunningLow(List<Integer> upcoming) {
+        LongSummaryStatistics ahead = upcoming.stream()
+                .takeWhile(bytesByTile::containsKey)
+                .mapToLong(item -> bytesByTile.getOrDefault(item, 0L))
+                .summaryStatistics();
+        return ahead.getCount() < MIN_TILES_OF_BLOCKS && ahead.getSum() < BYTES_OF_BLOCKS;
+    }
+
+    private void refill(List<Integer> upcoming, TileInputLoader like) {
+        long ahead = 0;
+        for (int place = 0; place < Math.min(TILES_OF_BLOCKS, upcoming.size()) && ahead < BYTES_OF_BLOCKS; place++) {
+            Long known = bytesByTile.putIfAbsent(upcoming.get(place), 0L);
+            ahead += known == null ? fetchBlocks(upcoming.get(place), like) : known;
+        }
     }
 
     /** It has a small account of its own, so that mere advice never makes a job wait for memory, or fail. */
