@@ -95,7 +95,7 @@ public final class AdminServices {
                 .setClientConnections(clientConnections)
                 .setSiteSize(site.size())
                 .setPlaceInSite(Math.max(0, site.indexOf(network.self())))
-                .setLargeJobsWaiting(cpu.largeJobsWaiting())
+                .setLargeJobsWaiting(cpu.largeJobsUnderWay())
                 .build();
     }
 

@@ -35,6 +35,8 @@ public final class CpuScheduler implements AutoCloseable {
     /** If nothing has moved for this long, those that run may be waiting for something that a paused slice holds. */
     private static final Duration STANDSTILL = Duration.ofSeconds(2);
 
+    private static final int MAX_JUST_ENDED = 3;
+
     private static final Comparator<Slice> NEXT = Comparator.comparing(slice -> slice.claim, FairShareQueue.NEXT);
 
     private static final Comparator<Slice> NEXT_BY_RANK = NEXT.thenComparingLong(slice -> slice.rank);
@@ -53,6 +55,7 @@ public final class CpuScheduler implements AutoCloseable {
             .factory());
 
     private final FairShareQueue fairShareQueue = new FairShareQueue();
+    private final LargeJobCensus census = new LargeJobCensus();
     private final List<Slice> waiting = new ArrayList<>();
     private int running;
     private long movedAt;
@@ -82,6 +85,12 @@ public final class CpuScheduler implements AutoCloseable {
                 .filter(share -> share.workClass == WorkClass.LARGE)
                 .distinct()
                 .count();
+    }
+
+    /** At this node's site, as far as it can tell. A job or two that have just ended do not count. */
+    public synchronized int largeJobsUnderWay() {
+        int lately = census.count(nanoClock.getAsLong());
+        return Math.max(largeJobsWaiting(), lately > MAX_JUST_ENDED ? lately : 0);
     }
 
     /** A count that grows while any work runs here, unless it hangs. */
@@ -144,6 +153,9 @@ public final class CpuScheduler implements AutoCloseable {
     private synchronized Slice enqueue(JobShare share, long rank, Runnable work) {
         if (threads.isShutdown()) {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "This node is stopping.");
+        }
+        if (share.workClass == WorkClass.LARGE) {
+            census.note(share, nanoClock.getAsLong());
         }
         Slice slice = new Slice(fairShareQueue.claim(share), rank, work);
         waiting.add(slice);

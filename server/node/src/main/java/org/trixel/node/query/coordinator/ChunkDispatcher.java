@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -66,6 +67,7 @@ final class ChunkDispatcher {
     private double remoteShare;
     private boolean areKept;
     private boolean isStripe;
+    private IntSupplier windowSize = () -> Integer.MAX_VALUE;
 
     /** @param relayMemory for the blocks of one call to another node, if there is room */
     ChunkDispatcher(
@@ -91,6 +93,12 @@ final class ChunkDispatcher {
         return this;
     }
 
+    /** See {@link ChunkWindow}. */
+    ChunkDispatcher limitedTo(IntSupplier windowSize) {
+        this.windowSize = windowSize;
+        return this;
+    }
+
     /** For one of many calls that work on the job at once. */
     ChunkDispatcher asStripeIf(boolean isStripe) {
         this.isStripe = isStripe;
@@ -105,10 +113,12 @@ final class ChunkDispatcher {
      */
     void mergeAll(ChunkSelection chunks, MergeRequest template, IntFunction<Consumer<JobFrame>> receivers) {
         AtomicBoolean hasFailed = new AtomicBoolean();
+        ChunkWindow window = new ChunkWindow(windowSize);
         try (ChunkSlots slots = new ChunkSlots(chunksAtOnceAtASite(chunks));
                 TaskGroup tasks = new TaskGroup(MAX_CHUNKS_A_SITE * (otherSites.size() + 2))) {
             invite(slots, chunks);
             chunks.missing().takeWhile(_ -> !hasFailed.get()).forEach(chunk -> {
+                window.enter();
                 ChunkSlots.Slot slot = slots.take();
                 tasks.start(() -> {
                     try {
@@ -123,6 +133,7 @@ final class ChunkDispatcher {
                         throw e;
                     } finally {
                         slots.free(slot);
+                        window.leave();
                     }
                 });
             });

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.node.query.plan.JobPlan;
@@ -51,10 +52,11 @@ record ChunkStreams(
                 .setPack(pathOf(plan).packs())
                 .build();
         ChunkDispatcher dispatcher = dispatcherOf(
-                plan,
-                /* isResumed= */ false,
-                () -> Optional.of(() -> {}),
-                new JobTrafficCounter(network, plan.record().getId()));
+                        plan,
+                        /* isResumed= */ false,
+                        () -> Optional.of(() -> {}),
+                        new JobTrafficCounter(network, plan.record().getId()))
+                .limitedTo(windowFor(plan, 1));
         ChunkSelection all = new ChunkSelection(
                 FetchRequest.getDefaultInstance(), plan.chunks().size());
         BitSet kept = new BitSet();
@@ -96,7 +98,8 @@ record ChunkStreams(
             JobPlan plan, FetchRequest request, ChunkSelection chunks, Consumer<ResultFrame> replies) {
         if (request.getPart() != FetchRequest.Part.FIRST
                 || catalog.format() < FORMAT_WITH_STRIPES
-                || !pathOf(plan).hasStripes()) {
+                || !pathOf(plan).hasStripes()
+                || !ResultPath.stripesPayAmong(siteOffload.largeJobsHere(), plan.estimate())) {
             return request;
         }
         Optional<StripePlan> stripes =
@@ -127,9 +130,11 @@ record ChunkStreams(
                 .setTimeoutMillis(request.getTimeoutMillis())
                 .setPack(path.packs() && (request.getAcceptsPacked() || path.remoteShare() > 0))
                 .build();
+        boolean isStripe = request.getPart() == FetchRequest.Part.STRIPE;
         long relayBytes = Math.min(plan.estimate().resultBytes(), MAX_RELAY_BYTES);
         dispatcherOf(plan, request.getIsResumed(), () -> relays.tryHold(new Object(), relayBytes), traffic)
-                .asStripeIf(request.getPart() == FetchRequest.Part.STRIPE)
+                .asStripeIf(isStripe)
+                .limitedTo(windowFor(plan, isStripe ? StripePlan.MAX_STRIPES : 1))
                 .mergeAll(chunks, template, chunk -> {
                     Consumer<JobFrame> attempt = delivery.newAttempt(chunk);
                     return request.getAcceptsPacked() ? attempt : frame -> attempt.accept(ResultWire.unpacked(frame));
@@ -162,10 +167,20 @@ record ChunkStreams(
                         otherSites, pathOf(plan).remoteShare(), plan.record().getDetached());
     }
 
+    /** A small job overtakes the large ones, so for it the site is never busy. */
+    private IntSupplier windowFor(JobPlan plan, int calls) {
+        boolean isSmall = shareOf(plan).isSmall();
+        return () -> ChunkWindow.sizeFor(siteCores(), isSmall ? 0 : siteOffload.largeJobsHere(), calls);
+    }
+
     private ResultPath pathOf(JobPlan plan) {
+        return ResultPath.of(plan, siteCores(), limits);
+    }
+
+    private int siteCores() {
         int siteNodes = Math.max(
                 1, catalog.federation().membersAt(network.self().site()).size());
-        return ResultPath.of(plan, siteNodes * Runtime.getRuntime().availableProcessors(), limits);
+        return siteNodes * Runtime.getRuntime().availableProcessors();
     }
 
     private MergerPlacement placement(JobPlan plan, boolean isResumed) {

@@ -46,7 +46,7 @@ public final class CoordinatorRole implements AutoCloseable {
         SiteOffload siteOffload = new SiteOffload(
                 network,
                 () -> catalog.view().federation().members(),
-                cpu::largeJobsWaiting,
+                cpu::largeJobsUnderWay,
                 limits,
                 task -> Thread.startVirtualThread(task));
         coordinator = new JobCoordinator(

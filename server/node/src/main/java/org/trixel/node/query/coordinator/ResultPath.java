@@ -39,6 +39,11 @@ public record ResultPath(boolean packs, boolean hasStripes, double remoteShare) 
         return new ResultPath(gains.packs, gains.hasStripes && isDense, mayShare ? gains.remoteShare : 0);
     }
 
+    /** At a busy site a job gets only its share of the cores, so one node can pass on as many times more. */
+    static boolean stripesPayAmong(int largeJobs, CostEstimate job) {
+        return largeJobs < SiteOffload.BUSY || job.resultBytes() / largeJobs >= MIN_BYTES_FOR_STRIPES;
+    }
+
     /** A site's share is that at which it and its link take as long as this site does for the rest. */
     public static ResultPath gainsFor(CostEstimate job, int siteCores) {
         double atOneSite = NANOS_A_CELL * job.cells() / siteCores;

@@ -21,11 +21,11 @@ import org.trixel.protocol.v1.Pong;
 /**
  * Load balancing between sites: when this site is busy, it finds a merger at a quieter site for a chunk of a large job.
  * That merger has the tiles scanned at its own site, so only the finished chunk crosses the link. A site's load is the
- * number of large jobs that wait for a core at one of its nodes, learnt by pinging it. One node can stand for its site,
+ * number of large jobs that take turns at one of its nodes, learnt by pinging it. One node can stand for its site,
  * since large jobs spread over all of a site's nodes. Thread-safe.
  */
 public final class SiteOffload {
-    /** Large jobs waiting for a core. Below this a site is not busy, and asks no other. */
+    /** Large jobs under way. Below this a site is not busy, and asks no other. */
     static final int BUSY = 4;
 
     /** A result that costs fewer cells than this for each byte is computed here faster than it crosses a link. */
@@ -56,6 +56,10 @@ public final class SiteOffload {
         this.ownQueue = ownQueue;
         this.limits = limits;
         this.background = background;
+    }
+
+    int largeJobsHere() {
+        return ownQueue.getAsInt();
     }
 
     /**

@@ -19,7 +19,7 @@ import org.trixel.protocol.v1.Stripe;
  * @param others for the client to open
  */
 record StripePlan(ChunkSet own, List<Stripe> others) {
-    private static final int MAX_STRIPES = 32;
+    static final int MAX_STRIPES = 32;
     private static final int MIN_CHUNKS_A_STRIPE = 2;
 
     /** Empty if stripes would not help. Blocks from another site must pass through this one, to be counted and paced. */
