@@ -24,8 +24,8 @@ import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.value.FrameReader;
 
 /**
- * Indexes and caches one tile's patches of a rectilinear partner, for the {@code cell} match. {@link CellMatcher} and
- * {@link RowMap} read the partner's values through it, by <i>block</i> and step. A block is the rectangle that a
+ * Indexes and caches one tile's patches of a rectilinear partner, for matches by row and column. {@link CellMatcher},
+ * {@link RowMap} and stencils read the partner's values through it, by <i>block</i> and step. A block is the rectangle that a
  * {@link GridPatch} lies in, and a cell's <i>offset</i> is its place in that rectangle. Several patches, owned and
  * halo, may share a block at one step.
  *
@@ -47,7 +47,7 @@ public final class PartnerGrid {
     private static final long[] NO_CELLS = new long[GridPatch.ROWS];
 
     /** Takes cells from the patches of a block. */
-    interface Taker {
+    public interface Taker {
         boolean wantsMore();
 
         /** Whether it wants any cell of a patch's row bitmap. If so, {@link #take} gets that patch next. */
@@ -225,11 +225,11 @@ public final class PartnerGrid {
         return either;
     }
 
-    static RectilinearGrid gridOf(Join join) {
+    public static RectilinearGrid gridOf(Join join) {
         return (RectilinearGrid) join.dataset().schema().geometry();
     }
 
-    static int blockOf(RectilinearGrid grid, int row, int column) {
+    public static int blockOf(RectilinearGrid grid, int row, int column) {
         return row / GridPatch.ROWS * Math.ceilDiv(grid.columns(), GridPatch.COLUMNS) + column / GridPatch.COLUMNS;
     }
 
@@ -240,6 +240,11 @@ public final class PartnerGrid {
     /** The step that a driving time is matched with, or {@link #NO_STEP}. */
     public int stepAt(long time) {
         return steps.closestTo(time);
+    }
+
+    /** The steps that are eligible for a driving time, up to a number. */
+    public int[] stepsAt(long time, int max) {
+        return steps.eligibleFor(time, max);
     }
 
     /** A block's values, by offset. Each value that is used must go through {@link #present}. */
@@ -295,7 +300,7 @@ public final class PartnerGrid {
     }
 
     /** Offers the block's patches in turn, for as long as cells are wanted. Returns false if one could not be taken. */
-    boolean offer(int block, int step, int layer, Taker taker) {
+    public boolean offer(int block, int step, int layer, Taker taker) {
         for (Part part = partsOf(block)[step]; taker.wantsMore(); part = part.next) {
             if (part == null) {
                 throw haloIsIncomplete();

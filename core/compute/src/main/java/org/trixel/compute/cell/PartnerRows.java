@@ -1,6 +1,7 @@
 package org.trixel.compute.cell;
 
 import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
@@ -14,12 +15,24 @@ import org.trixel.piece.GridPatch;
  */
 public record PartnerRows(int[] firstBlocks, long[] inBlock, int[] leaders) {
 
+    /** For the rows that hold some latitudes; or, under an {@code offset}, those that are so far from them. */
     public static PartnerRows of(Join join, int[] latitudes) {
         RectilinearGrid grid = PartnerGrid.gridOf(join);
-        GridExtents extents = GridExtents.of(grid);
+        int[] rows = GridExtents.of(grid).rowsOf(latitudes);
+        if (join.match() instanceof Match.Offset offset) {
+            for (int row = 0; row < rows.length; row++) {
+                long shifted = (long) rows[row] + offset.rows();
+                rows[row] = shifted >= 0 && shifted < grid.rows() ? (int) shifted : RowMap.OUTSIDE;
+            }
+        }
+        return of(grid, rows);
+    }
+
+    /** @param partnerRows negative for a row without partners */
+    public static PartnerRows of(RectilinearGrid grid, int[] partnerRows) {
         PartnerRows rows = new PartnerRows(new int[GridPatch.ROWS], new long[GridPatch.ROWS], new int[GridPatch.ROWS]);
         for (int row = 0; row < GridPatch.ROWS; row++) {
-            int partnerRow = extents.rowOf(latitudes[row]);
+            int partnerRow = partnerRows[row];
             rows.firstBlocks[row] = partnerRow < 0 ? RowMap.OUTSIDE : PartnerGrid.blockOf(grid, partnerRow, 0);
             rows.inBlock[row] = Math.max(0, partnerRow) % GridPatch.ROWS;
             boolean follows = row > 0

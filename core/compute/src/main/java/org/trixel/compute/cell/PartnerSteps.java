@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.trixel.compute.state.LongIndex;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.model.cells.IngestUnit;
@@ -65,6 +66,21 @@ public final class PartnerSteps {
             return Math.max(before, after);
         }
         return time - times[before] <= times[after] - time ? before : after;
+    }
+
+    /** All eligible steps, in no order, or any {@code max} of them. */
+    int[] eligibleFor(long time, int max) {
+        int next = firstAfter(time);
+        return IntStream.concat(eligibleFrom(time, next - 1, -1), eligibleFrom(time, next, 1))
+                .limit(max)
+                .toArray();
+    }
+
+    private IntStream eligibleFrom(long time, int from, int direction) {
+        return IntStream.iterate(
+                firstEligible(time, from, direction),
+                step -> step != NONE,
+                step -> firstEligible(time, step + direction, direction));
     }
 
     private int firstAfter(long time) {

@@ -45,6 +45,13 @@ class RowLoops {
         return any != 0;
     }
 
+    void selectTrue(long[] cells, double[] outcomes, long[] selected, int at) {
+        for (int row = 0, from = 0; row < GridPatch.ROWS; row++, from += GridPatch.COLUMNS) {
+            selected[at + row] =
+                    cells[row] == 0 ? 0 : cells[row] & LayerCondition.truths(outcomes, from, from + GridPatch.COLUMNS);
+        }
+    }
+
     void addAll(long[] more, long[] cells, int at) {
         for (int row = 0; row < GridPatch.ROWS; row++) {
             cells[at + row] |= more[row];
@@ -100,9 +107,11 @@ class RowLoops {
     private static Runnable warmUp(RowLoops loops) {
         long[] cells = new long[GridPatch.ROWS];
         long[] many = new long[GridPatch.MAX_STEPS * GridPatch.ROWS];
+        double[] outcomes = new double[GridPatch.MAX_CELLS];
         return () -> {
             for (int turn = 0; turn < 4; turn++) {
                 cells[0] = turn & 1;
+                loops.selectTrue(cells, outcomes, many, 0);
                 loops.keep(cells, cells, loops.isEmpty(cells) ? 0 : -1, 0, loops.intersect(cells, many, cells), cells);
                 loops.addAll(many, cells, 0);
                 loops.select(cells, turn < 2 ? cells : many, 0, cells);

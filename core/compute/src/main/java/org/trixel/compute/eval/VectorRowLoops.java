@@ -3,12 +3,16 @@ package org.trixel.compute.eval;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.AND_NOT;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
+import static jdk.incubator.vector.VectorOperators.GT;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.trixel.piece.GridPatch.ROWS;
+import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
 import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
+import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
+import org.trixel.piece.GridPatch;
 
 /** {@link RowLoops} with the Vector API, which takes four or eight rows at a time. */
 final class VectorRowLoops extends RowLoops {
@@ -44,6 +48,21 @@ final class VectorRowLoops extends RowLoops {
             any = any.or(bits);
         }
         return any.compare(NE, 0).anyTrue();
+    }
+
+    @Override
+    void selectTrue(long[] cells, double[] outcomes, long[] selected, int at) {
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            long truths = 0;
+            for (int lane = 0; lane < GridPatch.COLUMNS; lane += DOUBLES.length()) {
+                truths |= DoubleVector.fromArray(DOUBLES, outcomes, row * GridPatch.COLUMNS + lane)
+                                .abs()
+                                .compare(GT, 0.0)
+                                .toLong()
+                        << lane;
+            }
+            selected[at + row] = cells[row] & truths;
+        }
     }
 
     @Override

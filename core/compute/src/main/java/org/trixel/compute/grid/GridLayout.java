@@ -32,7 +32,7 @@ final class GridLayout {
     private final GridGrouping placement;
     private final PositionalValues byRow;
     private final PositionalValues byPlace;
-    private final RowMap[] rowMaps;
+    private final PartnerMaps partners;
     private final List<long[]> sections;
     private final long bytesAllowed;
 
@@ -48,15 +48,14 @@ final class GridLayout {
         placement = GridGrouping.of(chunk, footprint, axes);
         byRow = new PositionalValues(programs, () -> new CellCentres(latitudes, new int[GridPatch.ROWS]));
         byPlace = new PositionalValues(programs, this::centres);
-        rowMaps = new RowMap[rows.partners().size()];
-        Arrays.setAll(
-                rowMaps,
-                join -> new RowMap(rows.partners().get(join), columns.partners().get(join), placement.inChunk()));
+        partners = new PartnerMaps(
+                new PatchFootprint(footprint.firstRow(), footprint.firstColumn(), placement.inChunk()), axes);
         sections = findSections();
         LocalGroups localGroups = placement.localGroups();
         long bytesPerPlace =
                 (long) Integer.BYTES * localGroups.sheets().size() + (long) Double.BYTES * programs.count();
-        bytesAllowed = 2048L * (1 + rowMaps.length)
+        bytesAllowed = 2048
+                + partners.bytesHeld()
                 + (long) Long.BYTES * (localGroups.groups().length + GridPatch.ROWS * sections.size())
                 + GridPatch.MAX_CELLS * bytesPerPlace;
     }
@@ -95,11 +94,7 @@ final class GridLayout {
     }
 
     private int partsFor(ToIntFunction<RowMap> blocks) {
-        int max = 1;
-        for (RowMap map : rowMaps) {
-            max = Math.max(max, blocks.applyAsInt(map));
-        }
-        return Math.ceilDiv(max, BLOCKS_ALONG_A_SECTION);
+        return Math.ceilDiv(partners.greatest(blocks), BLOCKS_ALONG_A_SECTION);
     }
 
     /** By place. */
@@ -136,8 +131,8 @@ final class GridLayout {
         });
     }
 
-    RowMap rowMap(int join) {
-        return rowMaps[join];
+    PartnerMaps partners() {
+        return partners;
     }
 
     CellClasses classes(CellClasses.Grain grain) {

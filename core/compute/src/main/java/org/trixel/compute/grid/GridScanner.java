@@ -26,6 +26,7 @@ import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.group.ValueAxis;
+import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -34,7 +35,7 @@ import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
 
 /**
- * The fast path for a rectilinear driver whose joins all match by {@code cell}. It works on row bitmaps, a few steps of
+ * The fast path for a rectilinear driver whose partners are rectilinear grids too. It works on row bitmaps, a few steps of
  * one patch at a time: its {@link GridPipeline} clears the cells that fail {@code where}, and adds
  * the rest to their groups. Patches of the same footprint are scanned together, so that they share a
  * {@link GridLayout}. It leaves the same state as {@link PlainScanner}, which tests compare it with.
@@ -71,7 +72,7 @@ public final class GridScanner implements TileScanner {
 
     public static boolean canScan(Job job) {
         return job.driver().schema().geometry() instanceof RectilinearGrid
-                && job.joins().stream().allMatch(join -> supports(join.match()))
+                && job.joins().stream().allMatch(GridScanner::supports)
                 && !job.hasRunningValues()
                 && job.spaceGroups().followFromCentres()
                 && job.grouping().by().areUniform()
@@ -80,10 +81,11 @@ public final class GridScanner implements TileScanner {
                         .allMatch(Expression::isUniform);
     }
 
-    private static boolean supports(Match match) {
-        return switch (match) {
-            case Match.Cell _ -> true;
-            case Match.Nearest _, Match.Radius _, Match.InTrixel _, Match.Window _, Match.Offset _ -> false;
+    private static boolean supports(Join join) {
+        return switch (join.match()) {
+            case Match.Cell _, Match.Window _, Match.Offset _ -> true;
+            case Match.Nearest _, Match.Radius _ -> join.dataset().schema().geometry() instanceof RectilinearGrid;
+            case Match.InTrixel _ -> false;
         };
     }
 
@@ -126,10 +128,32 @@ public final class GridScanner implements TileScanner {
             List<PartnerGrid> partners = job.joins().stream()
                     .map(join -> new PartnerGrid(job, join, tile))
                     .toList();
-            stacks.forEach((footprint, stack) -> scan(layouts.get(footprint, this::layOut), stack, partners));
+            List<Patch> declined = new ArrayList<>();
+            stacks.forEach((footprint, stack) -> {
+                if (!tryToScan(footprint, stack, partners)) {
+                    declined.addAll(stack);
+                }
+            });
             schedules.clear();
             at.leaveTile();
+            if (!declined.isEmpty()) {
+                plain.get().scan(new TileInput(tile.tile(), declined, tile.partners(), tile.summaries()));
+            }
         }
+    }
+
+    /** Declines patches whose cells have too many partners, in space or in time. */
+    private boolean tryToScan(PatchFootprint footprint, List<Patch> stack, List<PartnerGrid> partners) {
+        for (Patch patch : stack) {
+            if (matchesOf(patch, partners).areTooMany()) {
+                return false;
+            }
+        }
+        GridLayout layout = layouts.get(footprint, this::layOut);
+        if (layout.partners().areComplete()) {
+            scan(layout, stack, partners);
+        }
+        return layout.partners().areComplete();
     }
 
     /** Filters and collectors read stored layers, and have no way to read a variable for which none is selected. */

@@ -1,16 +1,23 @@
 package org.trixel.compute.grid;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PartnerUpsampler;
+import org.trixel.compute.cell.RowMap;
 import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.VisitCursor;
 import org.trixel.compute.state.CellCounts;
+import org.trixel.compute.stencil.StencilReducer;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
+import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
 import org.trixel.piece.codec.value.FrameReader;
 
@@ -42,6 +49,13 @@ final class GridStep {
     @SuppressWarnings("NullAway.Init") // Set by enter().
     private StepMatches stepMatches;
 
+    private record Reduction(long patchNumber, int step, int join, int layer) {}
+
+    private final Supplier<StencilReducer> reducer = Suppliers.memoize(StencilReducer::new);
+    /** What the reducer last gave, and for what. */
+    private double[] reduced = {};
+
+    private @Nullable Reduction reduction;
     private long patchNumber;
     private int cellCount;
     private int step;
@@ -62,7 +76,7 @@ final class GridStep {
         this.partners = partners;
         this.section = section;
         cellCount = RowBitmaps.count(section);
-        Arrays.setAll(cellsOutside, join -> layout.rowMap(join).countOutside(section));
+        Arrays.setAll(cellsOutside, join -> layout.partners().countUnmatched(join, section));
     }
 
     void enter(Patch patch, StepMatches stepMatches) {
@@ -108,9 +122,12 @@ final class GridStep {
     @Nullable
     FrameReader frame(Expression.Value value) {
         int join = value.join();
-        return join == Expression.Value.DRIVER
-                ? driver(value).layer().frame(step)
-                : layout.rowMap(join).alignedFrame(partners.get(join), partnerSteps[join], visit.layerOf(value));
+        if (join == Expression.Value.DRIVER) {
+            return driver(value).layer().frame(step);
+        }
+        return hasStencil(join)
+                ? null
+                : rowMap(join).alignedFrame(partners.get(join), partnerSteps[join], visit.layerOf(value));
     }
 
     /** The value, at this step and visit, of an expression that is the same for all cells. */
@@ -141,7 +158,14 @@ final class GridStep {
 
     /** Writes a row bitmap for each step in the chunk: the section's cells whose partners pass a test. */
     void findPassing(int join, LayerCondition test, long[] bitmaps) {
-        layout.rowMap(join)
+        if (hasStencil(join)) {
+            for (int at = stepMatches.first(); at < stepMatches.end(); at++) {
+                test.findPassing(reduce(join, at, test.layer()), section, bitmaps, at * GridPatch.ROWS);
+            }
+            return;
+        }
+
+        rowMap(join)
                 .findPassing(
                         partners.get(join),
                         stepMatches.partnerSteps()[join],
@@ -152,16 +176,53 @@ final class GridStep {
                         bitmaps);
     }
 
+    /** Whether a join's values come for all cells at once, from {@link #byPlace}. */
+    boolean hasStencil(int join) {
+        return layout.partners().stencil(join) != null;
+    }
+
+    /** The values of a join that {@link #hasStencil}, until another's are asked for. */
+    double[] byPlace(Expression.Value value) {
+        return reduce(value.join(), step, visit.layerOf(value));
+    }
+
+    private double[] reduce(int join, int at, int layer) {
+        Reduction wanted = new Reduction(patchNumber, at, join, layer);
+        if (!wanted.equals(reduction)) {
+            reduced = reducer.get()
+                    .valuesOf(
+                            requireNonNull(layout.partners().stencil(join)),
+                            partners.get(join),
+                            stepMatches.stepsOf(join, at),
+                            layer);
+            reduction = wanted;
+        }
+        return reduced;
+    }
+
+    private RowMap rowMap(int join) {
+        return layout.partners().rowMap(join);
+    }
+
     /** Returns false if the partner's values for a row bitmap cannot be had so, but must be gathered. */
     boolean stretch(Expression.Value value, long[] cells, PartnerUpsampler partnerUpsampler) {
         int join = value.join();
-        return layout.rowMap(join)
+        return rowMap(join)
                 .stretch(partners.get(join), partnerSteps[join], visit.layerOf(value), cells, partnerUpsampler);
     }
 
     /** Writes a partner's value for each cell of a row bitmap, from index {@code at} on. */
     void gather(Expression.Value value, long[] cells, double[] values, int at) {
         int join = value.join();
-        layout.rowMap(join).gather(partners.get(join), partnerSteps[join], visit.layerOf(value), cells, values, at);
+        if (!hasStencil(join)) {
+            rowMap(join).gather(partners.get(join), partnerSteps[join], visit.layerOf(value), cells, values, at);
+            return;
+        }
+        double[] all = byPlace(value);
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            for (long left = cells[row]; left != 0; left &= left - 1) {
+                values[at++] = all[row * GridPatch.COLUMNS + Long.numberOfTrailingZeros(left)];
+            }
+        }
     }
 }

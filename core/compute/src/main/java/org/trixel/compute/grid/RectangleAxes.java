@@ -1,14 +1,17 @@
 package org.trixel.compute.grid;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.trixel.compute.cell.PartnerColumns;
 import org.trixel.compute.cell.PartnerRows;
+import org.trixel.compute.stencil.StencilFinder;
 import org.trixel.compute.task.RecentValues;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.GroupLattice;
 import org.trixel.job.group.SpaceGroups;
+import org.trixel.job.join.Join;
 import org.trixel.mesh.Box;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
@@ -60,6 +63,7 @@ final class RectangleAxes {
     private final RectilinearGrid grid;
     private final SpaceGroups space;
     private final Box region;
+    private final List<Optional<StencilFinder>> finders;
     private final RecentValues<Integer, Rows> rows = new RecentValues<>(MAX_KEPT, (_, _) -> 1);
     private final RecentValues<Integer, Columns> columns = new RecentValues<>(MAX_KEPT, (_, _) -> 1);
 
@@ -68,6 +72,16 @@ final class RectangleAxes {
         grid = (RectilinearGrid) job.driver().schema().geometry();
         space = chunk.grouping().space();
         region = chunk.grouping().region();
+        finders = job.joins().stream().map(join -> StencilFinder.of(grid, join)).toList();
+    }
+
+    List<Join> joins() {
+        return job.joins();
+    }
+
+    /** Empty if the partners of {@link Rows} and {@link Columns} are the join's. */
+    Optional<StencilFinder> finderOf(int join) {
+        return finders.get(join);
     }
 
     Rows rowsFrom(int firstRow) {
@@ -90,7 +104,7 @@ final class RectangleAxes {
                     longitudes,
                     Groups.of(map(GridPatch.COLUMNS, column -> groupColumnOf(longitudes[column]))),
                     job.joins().stream()
-                            .map(join -> new PartnerColumns(join, longitudes))
+                            .map(join -> PartnerColumns.of(join, longitudes))
                             .toList());
         });
     }

@@ -5,7 +5,9 @@ import java.util.List;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.match.search.QueryPoints;
 import org.trixel.compute.scan.PeriodFinder;
+import org.trixel.compute.stencil.StencilReducer;
 import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
 import org.trixel.piece.Patch;
 
 /**
@@ -14,10 +16,11 @@ import org.trixel.piece.Patch;
  *
  * @param periods by step
  * @param partnerSteps by join and step; none for a step outside the chunk
+ * @param reducedSteps likewise, all the eligible steps, for the joins that reduce their partners
  * @param first the first step in the chunk
  * @param end the step after the last in the chunk
  */
-record StepMatches(int[] periods, int[][] partnerSteps, int first, int end) {
+record StepMatches(int[] periods, int[][] partnerSteps, int[][][] reducedSteps, int first, int end) {
     static StepMatches of(Patch patch, PeriodFinder finder, List<Join> joins, List<PartnerGrid> partners) {
         int[] periods = new int[patch.stepCount()];
         int first = periods.length;
@@ -29,7 +32,8 @@ record StepMatches(int[] periods, int[][] partnerSteps, int first, int end) {
                 end = step + 1;
             }
         }
-        StepMatches stepMatches = new StepMatches(periods, new int[partners.size()][periods.length], first, end);
+        StepMatches stepMatches = new StepMatches(
+                periods, new int[partners.size()][periods.length], new int[partners.size()][0][], first, end);
         for (int join = 0; join < partners.size(); join++) {
             PartnerGrid partner = partners.get(join);
             Join joined = joins.get(join);
@@ -38,7 +42,36 @@ record StepMatches(int[] periods, int[][] partnerSteps, int first, int end) {
                     step -> stepMatches.periods[step] == PeriodFinder.OUTSIDE
                             ? PartnerGrid.NO_STEP
                             : partner.stepAt(QueryPoints.timeOfStep(joined, patch, step)));
+            if (joined.match() instanceof Match.Reducing) {
+                stepMatches.reducedSteps[join] = new int[periods.length][];
+                Arrays.setAll(
+                        stepMatches.reducedSteps[join],
+                        step -> periods[step] == PeriodFinder.OUTSIDE
+                                ? new int[0]
+                                : partner.stepsAt(
+                                        QueryPoints.timeOfStep(joined, patch, step), StencilReducer.MAX_STEPS + 1));
+            }
         }
         return stepMatches;
+    }
+
+    /** Whether a join reduces so many steps that the general path is quicker. They are then not all listed. */
+    boolean areTooMany() {
+        for (int[][] ofJoin : reducedSteps) {
+            for (int[] steps : ofJoin) {
+                if (steps.length > StencilReducer.MAX_STEPS) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** All the steps of a join that count for a driving step. */
+    int[] stepsOf(int join, int step) {
+        if (reducedSteps[join].length > 0) {
+            return reducedSteps[join][step];
+        }
+        return partnerSteps[join][step] == PartnerGrid.NO_STEP ? new int[0] : new int[] {partnerSteps[join][step]};
     }
 }

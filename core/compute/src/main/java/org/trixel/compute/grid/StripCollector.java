@@ -99,6 +99,10 @@ final class StripCollector {
     }
 
     private void loadPartner(GridStep at, Expression.Value value, long[] kept, double[] values) {
+        if (at.hasStencil(value.join())) {
+            strips.copy(at.byPlace(value), values);
+            return;
+        }
         if (partnerUpsampler == null) {
             partnerUpsampler = new PartnerUpsampler();
         }
