@@ -1,24 +1,32 @@
 package org.trixel.compute.quantile;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.util.Arrays;
-import org.trixel.compute.state.LongIndex;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
 
 /**
  * A mergeable histogram of bounded size, over the keys of a quantile's values (see {@link KeyRange}). It counts keys in
- * buckets of {@code 2^shift}, as fine as a limit on the number of occupied buckets allows: when there are too many,
- * neighbours are joined. With a shift of 0 it holds the values themselves. Histograms of any shifts can be merged, so
- * it does not matter which scans could share values and which only counts.
+ * buckets of {@code 2^shift}, as fine as its size allows. With a shift of 0 it holds the values themselves. Histograms of
+ * any shifts can be merged, so it does not matter which scans could share values and which only counts.
+ *
+ * <p>It begins as a hash table of the occupied buckets. Once that is full it is <i>dense</i>: a plain array over the
+ * range of the negative keys, the bucket of zero, and the range of the positive ones. A key outside those ranges has it laid
+ * out again, more coarsely if need be.
+ *
+ * <p>A bucket's <i>number</i> is its keys shifted right. Its <i>tally</i> is twice its count, plus one if it holds any key but
+ * its least.
  */
 final class KeyHistogram {
-    /** What a full histogram takes for each bucket that it may hold. */
-    static final int BYTES_PER_BUCKET = 24;
+    /** What a full histogram takes for each slot of its table. */
+    static final int BYTES_PER_SLOT = 2 * Long.BYTES;
 
-    /** With room for its first eight buckets. */
-    static final int EMPTY_BYTES = 300;
+    private static final int FIRST_SLOTS = 8;
+    static final int EMPTY_BYTES = 80 + FIRST_SLOTS * BYTES_PER_SLOT;
+
+    private static final int GROWTH = 4;
+    private static final int DENSE = -1;
 
     /**
      * @param floor its least key
@@ -27,16 +35,24 @@ final class KeyHistogram {
      */
     record Bucket(long floor, int shift, boolean isOneKey, long count, long below) {}
 
-    private final int limit;
+    private final HistogramPool pool;
     private int shift;
-    private LongIndex floors = new LongIndex();
-    /** For each bucket, twice its count, plus one if it holds any key but its floor. */
-    private long[] tallies = new long[8];
+    private long count;
 
-    /** It keeps under {@code limit} buckets, a power of two. */
-    KeyHistogram(int limit, int shift) {
-        MemoryAccount.current().add(MemoryUse.HISTOGRAMS, EMPTY_BYTES);
-        this.limit = limit;
+    /** A number and a tally for each slot; or, if it is dense, tallies alone. */
+    private long[] cells = new long[2 * FIRST_SLOTS];
+    /** How many slots are taken, or {@link #DENSE}. */
+    private int taken;
+
+    /** If it is dense, the index of the bucket of zero, and what the numbers on each side of that exceed their indexes by. */
+    private int zeroIndex;
+
+    private long negativeBase;
+    private long positiveBase;
+
+    KeyHistogram(HistogramPool pool, int shift) {
+        pool.charge(EMPTY_BYTES);
+        this.pool = pool;
         this.shift = shift;
     }
 
@@ -44,86 +60,172 @@ final class KeyHistogram {
         return shift;
     }
 
+    long count() {
+        return count;
+    }
+
     void add(long key, long times) {
+        count += times;
         addTally(key, times << 1);
     }
 
     private void addTally(long key, long tally) {
-        long floor = key & -1L << shift;
-        int bucket = floors.add(floor);
-        if (bucket == tallies.length) {
-            MemoryAccount.current().add(MemoryUse.HISTOGRAMS, (long) BYTES_PER_BUCKET * bucket);
-            tallies = Arrays.copyOf(tallies, 2 * bucket);
-        }
-        tallies[bucket] = tallies[bucket] + (tally & ~1L) | tally & 1 | (key == floor ? 0 : 1);
-        if (bucket == limit - 2) {
-            coarsen(shiftLeaving(limit / 2));
+        while (!tryToAdd(key, tally)) {
+            makeRoomFor(key);
         }
     }
 
-    /** The least shift at which at most so many buckets are occupied. */
-    private int shiftLeaving(int buckets) {
-        long[] sorted = sortedFloors();
-        int[] partedAtBit = new int[Long.SIZE];
-        for (int i = 1; i < sorted.length; i++) {
-            partedAtBit[63 - Long.numberOfLeadingZeros(sorted[i] ^ sorted[i - 1])]++;
+    private boolean tryToAdd(long key, long tally) {
+        long number = key >> shift;
+        int index = taken == DENSE ? denseIndexOf(number) : claimSlot(number);
+        if (index >= 0) {
+            long isAboveFloor = (number << shift) - key >>> 63;
+            cells[index] = cells[index] + (tally & ~1L) | tally & 1 | isAboveFloor;
         }
-        int least = 0;
-        for (int occupied = sorted.length; occupied > buckets; least++) {
-            occupied -= partedAtBit[least];
+        return index >= 0;
+    }
+
+    /** Negative if the bucket lies outside the ranges. */
+    private int denseIndexOf(long number) {
+        if (number > 0) {
+            long index = number - positiveBase;
+            return index > zeroIndex && index < cells.length ? (int) index : -1;
         }
-        return least;
+        long index = number - negativeBase;
+        return number == 0 ? zeroIndex : index >= 0 && index < zeroIndex ? (int) index : -1;
+    }
+
+    /** The index of a bucket's tally, or -1 if it is new and the table is full. */
+    private int claimSlot(long number) {
+        int mask = cells.length - 2;
+        int index = (int) (number * 0x9E3779B97F4A7C15L >>> Long.numberOfLeadingZeros(mask)) & mask;
+        for (; cells[index + 1] != 0; index = index + 2 & mask) {
+            if (cells[index] == number) {
+                return index + 1;
+            }
+        }
+        if (8 * taken == 3 * cells.length) {
+            return -1;
+        }
+        taken++;
+        cells[index] = number;
+        return index + 1;
+    }
+
+    private void makeRoomFor(long key) {
+        int listed = list();
+        if (cells.length < 2 * pool.maxSlots()) {
+            int length = Math.min(GROWTH * cells.length, 2 * pool.maxSlots());
+            pool.charge((long) Long.BYTES * (length - cells.length));
+            cells = new long[length];
+        } else {
+            pool.floors[listed] = key;
+            layOut(pool.floors, listed + 1);
+        }
+        refill(listed);
     }
 
     private void coarsen(int newShift) {
-        LongIndex oldFloors = floors;
-        long[] oldTallies = tallies;
+        int listed = list();
         shift = newShift;
-        floors = new LongIndex();
-        tallies = new long[oldTallies.length];
-        for (int bucket = 0; bucket < oldFloors.size(); bucket++) {
-            addTally(oldFloors.key(bucket), oldTallies[bucket]);
+        if (taken == DENSE) {
+            layOut(pool.floors, listed);
         }
+        refill(listed);
     }
 
-    private long[] sortedFloors() {
-        long[] sorted = new long[floors.size()];
-        Arrays.setAll(sorted, floors::key);
-        Arrays.sort(sorted);
-        return sorted;
+    /** Makes it dense, at the least shift that leaves an eighth of its buckets spare. Those go around the ranges of some keys. */
+    private void layOut(long[] keys, int length) {
+        long least = 0;
+        long greatestNegative = Long.MIN_VALUE;
+        long leastPositive = Long.MAX_VALUE;
+        long greatest = 0;
+        for (int i = 0; i < length; i++) {
+            least = Math.min(least, keys[i]);
+            greatest = Math.max(greatest, keys[i]);
+            greatestNegative = keys[i] < 0 ? Math.max(greatestNegative, keys[i]) : greatestNegative;
+            leastPositive = keys[i] > 0 ? Math.min(leastPositive, keys[i]) : leastPositive;
+        }
+        int room = cells.length - cells.length / 8;
+        long widest = Math.max(least < 0 ? greatestNegative - least : 0, greatest - leastPositive);
+        shift = Math.max(shift, Long.numberOfLeadingZeros(room) - Long.numberOfLeadingZeros(widest));
+        while (bucketsBetween(least, greatestNegative) > room - bucketsBetween(leastPositive, greatest)) {
+            shift++;
+        }
+        int negatives = (int) bucketsBetween(least, greatestNegative);
+        int positives = (int) bucketsBetween(leastPositive, greatest);
+        int margin = (cells.length - 1 - negatives - positives) / (negatives > 0 && positives > 0 ? 4 : 2);
+        zeroIndex = negatives == 0 ? 0 : negatives + 2 * margin;
+        negativeBase = (least >> shift) - margin;
+        positiveBase = (leastPositive >> shift) - (zeroIndex + 1 + margin);
+        taken = DENSE;
     }
 
-    long count() {
-        long count = 0;
-        for (int bucket = 0; bucket < floors.size(); bucket++) {
-            count += tallies[bucket] >>> 1;
+    private long bucketsBetween(long least, long greatest) {
+        return least > greatest ? 0 : (greatest >> shift) - (least >> shift) + 1;
+    }
+
+    /** Writes the floors and tallies of the occupied buckets to the pool, and returns how many there are. They ascend if it is dense. */
+    private int list() {
+        pool.makeRoom(cells.length + 1);
+        if (taken == DENSE) {
+            int listed = list(0, zeroIndex, negativeBase, 0);
+            return list(zeroIndex + 1, cells.length, positiveBase, list(zeroIndex, zeroIndex + 1, -zeroIndex, listed));
         }
-        return count;
+        for (int index = 0, listed = 0; listed < taken; index += 2) {
+            pool.floors[listed] = cells[index] << shift;
+            pool.tallies[listed] = cells[index + 1];
+            listed += (int) (-cells[index + 1] >>> 63);
+        }
+        return taken;
+    }
+
+    private int list(int from, int to, long base, int listed) {
+        long[] floors = pool.floors;
+        long[] tallies = pool.tallies;
+        for (int index = from; index < to; index++) {
+            floors[listed] = (base + index) << shift;
+            tallies[listed] = cells[index];
+            listed += (int) (-cells[index] >>> 63);
+        }
+        return listed;
+    }
+
+    private void refill(int listed) {
+        Arrays.fill(cells, 0);
+        taken = taken == DENSE ? DENSE : 0;
+        for (int i = 0; i < listed; i++) {
+            checkState(tryToAdd(pool.floors[i], pool.tallies[i]), "A histogram has no room for its own buckets");
+        }
     }
 
     /** The bucket that holds the key of a rank from 1 to {@link #count}. */
     Bucket bucketOfRank(long rank) {
+        int listed = list();
+        if (taken != DENSE) {
+            Arrays.sort(pool.floors, 0, listed);
+        }
         long below = 0;
-        for (long floor : sortedFloors()) {
-            long tally = tallies[floors.find(floor)];
-            long count = tally >>> 1;
-            if (below + count >= rank) {
-                return new Bucket(floor, shift, (tally & 1) == 0, count, below);
+        for (int i = 0; i < listed; i++) {
+            long tally = taken == DENSE ? pool.tallies[i] : cells[claimSlot(pool.floors[i] >> shift)];
+            if (below + (tally >>> 1) >= rank) {
+                return new Bucket(pool.floors[i], shift, (tally & 1) == 0, tally >>> 1, below);
             }
-            below += count;
+            below += tally >>> 1;
         }
         throw new IllegalArgumentException("Rank " + rank + " is beyond " + below + " keys");
     }
 
     /** Writes the number of buckets and the shift, then for each bucket its distance from the last, and its tally. */
     void write(WireWriter out) {
-        out.writeUnsigned(floors.size());
+        int listed = list();
+        out.writeUnsigned(listed);
         out.writeUnsigned(shift);
         long last = 0;
-        for (int bucket = 0; bucket < floors.size(); bucket++) {
-            long number = floors.key(bucket) >> shift;
+        for (int i = 0; i < listed; i++) {
+            long number = pool.floors[i] >> shift;
             out.writeSigned(number - last);
-            out.writeUnsigned(tallies[bucket]);
+            out.writeUnsigned(pool.tallies[i]);
             last = number;
         }
     }
@@ -138,11 +240,10 @@ final class KeyHistogram {
         long number = 0;
         for (int bucket = 0; bucket < buckets; bucket++) {
             number += in.readSigned();
-            addTally(number << otherShift, in.readUnsigned());
+            long tally = in.readUnsigned();
+            in.require(tally > 1);
+            count += tally >>> 1;
+            addTally(number << otherShift, tally);
         }
-    }
-
-    long bytesHeld() {
-        return 48 + floors.bytesHeld() + (long) Long.BYTES * tallies.length;
     }
 }

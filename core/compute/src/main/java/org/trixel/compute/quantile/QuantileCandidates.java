@@ -1,8 +1,8 @@
 package org.trixel.compute.quantile;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
-import java.util.Objects;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.state.ValueState;
 import org.trixel.compute.wire.WireWriter;
@@ -13,17 +13,23 @@ import org.trixel.compute.wire.WireWriter;
  * and never cell values.
  */
 public final class QuantileCandidates implements ValueState {
-    private final IntFunction<@Nullable KeyRange> keyRangeOfGroup;
+    private final @Nullable KeyRange @Nullable [] keyRanges;
     private final int bucketLimit;
     private final boolean mayShareValues;
     private @Nullable KeyHistogram[] histograms = {};
+    private HistogramPool pool;
 
-    /** A group without a key range needs nothing more. */
-    public QuantileCandidates(
-            IntFunction<@Nullable KeyRange> keyRangeOfGroup, int bucketLimit, boolean mayShareValues) {
-        this.keyRangeOfGroup = keyRangeOfGroup;
-        this.bucketLimit = bucketLimit;
+    /** @param keyRanges by group index, after the first pass. A group without one needs nothing more. */
+    public QuantileCandidates(@Nullable KeyRange @Nullable [] keyRanges, int bucketLimit, boolean mayShareValues) {
+        this.keyRanges = keyRanges;
+        // A dense histogram has two buckets for each slot, which is more than should cross between sites.
+        this.bucketLimit = mayShareValues ? bucketLimit : bucketLimit / 2;
         this.mayShareValues = mayShareValues;
+        pool = new HistogramPool(this.bucketLimit);
+    }
+
+    private @Nullable KeyRange keyRangeOf(int groupIndex) {
+        return keyRanges == null ? KeyRange.ALL : keyRanges[groupIndex];
     }
 
     @Override
@@ -42,7 +48,7 @@ public final class QuantileCandidates implements ValueState {
 
     @Override
     public void addRepeated(int groupIndex, double value, long times) {
-        KeyRange keyRange = keyRangeOfGroup.apply(groupIndex);
+        KeyRange keyRange = keyRangeOf(groupIndex);
         if (keyRange != null) {
             add(groupIndex, keyRange, value, times);
         }
@@ -52,8 +58,7 @@ public final class QuantileCandidates implements ValueState {
         long key = KeyRange.keyOf(value);
         if (keyRange.holds(key) && !Double.isNaN(value)) {
             if (histograms[groupIndex] == null) {
-                histograms[groupIndex] =
-                        new KeyHistogram(bucketLimit, mayShareValues ? 0 : keyRange.finestCountingShift());
+                histograms[groupIndex] = new KeyHistogram(pool, mayShareValues ? 0 : keyRange.finestCountingShift());
             }
             histograms[groupIndex].add(key, times);
         }
@@ -81,7 +86,7 @@ public final class QuantileCandidates implements ValueState {
         int start = out.size();
         histograms[groupIndex].write(out);
         return histograms[groupIndex].shift()
-                        < keyRangeOfGroup.apply(groupIndex).finestCountingShift()
+                        < requireNonNull(keyRangeOf(groupIndex)).finestCountingShift()
                 ? out.size() - start
                 : 0;
     }
@@ -89,14 +94,11 @@ public final class QuantileCandidates implements ValueState {
     @Override
     public void clear(int used) {
         Arrays.fill(histograms, 0, used, null);
+        pool = new HistogramPool(bucketLimit);
     }
 
     @Override
     public long bytesHeld() {
-        return 4L * histograms.length
-                + Arrays.stream(histograms)
-                        .filter(Objects::nonNull)
-                        .mapToLong(KeyHistogram::bytesHeld)
-                        .sum();
+        return 4L * histograms.length + pool.bytesHeld();
     }
 }

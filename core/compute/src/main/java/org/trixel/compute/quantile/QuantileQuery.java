@@ -36,15 +36,15 @@ public record QuantileQuery(int pass, long[] keys, @Nullable KeyRange[][] keyRan
      */
     public int bucketLimit(int groupsOfChunk, int quantiles) {
         long histograms = Math.max(1, (long) quantiles * (isFirst() ? groupsOfChunk : keys.length));
-        long share = HISTOGRAM_BYTES / KeyHistogram.BYTES_PER_BUCKET / histograms;
+        long share = HISTOGRAM_BYTES / KeyHistogram.BYTES_PER_SLOT / histograms;
         return Integer.highestOneBit(Math.clamp(share, MIN_BUCKETS, MAX_BUCKETS));
     }
 
     /** The most that a merger's quantiles take in any pass. */
     public static long bytesNeeded(int groupsOfChunk, int quantiles) {
         long histograms = (long) groupsOfChunk * quantiles;
-        long finest = Math.min(histograms * MAX_BUCKETS * KeyHistogram.BYTES_PER_BUCKET, HISTOGRAM_BYTES);
-        return Math.max(finest, histograms * MIN_BUCKETS * KeyHistogram.BYTES_PER_BUCKET)
+        long finest = Math.min(histograms * MAX_BUCKETS * KeyHistogram.BYTES_PER_SLOT, HISTOGRAM_BYTES);
+        return Math.max(finest, histograms * MIN_BUCKETS * KeyHistogram.BYTES_PER_SLOT)
                 + KeyHistogram.EMPTY_BYTES * histograms;
     }
 

@@ -20,6 +20,7 @@ public final class QuantileSelection {
     private @Nullable KeyHistogram[] histograms = {};
     private @Nullable Search[] searches = {};
     private double[] answers = {};
+    private @Nullable HistogramPool pool;
 
     /** @param rankOfCount gives the wanted rank, from 1, among so many values */
     public QuantileSelection(LongUnaryOperator rankOfCount) {
@@ -40,7 +41,8 @@ public final class QuantileSelection {
         if (buckets > 0) {
             in.require(Double.isNaN(answers[groupIndex]));
             if (histograms[groupIndex] == null) {
-                histograms[groupIndex] = new KeyHistogram(bucketLimit, 0);
+                pool = pool == null ? new HistogramPool(bucketLimit) : pool;
+                histograms[groupIndex] = new KeyHistogram(pool, 0);
             }
             histograms[groupIndex].merge(buckets, in);
         }
@@ -65,6 +67,7 @@ public final class QuantileSelection {
             }
         }
         Arrays.fill(histograms, null);
+        pool = null;
     }
 
     private void narrow(int groupIndex, KeyHistogram.Bucket bucket, long rank) {

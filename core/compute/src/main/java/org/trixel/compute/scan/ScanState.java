@@ -93,10 +93,7 @@ public final class ScanState {
         for (int quantile = 0; quantile < quantiles; quantile++) {
             KeyRange[] keyRanges =
                     quantileQuery.isFirst() ? null : quantileQuery.keyRanges()[quantile];
-            QuantileCandidates candidates = new QuantileCandidates(
-                    groupIndex -> keyRanges == null ? KeyRange.ALL : keyRanges[groupIndex],
-                    bucketLimit,
-                    mayShareValues);
+            QuantileCandidates candidates = new QuantileCandidates(keyRanges, bucketLimit, mayShareValues);
             targets.add(new Target(plan.ranks().get(quantile).argument(), candidates));
         }
         groups = new GroupTable(
@@ -114,8 +111,11 @@ public final class ScanState {
     /** The next tiles will need about as much room, and these arrays are in the processor's cache. */
     private void clearGroups() {
         states().forEach(state -> state.clear(groups.size()));
-        groups.clear();
         MemoryAccount.current().release(MemoryUse.HISTOGRAMS, MemoryUse.WIDE_SUMS);
+        if (!quantileQuery.isFirst() && groups.size() > 0) {
+            return;
+        }
+        groups.clear();
         // So that a group index is also an index into the query's key ranges.
         for (long key : quantileQuery.keys()) {
             groups.add(key);
