@@ -10,6 +10,7 @@ from trixel_reference.numerics.trigonometry import cos
 
 from . import regions
 from .data import FINE, HOURS, in_parallel
+from .jobs import Job
 
 COSINES = np.array([[cos(latitude / 1e6 * (math.pi / 180))] for latitude in FINE.latitudes.tolist()])
 
@@ -23,6 +24,7 @@ class Hour:
         self._steps = {field: values[hour // HOURS][hour % HOURS] for field, values in days.items()}
         self._grid = job.driver.grid
         self.driver = self[job.driver]
+        self.near = job.near and job.near(self._steps[job.partners[0]].astype("f8"))
 
     def __getitem__(self, field):
         values = self._steps[field].astype("f8")
@@ -45,7 +47,8 @@ def _compute(data, job):
     length = job.hours_in_period(data.days)
     periods = [range(first, first + length) for first in range(0, data.days * HOURS, length)]
     groups = _groups(job)
-    return np.stack(in_parallel(lambda hours: _period(job, days, hours, *groups), periods), axis=1)
+    of_period = _period if job.quantile is None else _quantiles
+    return np.stack(in_parallel(lambda hours: of_period(job, days, hours, *groups), periods), axis=1)
 
 
 def _groups(job):
@@ -72,6 +75,22 @@ def _period(job, days, hours, groups, shape):
     with np.errstate(invalid="ignore"):
         values = _spreads(first, second, counts) if is_spread else first.sum(axis=-1) / second.sum(axis=-1)
     return np.stack([values, counts])
+
+
+def _quantiles(job: Job, days: dict, hours: range, groups: np.ndarray, shape: tuple[int, ...]) -> np.ndarray:
+    """Sorts the values with their groups. They must be float32, and none negative. Zeros are only counted."""
+    counts, keys = np.zeros(math.prod(shape), "i8"), []
+    for hour in (Hour(job, days, number) for number in hours):
+        keep = job.keep(hour) & ~np.isnan(hour.driver)
+        counts += np.bincount(groups[keep], minlength=len(counts))
+        keep &= hour.driver != 0
+        keys.append(groups[keep] << 32 | hour.driver[keep].astype("f4").view("u4"))
+    keys = np.concatenate(keys)
+    keys.sort()
+    edges = np.searchsorted(keys, np.arange(len(counts) + 1) << 32)
+    places = edges[1:] - 1 - counts + np.maximum(1, np.ceil(job.quantile * counts)).astype("i8")
+    values = np.where(places < edges[:-1], 0, keys.take(places, mode="clip").astype("u4").view("f4"))
+    return np.stack([np.where(counts > 0, values, np.nan), counts]).reshape(2, *shape)
 
 
 def _spreads(sums, squares, counts):

@@ -5,7 +5,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from . import neighbours
 from .data import CLOUD, DENSE, HOURS, PACKED, RAIN, SHOWERS, SKY, START, SURFACE, TEMPERATURE, Field
+
+# A partner that needs a halo is loaded again under this ending, so that no other job pays for it.
+WITH_HALO = "_with_halo"
 
 
 @dataclass(frozen=True)
@@ -26,12 +30,19 @@ class Job:
     """If there are any, they are the groups in space."""
     peer: str | None = None
     """The module in `others` with which the peer to beat runs it, if that does."""
+    match: str = "match: cell, within: 30m"
+    near: Callable | None = None
+    """For a match that needs a halo: takes a step of the only partner, and gives the join's values, called `near`."""
+    quantile: float | None = None
+    """If there is one, it is the aggregate."""
 
     def hours_in_period(self, days):
         return {"hour": 1, "day": HOURS, None: HOURS * days}[self.period]
 
     def text(self, days, reuse=False):
-        joins = ", ".join(f"{partner.name}: {{match: cell, within: 30m}}" for partner in self.partners)
+        joins = ", ".join(f"{partner.name}: {{{self.match}}}" for partner in self.partners)
+        if self.near:
+            joins = f"near: {{dataset: {self.partners[0].name}{WITH_HALO}, {self.match}}}"
         space = "regions: regions.geojson" if self.polygons else f"degrees: {self.degrees}"
         return (
             f"from: {self.driver.name}\n"
@@ -84,6 +95,59 @@ CONTESTS = (
     Job("each-cell", degrees=0.1, period=None, peer="direct_cells"),
     Job("196-polygons", polygons=196, peer="direct_cells"),
     Job("10000-polygons", polygons=10_000, peer="direct_cells"),
+    *(
+        Job(
+            name,
+            driver=field,
+            partners=(field,),
+            match="match: window, rows: 1, columns: 1, reduce: mean",
+            near=neighbours.window_means,
+            where=f"not missing({field.name}.{field.variable})",
+            keep=lambda hour: True,
+            aggregate=f"mean(near.{field.variable})",
+            term=lambda hour: hour.near,
+            peer="direct_shifted",
+        )
+        for name, field in {"window": RAIN, "dense-window": DENSE}.items()
+    ),
+    Job(
+        "offset",
+        partners=(RAIN,),
+        match="match: offset, rows: 1, columns: 1",
+        near=neighbours.north_east,
+        where="1",
+        keep=lambda hour: True,
+        aggregate="mean(abs(near.rate - rain.rate))",
+        term=lambda hour: np.nan_to_num(np.abs(hour.near - hour.driver)),
+        weight=lambda hour: 1.0 - np.isnan(hour.near),
+        peer="direct_shifted",
+    ),
+    Job(
+        "nearest",
+        match=f"match: nearest, km: {neighbours.KM}",
+        near=neighbours.nearest,
+        where="near.mask == 0",
+        keep=lambda hour: hour.near == 0,
+        peer="direct_near",
+    ),
+    Job(
+        "radius",
+        match=f"match: radius, km: {neighbours.KM}, reduce: mean",
+        near=neighbours.radius_means,
+        where="near.mask < 1",
+        keep=lambda hour: hour.near < 1,
+        peer="direct_near",
+    ),
+    Job("quantile", aggregate="quantile(rain.rate, 0.95)", quantile=0.95, peer="direct_quantile"),
+    Job("dense-median", driver=DENSE, aggregate="quantile(dense.air, 0.5)", quantile=0.5, peer="direct_quantile"),
+    Job(
+        "each-cell-quantile",
+        aggregate="quantile(rain.rate, 0.95)",
+        quantile=0.95,
+        degrees=0.1,
+        period=None,
+        peer="direct_quantile",
+    ),
 )
 VARIANTS = (
     Job(

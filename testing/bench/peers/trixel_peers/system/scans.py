@@ -3,14 +3,17 @@
 import os
 from functools import partial
 
-from .. import exact, regions
+from .. import exact, neighbours, regions
 from ..data import say
+from ..jobs import WITH_HALO
 from ..others.stores import zstd_bytes
 from ..timing import processor_time
 
 
 def measure(federation, data, jobs, fields, reuse):
     ingests = {field.name: _ingest(federation, data, field) for field in fields}
+    for field in dict.fromkeys(job.partners[0] for job in jobs if job.near):
+        _ingest(federation, data, field, WITH_HALO, ("--halo-km", neighbours.KM))
     # The disk's own writing would otherwise go on beside the first jobs.
     os.sync()
     with federation.client() as client:
@@ -22,12 +25,13 @@ def measure(federation, data, jobs, fields, reuse):
         return {"ingest": ingests, "jobs": scanning, "jobs_reusing": reusing}
 
 
-def _ingest(federation, data, field):
-    say(f"Ingesting {field.name}")
+def _ingest(federation, data, field, ending="", options=()):
+    name = field.name + ending
+    say(f"Ingesting {name}")
     files = data.files(field)
-    federation.command("dataset", "create", field.name, "--like", files[0])
+    federation.command("dataset", "create", name, "--like", files[0], *options)
     nodes_before = processor_time(federation.processes())
-    seconds, cpu_seconds = federation.command("ingest", field.name, *files)
+    seconds, cpu_seconds = federation.command("ingest", name, *files)
     cells = data.cells(field)
     return {
         "cells": cells,
