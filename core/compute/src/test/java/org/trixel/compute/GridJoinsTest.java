@@ -59,7 +59,7 @@ class GridJoinsTest {
         Random random = new Random(seed);
         RandomArchives draw = new RandomArchives(random);
         Map<String, Archive> archives =
-                Map.of("d", draw.grid("d", Schema.Timing.INSTANTS), "q", draw.grid("q", Schema.Timing.INSTANTS));
+                Map.of("d", draw.grid("d", Schema.Timing.INSTANTS), "q", draw.gridWithClasses("q"));
         for (String match : MATCHES) {
             String text = """
                     from: d

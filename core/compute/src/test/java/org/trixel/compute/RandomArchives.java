@@ -36,6 +36,24 @@ final class RandomArchives {
         this.random = random;
     }
 
+    /** As {@link #grid}, where {@code b} is a mask of a few classes, which is stored as planes. */
+    Archive gridWithClasses(String name) {
+        Archive grid = grid(name, Schema.Timing.INSTANTS);
+        return new Archive(
+                grid.dataset(),
+                grid.fields().stream()
+                        .map(field -> new Archive.Field(
+                                field.unit(),
+                                field.columns(),
+                                field.latitudes(),
+                                field.longitudes(),
+                                field.times(),
+                                List.of(
+                                        field.layers().getFirst(),
+                                        layer(() -> random.nextInt(4), field.latitudes().length))))
+                        .toList());
+    }
+
     Archive grid(String name, Schema.Timing timing) {
         RectilinearGrid grid = random.nextInt(3) == 0 ? global() : regional();
         int cells = grid.rows() * grid.columns();

@@ -11,6 +11,7 @@ import org.trixel.compute.task.RecentValues;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
 import org.trixel.job.join.Join;
+import org.trixel.job.join.Match;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -47,13 +48,19 @@ public final class PartnerGrid {
     private static final long[] NO_CELLS = new long[GridPatch.ROWS];
 
     /** Takes cells from the patches of a block. */
-    public interface Taker {
+    interface Taker {
         boolean wantsMore();
 
         /** Whether it wants any cell of a patch's row bitmap. If so, {@link #take} gets that patch next. */
         boolean wantsAnyOf(long[] cells);
 
         boolean take(Layer layer, int step);
+    }
+
+    /** Takes the cells that one patch has of a row bitmap. */
+    public interface ShareConsumer {
+        /** @param firstStep the number that the patch's step 0 has */
+        void accept(IndexedLayer layer, int firstStep, long[] cells);
     }
 
     private record Source(int number, GridPatch patch, long[] rows) {}
@@ -149,6 +156,7 @@ public final class PartnerGrid {
     private final List<@Nullable Part[]> parts = new ArrayList<>();
 
     private final RecentValues<LayerKey, Layer> layers;
+    private final RecentValues<LayerKey, IndexedLayer> indexedLayers;
     private final RecentValues<BlockKey, double[]> values;
     private final RecentValues<TestKey, TestedBlock> tests;
     /** In front of {@link #values}, since neighbouring cells alternate between a few blocks and steps. */
@@ -166,6 +174,7 @@ public final class PartnerGrid {
     public PartnerGrid(Job job, Join join, TileInput input) {
         long share = CACHE_BYTES / Math.max(2, job.joins().size());
         layers = new RecentValues<>(share, (key, _) -> key.bytes, Layer::bytesHeld);
+        indexedLayers = RecentValues.ofBytes(share, IndexedLayer::bytesHeld);
         values = RecentValues.ofBytes(share, block -> (long) Double.BYTES * block.length);
         tests = RecentValues.ofBytes(share / 2, block -> (long) Long.BYTES * block.passed.length);
         // These outlive the caches' entries, so they shrink with the caches' share.
@@ -300,7 +309,7 @@ public final class PartnerGrid {
     }
 
     /** Offers the block's patches in turn, for as long as cells are wanted. Returns false if one could not be taken. */
-    public boolean offer(int block, int step, int layer, Taker taker) {
+    boolean offer(int block, int step, int layer, Taker taker) {
         for (Part part = partsOf(block)[step]; taker.wantsMore(); part = part.next) {
             if (part == null) {
                 throw haloIsIncomplete();
@@ -310,6 +319,36 @@ public final class PartnerGrid {
             }
         }
         return true;
+    }
+
+    /** Divides some cells of a block among its patches at a step. Returns the next step at which those patches are others. */
+    @SuppressWarnings("ReferenceEquality") // Steps share the very same part where they can.
+    public int divide(int block, int step, int layer, long[] cells, ShareConsumer shares) {
+        Part[] byStep = partsOf(block);
+        long[] open = cells.clone();
+        for (Part part = byStep[step]; !RowBitmaps.isEmpty(open); part = part.next) {
+            if (part == null) {
+                throw haloIsIncomplete();
+            }
+            Source source = part.source;
+            if (RowBitmaps.intersect(open, source.rows, some) > 0) {
+                RowBitmaps.subtract(open, some, NO_CELLS, open, 0);
+                shares.accept(
+                        indexedLayers.get(
+                                new LayerKey(source.number, layer, 0), _ -> new IndexedLayer(source.patch, layer)),
+                        part.firstStep,
+                        some.clone());
+            }
+        }
+        int end = step + 1;
+        while (end < byStep.length && byStep[end] == byStep[step]) {
+            end++;
+        }
+        return end;
+    }
+
+    public Match match() {
+        return join.match();
     }
 
     double present(double value) {

@@ -92,7 +92,8 @@ public final class RowBitmaps {
         list(word, first, ranks, at);
     }
 
-    private static int rowsWithCells(long[] cells) {
+    /** A bit for each row. */
+    public static int rowsWithCells(long[] cells) {
         int rows = 0;
         for (int row = GridPatch.ROWS - 1; row >= 0; row--) {
             rows = rows << 1 | (int) ((cells[row] | -cells[row]) >>> 63);

@@ -2,10 +2,8 @@ package org.trixel.compute.grid;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PartnerUpsampler;
@@ -14,7 +12,7 @@ import org.trixel.compute.eval.LayerCondition;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.VisitCursor;
 import org.trixel.compute.state.CellCounts;
-import org.trixel.compute.stencil.StencilReducer;
+import org.trixel.compute.stencil.PlacedValues;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.piece.GridPatch;
@@ -49,13 +47,7 @@ final class GridStep {
     @SuppressWarnings("NullAway.Init") // Set by enter().
     private StepMatches stepMatches;
 
-    private record Reduction(long patchNumber, int step, int join, int layer) {}
-
-    private final Supplier<StencilReducer> reducer = Suppliers.memoize(StencilReducer::new);
-    /** What the reducer last gave, and for what. */
-    private double[] reduced = {};
-
-    private @Nullable Reduction reduction;
+    private final StencilValues stencilValues = new StencilValues();
     private long patchNumber;
     private int cellCount;
     private int step;
@@ -100,6 +92,7 @@ final class GridStep {
 
     /** Lets go of the partners' caches, since a scan may wait long for its next tile. */
     void leaveTile() {
+        stencilValues.leaveTile();
         partners = List.of();
     }
 
@@ -125,7 +118,7 @@ final class GridStep {
         if (join == Expression.Value.DRIVER) {
             return driver(value).layer().frame(step);
         }
-        return hasStencil(join)
+        return !layout.partners().hasRowMap(join)
                 ? null
                 : rowMap(join).alignedFrame(partners.get(join), partnerSteps[join], visit.layerOf(value));
     }
@@ -158,9 +151,9 @@ final class GridStep {
 
     /** Writes a row bitmap for each step in the chunk: the section's cells whose partners pass a test. */
     void findPassing(int join, LayerCondition test, long[] bitmaps) {
-        if (hasStencil(join)) {
+        if (!layout.partners().hasRowMap(join)) {
             for (int at = stepMatches.first(); at < stepMatches.end(); at++) {
-                test.findPassing(reduce(join, at, test.layer()), section, bitmaps, at * GridPatch.ROWS);
+                test.findPassing(reduce(join, at, test.layer()).values(), section, bitmaps, at * GridPatch.ROWS);
             }
             return;
         }
@@ -181,23 +174,34 @@ final class GridStep {
         return layout.partners().stencil(join) != null;
     }
 
-    /** The values of a join that {@link #hasStencil}, until another's are asked for. */
+    /** The values of a join that {@link #hasStencil}, until another step's are asked for. */
     double[] byPlace(Expression.Value value) {
-        return reduce(value.join(), step, visit.layerOf(value));
+        return reduce(value.join(), step, visit.layerOf(value)).values();
     }
 
-    private double[] reduce(int join, int at, int layer) {
-        Reduction wanted = new Reduction(patchNumber, at, join, layer);
-        if (!wanted.equals(reduction)) {
-            reduced = reducer.get()
-                    .valuesOf(
-                            requireNonNull(layout.partners().stencil(join)),
-                            partners.get(join),
-                            stepMatches.stepsOf(join, at),
-                            layer);
-            reduction = wanted;
+    /** Writes those of some cells at which a value is +0. Returns false if there are none, or if they cannot be told at once. */
+    boolean findZeros(Expression.Value value, long[] cells, long[] zeros) {
+        if (value.join() == Expression.Value.DRIVER) {
+            DriverFrame frame = driver(value);
+            RowBitmaps.subtract(cells, frame.missing(), frame.nonZero(), zeros, 0);
+        } else if (hasStencil(value.join())) {
+            long[] others = reduce(value.join(), step, visit.layerOf(value)).notZero();
+            RowBitmaps.subtract(cells, others, others, zeros, 0);
+        } else {
+            return false;
         }
-        return reduced;
+        return !RowBitmaps.isEmpty(zeros);
+    }
+
+    private PlacedValues reduce(int join, int at, int layer) {
+        return stencilValues.of(
+                patchNumber,
+                at,
+                join,
+                layer,
+                requireNonNull(layout.partners().stencil(join)),
+                partners.get(join),
+                stepMatches);
     }
 
     private RowMap rowMap(int join) {

@@ -7,16 +7,19 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.cell.RowMap;
+import org.trixel.compute.stencil.BoxStencil;
+import org.trixel.compute.stencil.RunStencil;
 import org.trixel.compute.stencil.SeparableMaps;
 import org.trixel.compute.stencil.Stencil;
-import org.trixel.compute.stencil.StencilFinder;
 import org.trixel.compute.stencil.StencilLine;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
+import org.trixel.model.dataset.RectilinearGrid;
 
 /**
- * The part of a {@link GridLayout} that says where the partners of its cells lie. A join has a {@link RowMap} if it takes rows to rows
- * and columns to columns, and otherwise a {@link Stencil}, unless that would be too large.
+ * The part of a {@link GridLayout} that says where the partners of its cells lie. A join has a {@link RowMap} if it takes rows
+ * to rows and columns to columns, and otherwise a {@link Stencil}, unless that would be too large. An offset has both: the first for its
+ * filters, and the second for its values.
  */
 final class PartnerMaps {
     private static final long ROW_MAP_BYTES = 2048;
@@ -31,28 +34,29 @@ final class PartnerMaps {
         RectangleAxes.Columns columns = axes.columnsFrom(cells.firstColumn());
         rowMaps = new RowMap[axes.joins().size()];
         stencils = new Stencil[rowMaps.length];
-        for (int join = 0; areComplete && join < rowMaps.length; join++) {
-            bytesHeld += ROW_MAP_BYTES;
-            StencilFinder finder = axes.finderOf(join).orElse(null);
-            if (finder == null) {
-                rowMaps[join] =
-                        new RowMap(rows.partners().get(join), columns.partners().get(join), cells.rows());
-            } else {
-                keep(join, axes.joins().get(join), cells, finder.linesOf(cells));
-            }
-        }
-    }
-
-    private void keep(int number, Join join, PatchFootprint cells, List<StencilLine> lines) {
-        if (!(join.match() instanceof Match.Reducing)) {
-            rowMaps[number] = SeparableMaps.of(PartnerGrid.gridOf(join), cells.rows(), lines)
-                    .orElse(null);
-        }
-        if (rowMaps[number] == null) {
-            Stencil stencil = Stencil.of(join, cells, lines).orElse(null);
+        for (int number = 0; areComplete && number < rowMaps.length; number++) {
+            Join join = axes.joins().get(number);
+            RectilinearGrid grid = PartnerGrid.gridOf(join);
+            List<StencilLine> lines =
+                    axes.finderOf(number).map(finder -> finder.linesOf(cells)).orElse(List.of());
+            RowMap rowMap = switch (join.match()) {
+                case Match.Cell _, Match.Offset _ ->
+                    new RowMap(rows.partners().get(number), columns.partners().get(number), cells.rows());
+                case Match.Nearest _ ->
+                    SeparableMaps.of(grid, cells.rows(), lines).orElse(null);
+                case Match.Radius _, Match.Window _, Match.InTrixel _ -> null;
+            };
+            Stencil stencil = switch (join.match()) {
+                case Match.Offset offset -> BoxStencil.of(grid, offset, cells);
+                case Match.Window window -> BoxStencil.of(grid, window, cells).orElse(null);
+                case Match.Nearest _, Match.Radius _ ->
+                    rowMap == null ? RunStencil.of(grid, cells.rows(), lines).orElse(null) : null;
+                case Match.Cell _, Match.InTrixel _ -> null;
+            };
+            rowMaps[number] = rowMap;
             stencils[number] = stencil;
-            bytesHeld += stencil == null ? 0 : stencil.bytesHeld();
-            areComplete = stencil != null && bytesHeld <= GridScanner.LAYOUT_BYTES;
+            bytesHeld += ROW_MAP_BYTES + (stencil == null ? 0 : stencil.bytesHeld());
+            areComplete = (rowMap != null || stencil != null) && bytesHeld <= GridScanner.LAYOUT_BYTES;
         }
     }
 
@@ -61,10 +65,13 @@ final class PartnerMaps {
         return areComplete;
     }
 
-    /** Null if the join has a row map instead. */
     @Nullable
     Stencil stencil(int join) {
         return stencils[join];
+    }
+
+    boolean hasRowMap(int join) {
+        return rowMaps[join] != null;
     }
 
     RowMap rowMap(int join) {

@@ -79,7 +79,7 @@ final class RectangleAxes {
         return job.joins();
     }
 
-    /** Empty if the partners of {@link Rows} and {@link Columns} are the join's. */
+    /** Empty for a join that measures no distances. */
     Optional<StencilFinder> finderOf(int join) {
         return finders.get(join);
     }

@@ -1,10 +1,12 @@
 package org.trixel.compute.stencil;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
@@ -13,92 +15,107 @@ import org.trixel.piece.GridPatch;
  * Says where each partner of a driving rectangle lies in a {@link Canvas}. Each of the partner's rows has one stretch, from its
  * first partner to its last, with a spare element after it. So a circle that takes in a pole costs only the rows that go right round.
  */
-final class CanvasLayout {
-    /** Before the first row and after the last, so that a whole row of a rectangle may be read around any partner. */
-    static final int MARGIN = GridPatch.COLUMNS;
+public final class CanvasLayout {
+    /** Enough for a partner that is ten times finer each way. */
+    static final int MAX_SIZE = 1 << 18;
+
+    /** After the last row, so that a whole vector may be read or written from any element on. */
+    private static final int MARGIN = Byte.SIZE;
 
     /**
      * The partners in one block of the grid.
      *
+     * @param firstRow the row of the canvas that the block's row 0 is, or would be
      * @param cells their row bitmap
      * @param rowStarts for each row of the block, the index that its column 0 has, or would have
      */
     @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
-    record Source(int block, long[] cells, int[] rowStarts) {}
+    public record Source(int block, int firstRow, long[] cells, int[] rowStarts) {
+        static final int BYTES = 450;
+    }
 
     private final int firstRow;
     private final int[] firstColumns;
-    private final int[] endColumns;
     private final int[] starts;
-    private long size = MARGIN;
-    private int widest;
+    private final int widest;
 
-    CanvasLayout(List<StencilLine> lines) {
-        firstRow = lines.stream().mapToInt(StencilLine::partnerRow).min().orElse(0);
+    /** Empty if it would be too large. */
+    static Optional<CanvasLayout> around(List<StencilLine> lines) {
+        int firstRow = lines.stream().mapToInt(StencilLine::partnerRow).min().orElse(0);
         int rows = lines.stream().mapToInt(StencilLine::partnerRow).max().orElse(-1) + 1 - firstRow;
-        firstColumns = new int[rows];
-        endColumns = new int[rows];
-        starts = new int[rows + 1];
-        Arrays.fill(firstColumns, Integer.MAX_VALUE);
-        Arrays.fill(endColumns, Integer.MIN_VALUE);
-        lines.forEach(this::include);
-        for (int row = 0; row < rows; row++) {
-            int width = firstColumns[row] < endColumns[row] ? endColumns[row] - firstColumns[row] : 0;
-            starts[row] = (int) size;
-            size += width + 1;
-            widest = Math.max(widest, width);
-        }
-        starts[rows] = (int) size;
-        size += MARGIN;
-    }
-
-    private void include(StencilLine line) {
-        int first = firstColumns[line.partnerRow() - firstRow];
-        int end = endColumns[line.partnerRow() - firstRow];
-        for (int column = 0; column < GridPatch.COLUMNS; column++) {
-            if (line.length(column) > 0) {
+        int[] firsts = filled(rows, Integer.MAX_VALUE);
+        int[] ends = filled(rows, Integer.MIN_VALUE);
+        for (StencilLine line : lines) {
+            int first = firsts[line.partnerRow() - firstRow];
+            int end = ends[line.partnerRow() - firstRow];
+            for (int column = 0; column < GridPatch.COLUMNS; column++) {
                 first = Math.min(first, line.from()[column]);
                 end = Math.max(end, line.to()[column]);
             }
+            firsts[line.partnerRow() - firstRow] = first;
+            ends[line.partnerRow() - firstRow] = end;
         }
-        firstColumns[line.partnerRow() - firstRow] = first;
-        endColumns[line.partnerRow() - firstRow] = end;
+        int[] widths = new int[rows];
+        Arrays.setAll(widths, row -> firsts[row] < ends[row] ? ends[row] - firsts[row] : 0);
+        return Arrays.stream(widths).asLongStream().sum() + rows <= MAX_SIZE
+                ? Optional.of(new CanvasLayout(firstRow, firsts, widths))
+                : Optional.empty();
     }
 
-    /** The other methods may be used only if this fits an int. */
-    long size() {
-        return size;
+    /** A rectangle. */
+    CanvasLayout(int firstRow, int rows, int firstColumn, int columns) {
+        this(firstRow, filled(rows, firstColumn), filled(rows, columns));
+    }
+
+    private CanvasLayout(int firstRow, int[] firstColumns, int[] widths) {
+        this.firstRow = firstRow;
+        this.firstColumns = firstColumns;
+        starts = new int[widths.length + 1];
+        for (int row = 0; row < widths.length; row++) {
+            starts[row + 1] = starts[row] + widths[row] + 1;
+        }
+        widest = widths.length == 0 ? 0 : Ints.max(widths);
+    }
+
+    private static int[] filled(int length, int value) {
+        int[] array = new int[length];
+        Arrays.fill(array, value);
+        return array;
+    }
+
+    int size() {
+        return starts[rows()] + MARGIN;
+    }
+
+    /** The partner's row that is the canvas's row 0. */
+    int firstRow() {
+        return firstRow;
+    }
+
+    int rows() {
+        return firstColumns.length;
     }
 
     int widest() {
         return widest;
     }
 
-    /** Where each row's stretch starts, and where the last ends. */
-    int[] starts() {
-        return starts;
+    /** Where a row of the canvas starts, or the last one ends. */
+    int start(int row) {
+        return starts[row];
     }
 
+    /** For a row and a column of the partner's grid. */
     int indexOf(int row, int column) {
         return starts[row - firstRow] - firstColumns[row - firstRow] + column;
     }
 
-    /** The same line, with indexes in place of columns. */
-    StencilLine indexed(StencilLine line) {
-        StencilLine indexed = new StencilLine(line.row(), line.partnerRow());
-        int shift = indexOf(line.partnerRow(), 0);
-        for (int column = 0; column < GridPatch.COLUMNS; column++) {
-            if (line.length(column) > 0) {
-                indexed.set(column, line.from()[column] + shift, line.to()[column] + shift);
-            }
-        }
-        return indexed;
+    long bytesHeld() {
+        return 2L * Integer.BYTES * starts.length;
     }
 
-    /** The cells of some {@link #indexed} lines, and no others, since a tile's halo need have no others. */
-    List<Source> sourcesOf(List<StencilLine> lines, RectilinearGrid grid) {
-        BitSet needed = new BitSet((int) size);
-        lines.forEach(line -> mark(line, needed));
+    /** @param needed the indexes of the partners, and of no other cells, since a tile's halo need have no others */
+    List<Source> sourcesOf(BitSet needed, RectilinearGrid grid) {
         // A block comes twice if the canvas goes more than once round the globe.
         Map<Long, Source> sources = new LinkedHashMap<>();
         for (int index = needed.nextSetBit(0), row = firstRow; index >= 0; index = needed.nextSetBit(index)) {
@@ -110,28 +127,14 @@ final class CanvasLayout {
             int inBlock = column % GridPatch.COLUMNS;
             int length = Math.min(
                     needed.nextClearBit(index) - index, Math.min(GridPatch.COLUMNS - inBlock, grid.columns() - column));
+            int firstOfBlock = row - row % GridPatch.ROWS - firstRow;
             Source source = sources.computeIfAbsent(
                     (long) turn << Integer.SIZE | PartnerGrid.blockOf(grid, row, column),
-                    key -> new Source(key.intValue(), new long[GridPatch.ROWS], new int[GridPatch.ROWS]));
+                    key -> new Source(key.intValue(), firstOfBlock, new long[GridPatch.ROWS], new int[GridPatch.ROWS]));
             source.cells[row % GridPatch.ROWS] |= -1L >>> -length << inBlock;
             source.rowStarts[row % GridPatch.ROWS] = index - inBlock;
             index += length;
         }
         return List.copyOf(sources.values());
-    }
-
-    /** Neighbours' runs mostly overlap, and are joined first. */
-    private static void mark(StencilLine line, BitSet needed) {
-        int from = 0;
-        int to = 0;
-        for (int column = 0; column < GridPatch.COLUMNS; column++) {
-            if (line.from()[column] < from || line.from()[column] > to) {
-                needed.set(from, to);
-                from = line.from()[column];
-                to = from;
-            }
-            to = Math.max(to, line.to()[column]);
-        }
-        needed.set(from, to);
     }
 }

@@ -38,6 +38,19 @@ final class NearestFinder implements StencilFinder {
      */
     private record Closest(Angle longitude, int column, double haversine, double runnerUp) {}
 
+    /** The range of some columns' {@link Closest#haversine}s, and the least by which any runner-up trails. */
+    private static final class Spread {
+        double least = Double.POSITIVE_INFINITY;
+        double greatest;
+        double lead = Double.POSITIVE_INFINITY;
+
+        void add(Closest closest) {
+            least = Math.min(least, closest.haversine);
+            greatest = Math.max(greatest, closest.haversine);
+            lead = Math.min(lead, closest.runnerUp - closest.haversine);
+        }
+    }
+
     NearestFinder(RectilinearGrid driver, RectilinearGrid partner, long millimetres) {
         this.driver = driver;
         this.partner = new GridDistances(partner);
@@ -52,17 +65,26 @@ final class NearestFinder implements StencilFinder {
         Angle[] longitudes = GridDistances.longitudesOf(driver, cells);
         int[] nextEast = partner.columnsFrom(longitudes, 0);
         Closest[] closest = new Closest[longitudes.length];
+        StencilLine usual = StencilLine.empty(0, 0, nextEast[0]);
+        Spread spread = new Spread();
         for (int column = 0; column < closest.length; column++) {
             closest[column] = closestTo(longitudes[column], nextEast[column]);
+            usual.set(column, closest[column].column, closest[column].column + 1);
+            spread.add(closest[column]);
         }
         List<StencilLine> lines = new ArrayList<>();
         for (int row = 0; row < GridPatch.ROWS; row++) {
             if (cells.rows()[row] == 0) {
                 continue;
             }
-            YieldPoint.offer();
+
             Angle latitude = Angle.of(driver.latitude(cells.firstRow() + row));
             int nextNorth = partner.rowFrom(latitude.microdegrees());
+            if (servesAllColumns(latitude, nextNorth, spread)) {
+                lines.add(new StencilLine(row, foundRow, usual.from(), usual.to()));
+                continue;
+            }
+            YieldPoint.offer();
             for (long left = cells.rows()[row]; left != 0; left &= left - 1) {
                 int column = Long.numberOfTrailingZeros(left);
                 find(latitude, nextNorth, closest[column]);
@@ -74,13 +96,37 @@ final class NearestFinder implements StencilFinder {
         return lines;
     }
 
+    /**
+     * Whether the row that is closest in latitude clearly has the partners of a whole driving row, each in its closest column. Estimates are linear in
+     * the longitudes' haversine, so a row that leads at both ends of their range leads between them too.
+     */
+    private boolean servesAllColumns(Angle latitude, int nextNorth, Spread spread) {
+        boolean isNorth = nextNorth == 0
+                || partner.mayBeWithin(latitude, nextNorth, partner.haversine(latitude, nextNorth - 1, 0));
+        foundRow = isNorth ? nextNorth : nextNorth - 1;
+        double least = partner.haversine(latitude, foundRow, spread.least);
+        double greatest = partner.haversine(latitude, foundRow, spread.greatest);
+        double doubt = GridDistances.surelyAbove(greatest) - greatest;
+        boolean isClear =
+                greatest < surelyInside && latitude.weightWith(partner.latitude(foundRow)) * spread.lead > doubt;
+        for (int direction = 1; direction >= -1; direction -= 2) {
+            for (int row = foundRow + direction;
+                    isClear && partner.mayBeWithin(latitude, row, greatest + doubt);
+                    row += direction) {
+                isClear = partner.haversine(latitude, row, spread.least) > least + doubt
+                        && partner.haversine(latitude, row, spread.greatest) > greatest + doubt;
+            }
+        }
+        return isClear;
+    }
+
     private StencilLine lineOf(int row, List<StencilLine> lines) {
         for (int i = lines.size() - 1; i >= 0 && lines.get(i).row() == row; i--) {
             if (lines.get(i).partnerRow() == foundRow) {
                 return lines.get(i);
             }
         }
-        lines.add(new StencilLine(row, foundRow));
+        lines.add(StencilLine.empty(row, foundRow, foundColumn));
         return lines.getLast();
     }
 

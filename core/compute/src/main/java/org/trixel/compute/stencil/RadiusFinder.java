@@ -43,7 +43,7 @@ final class RadiusFinder implements StencilFinder {
             for (int other = partner.rowBeyond(latitude, nextNorth - 1, -1, surelyOutside) + 1;
                     other < end && lines.size() <= StencilLine.MAX_LINES;
                     other++) {
-                lines.add(new StencilLine(row, other));
+                lines.add(StencilLine.empty(row, other, nextEast[Long.numberOfTrailingZeros(cells.rows()[row])]));
                 findRuns(lines.getLast(), cells.rows()[row], latitude, longitudes, nextEast, opposite);
             }
         }

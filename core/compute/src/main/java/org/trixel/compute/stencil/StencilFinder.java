@@ -12,14 +12,13 @@ public interface StencilFinder {
     /** The lines come in the order of the driving rows. It may stop once it has more than {@link StencilLine#MAX_LINES}. */
     List<StencilLine> linesOf(PatchFootprint cells);
 
-    /** Empty for a match that maps rows to rows and columns to columns. */
+    /** Empty for a match that measures no distances. */
     static Optional<StencilFinder> of(RectilinearGrid driver, Join join) {
         RectilinearGrid partner = (RectilinearGrid) join.dataset().schema().geometry();
         return switch (join.match()) {
-            case Match.Window window -> Optional.of(new WindowFinder(partner, window));
             case Match.Radius radius -> Optional.of(new RadiusFinder(driver, partner, radius.millimetres()));
             case Match.Nearest nearest -> Optional.of(new NearestFinder(driver, partner, nearest.millimetres()));
-            case Match.Cell _, Match.Offset _ -> Optional.empty();
+            case Match.Cell _, Match.Window _, Match.Offset _ -> Optional.empty();
             case Match.InTrixel _ -> throw new IllegalArgumentException("A trixel's cells are no runs of columns");
         };
     }

@@ -1,5 +1,6 @@
 package org.trixel.compute.stencil;
 
+import java.util.Arrays;
 import org.trixel.piece.GridPatch;
 
 /**
@@ -11,10 +12,11 @@ public record StencilLine(int row, int partnerRow, int[] from, int[] to) {
     /** A stencil with more is left to the general path. */
     static final int MAX_LINES = 4096;
 
-    static final int BYTES = 64 + 2 * Integer.BYTES * GridPatch.COLUMNS;
-
-    StencilLine(int row, int partnerRow) {
-        this(row, partnerRow, new int[GridPatch.COLUMNS], new int[GridPatch.COLUMNS]);
+    /** A canvas takes in the empty runs too, so they are put at a column that is near the others. */
+    static StencilLine empty(int row, int partnerRow, int near) {
+        int[] columns = new int[GridPatch.COLUMNS];
+        Arrays.fill(columns, near);
+        return new StencilLine(row, partnerRow, columns, columns.clone());
     }
 
     void set(int column, int first, int end) {

@@ -1,11 +1,15 @@
 package org.trixel.compute.stencil;
 
+import java.util.Arrays;
+import java.util.List;
+import org.trixel.compute.cell.RankIndex;
+import org.trixel.model.cells.Packing;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.simd.VectorKernels;
 
 /**
- * The loops that slide a window along rows or columns. This class is the scalar fallback, and {@link VectorStencilLoops} overrides it
- * with the Vector API.
+ * The inner loops of stencils, most of which take a set of rows, as bits. This class is the scalar fallback, and
+ * {@link VectorStencilLoops} overrides it with the Vector API.
  */
 class StencilLoops {
     /** Kept apart, since a class whose initialiser makes an instance of its own subclass can deadlock. */
@@ -14,45 +18,112 @@ class StencilLoops {
                 new VectorKernels<>(new StencilLoops(), () -> new VectorStencilLoops(), StencilLoops::warmUp);
     }
 
+    /**
+     * A window that slides over an array. For each row and column it has so many terms, a stride apart, of which the first is at
+     * {@code start + row * pitch + column}. Its result goes to {@code row * columns + column}.
+     *
+     * @param columns a multiple of eight
+     */
+    record Slide(int start, int pitch, int terms, int stride, int columns) {}
+
     static StencilLoops best() {
         return Holder.KERNELS.best();
     }
 
-    /**
-     * Writes rows of 64 sums, from index {@code at} on. Each has so many terms, a stride apart, of which the first is at its row's start
-     * plus its column.
-     */
-    void slideSum(double[] in, int[] starts, int rows, int terms, int stride, double[] out, int at) {
-        for (int row = 0; row < rows; row++, at += GridPatch.COLUMNS) {
-            System.arraycopy(in, starts[row], out, at, GridPatch.COLUMNS);
-            for (int term = 1, from = starts[row] + stride; term < terms; term++, from += stride) {
-                for (int column = 0; column < GridPatch.COLUMNS; column++) {
+    /** Unpacks the wanted ones of a frame's numbers, which lie by rank, to their row's start plus their column. */
+    void spread(
+            float[] numbers, RankIndex cells, Packing packing, long[] wanted, int rows, int[] rowStarts, double[] out) {
+        for (; rows != 0; rows &= rows - 1) {
+            int row = Integer.numberOfTrailingZeros(rows);
+            for (long left = cells.bitmap()[row] & wanted[row]; left != 0; left &= left - 1) {
+                int column = Long.numberOfTrailingZeros(left);
+                out[rowStarts[row] + column] = numbers[cells.rankOf(row, column)] * packing.scale() + packing.offset();
+            }
+        }
+    }
+
+    void slideSum(double[] in, Slide slide, int rows, double[] out) {
+        for (; rows != 0; rows &= rows - 1) {
+            int from = slide.start + Integer.numberOfTrailingZeros(rows) * slide.pitch;
+            int at = Integer.numberOfTrailingZeros(rows) * slide.columns;
+            System.arraycopy(in, from, out, at, slide.columns);
+            for (int term = 1; term < slide.terms; term++) {
+                from += slide.stride;
+                for (int column = 0; column < slide.columns; column++) {
                     out[at + column] += in[from + column];
                 }
             }
         }
     }
 
-    /** As {@link #slideSum}, for the greatest of the terms, or the first of equal ones. None may be NaN. */
-    void slideGreatest(double[] in, int[] starts, int rows, int terms, int stride, double[] out, int at) {
-        for (int row = 0; row < rows; row++, at += GridPatch.COLUMNS) {
-            System.arraycopy(in, starts[row], out, at, GridPatch.COLUMNS);
-            for (int term = 1, from = starts[row] + stride; term < terms; term++, from += stride) {
-                for (int column = 0; column < GridPatch.COLUMNS; column++) {
+    /** Of equal terms it gives the first. None may be NaN. */
+    void slideGreatest(double[] in, Slide slide, int rows, double[] out) {
+        for (; rows != 0; rows &= rows - 1) {
+            int from = slide.start + Integer.numberOfTrailingZeros(rows) * slide.pitch;
+            int at = Integer.numberOfTrailingZeros(rows) * slide.columns;
+            System.arraycopy(in, from, out, at, slide.columns);
+            for (int term = 1; term < slide.terms; term++) {
+                from += slide.stride;
+                for (int column = 0; column < slide.columns; column++) {
                     out[at + column] = in[from + column] > out[at + column] ? in[from + column] : out[at + column];
                 }
             }
         }
     }
 
+    /** Adds the sum of each of a line's runs, by place. */
+    void addRuns(double[] prefixSums, IndexedLine line, double[] out) {
+        for (int column = 0, at = line.row * GridPatch.COLUMNS; column < GridPatch.COLUMNS; column++) {
+            out[at + column] += prefixSums[line.to[column]] - prefixSums[line.from[column]];
+        }
+    }
+
+    /** Turns sums into means, by place. Without values, that is zero over zero. Adding zero mends a minus zero. */
+    void divide(double[] sums, double[] counts, int rows) {
+        for (; rows != 0; rows &= rows - 1) {
+            for (int place = Integer.numberOfTrailingZeros(rows) * GridPatch.COLUMNS, end = place + GridPatch.COLUMNS;
+                    place < end;
+                    place++) {
+                sums[place] = sums[place] / counts[place] + 0.0;
+            }
+        }
+    }
+
+    /** Writes a bit for each place whose value is not +0. */
+    void findNotZero(double[] values, int rows, long[] bitmap) {
+        for (; rows != 0; rows &= rows - 1) {
+            int row = Integer.numberOfTrailingZeros(rows);
+            long found = 0;
+            for (int column = 0; column < GridPatch.COLUMNS; column++) {
+                long bits = Double.doubleToRawLongBits(values[row * GridPatch.COLUMNS + column]);
+                found = found >>> 1 | (bits | -bits) & Long.MIN_VALUE;
+            }
+            bitmap[row] = found;
+        }
+    }
+
     private static Runnable warmUp(StencilLoops loops) {
         double[] in = new double[GridPatch.MAX_CELLS];
         double[] out = new double[GridPatch.MAX_CELLS];
+        float[] numbers = new float[GridPatch.MAX_CELLS];
         int[] starts = new int[GridPatch.ROWS];
+        long[] cells = new long[GridPatch.ROWS];
+        long[] found = new long[GridPatch.ROWS];
+        Arrays.fill(cells, 0, 3, -2);
+        RankIndex index = new RankIndex(cells);
+        Slide[] slides = {new Slide(0, 73, 3, 73, 72), new Slide(0, 72, 1, 1, 64), new Slide(0, 90, 5, 1, 88)};
+        StencilLine steep = StencilLine.empty(0, 0, 0);
+        steep.set(1, 0, 5);
+        CanvasLayout layout = CanvasLayout.around(List.of(steep)).orElseThrow();
+        IndexedLine[] lines = {new IndexedLine(steep, 1, layout), new IndexedLine(steep, -1, layout)};
         return () -> {
-            for (int terms = 1; terms <= 5; terms += 2) {
-                loops.slideSum(in, starts, 3, terms, 1, out, 0);
-                loops.slideGreatest(in, starts, 3, terms, 1, out, 0);
+            for (int turn = 0; turn < slides.length; turn++) {
+                loops.spread(numbers, index, Packing.NONE, cells, 7 * turn, starts, out);
+                loops.slideSum(in, slides[turn], 7, out);
+                loops.slideGreatest(in, slides[turn], 7, out);
+                loops.addRuns(in, lines[turn % 2], out);
+                loops.divide(out, in, 7 * turn);
+                loops.findNotZero(out, 7 * turn, found);
             }
         };
     }

@@ -7,6 +7,8 @@ import jdk.incubator.vector.VectorSpecies;
 /**
  * The Vector API's species for the processor's widest vectors, up to 512 bits, which all vector loops share. Only for
  * use if {@link VectorModule#isUsable}.
+ *
+ * <p>No loop may use a third species of one element type. The JIT inlines at most two at a call inside the API, so all loops would allocate.
  */
 public final class PreferredSpecies {
     private static final int BITS = Math.min(512, IntVector.SPECIES_PREFERRED.vectorBitSize());

@@ -27,6 +27,7 @@ import org.trixel.job.JobSpec;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.Calendar;
@@ -51,6 +52,9 @@ public final class ScanBenchmark {
     private static final String CLEAR = "cloud.mask == 0";
     private static final String MEAN = "mean(rain.rate)";
     private static final String WARMTH = "mean(dense.air)";
+    private static final String WINDOW = "match: window, rows: 1, columns: 1, reduce: ";
+    private static final String WIDE = "wide_";
+    private static final Halo WIDE_HALO = new Halo(30_000_000, 0);
     private static final String FORMULA =
             "((dense.air - 273.15) * 1.8 + 32) * (0.5 + dense.air * 0.001) - abs(dense.air - 288) * (dense.air + 7) * 0.01";
     private static final int DAYS = Integer.getInteger("days", 4);
@@ -95,6 +99,19 @@ public final class ScanBenchmark {
             .put("quantile", new Task("rain", CLEAR, DAILY, "quantile(rain.rate, 0.95)"))
             .put("dense quantile", new Task("temperature", CLEAR, DAILY, "quantile(temperature.air, 0.5)"))
             .put("far dense quantile", new Task("temperature", CLEAR, DAILY, "quantile(temperature.air, 0.5)"))
+            .put("each cell quantile", new Task("rain", CLEAR, "degrees: 0.1", "quantile(rain.rate, 0.95)"))
+            .put("dense median", new Task("dense", CLEAR, DAILY, "quantile(dense.air, 0.5)"))
+            .put("window", new Task("rain", "1", DAILY, "mean(near.rate)").near("rain, " + WINDOW + "mean"))
+            .put("dense window", new Task("dense", "1", DAILY, "mean(near.air)").near("dense, " + WINDOW + "mean"))
+            .put("peaks", new Task("rain", "rain.rate == near.rate", DAILY, MEAN).near("rain, " + WINDOW + "max"))
+            .put(
+                    "offset",
+                    new Task("rain", "1", DAILY, "mean(abs(near.rate - rain.rate))")
+                            .near("rain, match: offset, rows: 1, columns: 1"))
+            .put("nearest", new Task("rain", "near.mask == 0", DAILY, MEAN).near("cloud, match: nearest, km: 30"))
+            .put(
+                    "radius",
+                    new Task("rain", "near.mask < 1", DAILY, MEAN).near("cloud, match: radius, km: 30, reduce: mean"))
             .buildOrThrow();
 
     private final Map<String, Dataset> datasets = new ConcurrentHashMap<>();
@@ -102,9 +119,14 @@ public final class ScanBenchmark {
 
     record Run(double cellsPerSecond, int passes, long partialBytes) {}
 
-    private record Task(String driver, String where, String group, List<String> entries) {
+    /** @param near the dataset and the keys of a join that needs a halo, or nothing */
+    private record Task(String driver, String where, String group, List<String> entries, String near) {
         Task(String driver, String where, String group, String... entries) {
-            this(driver, where, group, List.of(entries));
+            this(driver, where, group, List.of(entries), "");
+        }
+
+        Task near(String join) {
+            return new Task(driver, where, group, entries, join);
         }
 
         boolean uses(String dataset) {
@@ -116,6 +138,7 @@ public final class ScanBenchmark {
                     .filter(name -> uses(name) && !name.equals(driver))
                     .map(name -> name + ": {match: cell, within: 30m}")
                     .collect(Collectors.joining(", "));
+            joins = near.isEmpty() ? joins : "near: {dataset: " + WIDE + near + "}";
             String compute = IntStream.range(0, entries.size())
                     .mapToObj(i -> "e%d: '%s'".formatted(i, entries.get(i)))
                     .collect(Collectors.joining(", "));
@@ -142,6 +165,13 @@ public final class ScanBenchmark {
                     benchmark.ingest(product, times);
                     System.out.printf("%-24s %,d bytes stored%n", product.name(), benchmark.storedBytes(product));
                 });
+        archive.grids().stream()
+                .filter(product -> tasks.values().stream().anyMatch(task -> task.near.startsWith(product.name())))
+                .parallel()
+                .forEach(product -> benchmark.ingest(
+                        product,
+                        new Dataset(WIDE + product.name(), product.dataset().schema(), WIDE_HALO, Map.of()),
+                        times));
         Map<String, List<Run>> runs = new LinkedHashMap<>();
         for (int round = 0; round < Integer.getInteger("rounds", 7); round++) {
             tasks.forEach((name, task) -> runs.computeIfAbsent(name, _ -> new ArrayList<>())
@@ -168,18 +198,22 @@ public final class ScanBenchmark {
     }
 
     void ingest(SyntheticProduct product, TimeRange times) {
+        ingest(product, product.dataset(), times);
+    }
+
+    private void ingest(SyntheticProduct product, Dataset dataset, TimeRange times) {
         Map<Tile, List<byte[]>> byTile = new TreeMap<>();
         Consumer<Batch> sink = batch -> batch.pieces()
                 .forEach((tile, bytes) ->
                         byTile.computeIfAbsent(tile, _ -> new ArrayList<>()).add(bytes));
         for (long start = times.start(); start < times.end(); start += FILE_MILLIS) {
-            PieceCutter cutter = new PieceCutter(product.dataset(), TILING, 512 << 20, sink);
+            PieceCutter cutter = new PieceCutter(dataset, TILING, 512 << 20, sink);
             product.files(new TimeRange(start, start + FILE_MILLIS).intersection(times))
                     .forEach(cutter::add);
             cutter.finish();
         }
-        datasets.put(product.name(), product.dataset());
-        pieces.put(product.name(), byTile);
+        datasets.put(dataset.name(), dataset);
+        pieces.put(dataset.name(), byTile);
     }
 
     long storedBytes(SyntheticProduct product) {

@@ -50,7 +50,7 @@ public class ValueLoops {
         }
     }
 
-    private static double numberOf(ValueCoding coding, PackedCodes codes, int rank) {
+    static double numberOf(ValueCoding coding, PackedCodes codes, int rank) {
         return coding == ValueCoding.FLOAT32 ? ValueCoding.toFloat(codes.get(rank)) : coding.numberOf(codes.get(rank));
     }
 

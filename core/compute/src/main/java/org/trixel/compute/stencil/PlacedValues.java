@@ -1,0 +1,53 @@
+package org.trixel.compute.stencil;
+
+import java.util.Arrays;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
+import org.trixel.piece.GridPatch;
+
+/** A join's value for each cell of a driving rectangle at one step, which a {@link StencilReducer} writes. */
+public final class PlacedValues {
+    final double[] values = new double[GridPatch.MAX_CELLS];
+    final long[] notZero = new long[GridPatch.ROWS];
+    /** All other rows are zeros. */
+    private int rowsWritten;
+
+    public PlacedValues() {
+        MemoryAccount.current().add(MemoryUse.FORMULAS, Double.BYTES * GridPatch.MAX_CELLS);
+    }
+
+    /** By place, with NaN for missing. A place that is no cell may have any value. */
+    public double[] values() {
+        return values;
+    }
+
+    /** The row bitmap of the places whose values are not +0. */
+    public long[] notZero() {
+        return notZero;
+    }
+
+    /** Makes all rows zeros, but for some that are about to be written. */
+    void clearAllBut(int rows) {
+        fill(values, rowsWritten & ~rows, 0);
+        Arrays.fill(notZero, 0);
+        rowsWritten = rows;
+    }
+
+    /** Takes the places from one up to another. */
+    interface StretchConsumer {
+        void accept(int from, int to);
+    }
+
+    static void fill(double[] byPlace, int rows, double value) {
+        forEachStretch(rows, (from, to) -> Arrays.fill(byPlace, from, to, value));
+    }
+
+    /** Gives the places of each run of neighbouring rows. */
+    static void forEachStretch(int rows, StretchConsumer action) {
+        for (; rows != 0; rows &= rows + Integer.lowestOneBit(rows)) {
+            int first = Integer.numberOfTrailingZeros(rows);
+            int end = first + Integer.numberOfTrailingZeros(~(rows >>> first));
+            action.accept(first * GridPatch.COLUMNS, end * GridPatch.COLUMNS);
+        }
+    }
+}
