@@ -54,6 +54,7 @@ SOUND_REQUESTS = {
     "ListJobs": lambda: client.ListJobsRequest(**TIMEOUT),
     "ShowJob": lambda: client.JobRequest(job=new_id(), **TIMEOUT),
     "CancelJob": lambda: client.JobRequest(job=new_id(), **TIMEOUT),
+    "Save": lambda: client.SaveRequest(job=new_id(), dataset="saved", **TIMEOUT),
     "Fetch": lambda: client.FetchRequest(submission=submission(), **TIMEOUT),
 }
 

@@ -186,3 +186,22 @@ def test_a_large_grid_goes_in_parts_as_one_version(store, monkeypatch):
     np.testing.assert_array_equal(
         store["in_parts"].a.resample(time="step").max().compute(), (data + 1).a.sortby("time")
     )
+
+
+@pytest.mark.parametrize("pooled", [[], ["lon"], ["lat", "lon"]])
+def test_a_saved_result_is_a_dataset(store, pooled):
+    name = f"source{len(pooled)}"
+    source = datasets()["rain"]
+    store.ingest(name, source, create=True)
+    daily = store[name].resample(time="D").max(["time", *pooled])
+    saved = daily.sel(time=slice("2015-01-30", "2015-02-04")).save(f"{name}_daily")
+    xr.testing.assert_equal(saved.min("time").compute(), daily.min("time").compute())
+
+
+def test_an_export_has_the_cells_that_were_ingested(store, tmp_path):
+    name, source = "exported", datasets()["rain"]
+    store.ingest(name, source, create=True)
+    files = store.export(name, tmp_path, time=("2015-02-01", "2015-02-03"), region=(41, 43, -1, 2))
+    found = xr.concat([xr.load_dataset(each) for each in files], "time")
+    wanted = source.sel(time=slice("2015-02-01", "2015-02-02"), lat=slice(41, 43), lon=slice(-1, 2))
+    xr.testing.assert_equal(found.rate, wanted.rate)

@@ -12,7 +12,7 @@ from trixel import times
 from trixel.errors import older_release
 from trixel.query.area import MICRO, Arc, Axes, Box
 from trixel.query.expression import Level, variable
-from trixel.query.frames import Cells, Shape, Stored
+from trixel.query.frames import MAP, Cells, Shape, Stored
 from trixel.query.model import Query
 from trixel.result.header import attributes_of
 from trixel.rpc.failover import Federation
@@ -35,7 +35,8 @@ class Description:
         dataset, grid = self.message.dataset, self.message.dataset.rectilinear
         axes = Axes(tuple(grid.latitudes), tuple(grid.longitudes)) if self.geometry == "rectilinear" else None
         has_time = dataset.timing != "TIMELESS"
-        return Shape(_CALENDARS[dataset.calendar], has_time, axes=axes, is_swath=self.geometry == "swath")
+        space = tuple(grid.grouped_axes) if grid.south_edges else MAP
+        return Shape(_CALENDARS[dataset.calendar], has_time, space, axes, is_swath=self.geometry == "swath")
 
     @property
     def levels(self) -> dict[str, Level]:

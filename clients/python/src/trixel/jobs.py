@@ -24,6 +24,7 @@ from trixel.result.labels import labelled
 from trixel.result.lazy import lazy_dataset
 from trixel.rpc.failover import Federation
 from trixel.rpc.fetch import Download
+from trixel.rpc.save import Save
 from trixel.v1.common_pb2 import Empty
 from trixel.v1.job_pb2 import Confirmation, Explanation, JobList, JobRequest, JobStatus, ListJobsRequest, SubmitRequest
 from trixel.v1.result_pb2 import BlockProto, LayoutProto
@@ -214,10 +215,19 @@ class Submission:
 
     def submit(self) -> Job:
         self._request.detached = True
+        confirmed = self._confirm()
+        return Job(self._federation, confirmed.job, confirmed.snapshot, self._regions)
+
+    def save(self, name: str) -> None:
+        with closing(ProgressBar()) as bar:
+            report = Save(self._federation, self._confirm(), name, bar.reached).run().report()
+        _warn(report)
+
+    def _confirm(self) -> Confirmation:
         confirmed = self._federation.call("Submit", self._timed, Confirmation)
         if self._request.snapshot_id and not confirmed.snapshot_id:
             raise older_release()
-        return Job(self._federation, confirmed.job, confirmed.snapshot, self._regions)
+        return confirmed
 
     def open(self) -> xr.Dataset:
         return _Result(self._federation, self._request, self._regions).lazily(self._request.id)

@@ -134,7 +134,10 @@ class Lazy(Operators[R], Reductions[R], Matches[R]):
 
     def save(self, name: str) -> Dataset:
         """Makes the result a stored dataset, without its passing through this machine."""
-        raise bad_job("These nodes cannot save a result as a dataset. Download it, and ingest the file.")
+        if self._store._catalog.snapshot is not None:
+            raise bad_job("A view of a snapshot is read-only. Save through the store that it was made from.")
+        self._submission().save(str(name))
+        return self._store[name]
 
     @property
     def values(self) -> Never:

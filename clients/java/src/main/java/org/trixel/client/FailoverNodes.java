@@ -12,7 +12,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
@@ -86,16 +88,22 @@ final class FailoverNodes implements AutoCloseable {
      * Only a client that still waits raises that version, so a request that outlives it overwrites nothing later.
      */
     <Q> Committed write(MethodDescriptor<Q, Committed> method, WriteRequest<Q> request, Duration timeout) {
+        Committed reply =
+                writeAsOfSeen(timeout, seen -> call(method, millis -> request.make(millis, seen.getAsLong()), timeout));
+        noteVersion(reply.getVersion());
+        return reply;
+    }
+
+    /** Makes a write that names the newest version which this client has seen, and makes it again after a conflict. */
+    <R> R writeAsOfSeen(Duration timeout, Function<LongSupplier, R> write) {
         AtomicBoolean isRepeat = new AtomicBoolean();
-        Committed reply = untilNoConflict(timeout, () -> {
+        return untilNoConflict(timeout, () -> {
             if (isRepeat.getAndSet(true)) {
                 noteVersion(call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), timeout)
                         .getVersion());
             }
-            return call(method, millis -> request.make(millis, seenVersion.get()), timeout);
+            return write.apply(seenVersion::get);
         });
-        noteVersion(reply.getVersion());
-        return reply;
     }
 
     /**

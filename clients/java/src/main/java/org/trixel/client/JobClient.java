@@ -35,7 +35,10 @@ final class JobClient {
     }
 
     Confirmation submit(JobText job, Optional<SnapshotName> snapshot) {
-        SubmitRequest.Builder request = submission(job, snapshot).setDetached(true);
+        return confirm(submission(job, snapshot).setDetached(true));
+    }
+
+    private Confirmation confirm(SubmitRequest.Builder request) {
         return nodes.call(
                 ClientsGrpc.getSubmitMethod(),
                 millis -> request.setTimeoutMillis(millis).build(),
@@ -70,6 +73,15 @@ final class JobClient {
         return new ResultDownload(new JobId(submission.getId()), sink, progress, timeout)
                 .submitting(submission)
                 .from(nodes);
+    }
+
+    SaveReport save(JobText job, Optional<SnapshotName> snapshot, String dataset, ProgressListener progress) {
+        Confirmation confirmed = confirm(submission(job, snapshot));
+        nodes.noteVersion(confirmed.getSnapshot());
+        return nodes.writeAsOfSeen(
+                timeout,
+                seen -> new ResultDownload(new JobId(confirmed.getJob()), ResultSink.NONE, progress, timeout)
+                        .save(nodes, dataset, seen.getAsLong()));
     }
 
     private SubmitRequest.Builder submission(JobText job, Optional<SnapshotName> snapshot) {

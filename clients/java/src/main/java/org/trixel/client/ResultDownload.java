@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultBlock;
@@ -23,6 +24,7 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.FetchRequest;
 import org.trixel.protocol.v1.LayoutProto;
 import org.trixel.protocol.v1.ResultFrame;
+import org.trixel.protocol.v1.SaveRequest;
 import org.trixel.protocol.v1.Stripe;
 import org.trixel.protocol.v1.SubmitRequest;
 import org.trixel.protocol.v1.Usage;
@@ -51,6 +53,7 @@ final class ResultDownload {
     private boolean hasStripes;
     private boolean mayHaveBegun;
     private int resumptions;
+    private long savedVersion;
     private Optional<SubmitRequest> unconfirmed = Optional.empty();
 
     ResultDownload(JobId job, ResultSink sink, ProgressListener progress, Duration timeout) {
@@ -78,10 +81,30 @@ final class ResultDownload {
     }
 
     JobReport from(FailoverNodes nodes) {
+        return withFailover(nodes, (node, deadline) -> fetch(nodes, node, deadline));
+    }
+
+    /** Has the node store the blocks instead of sending them. After a failure, the next node computes them all again. */
+    SaveReport save(FailoverNodes nodes, String dataset, long seenVersion) {
+        JobReport report = withFailover(nodes, (node, deadline) -> {
+            SaveRequest request = SaveRequest.newBuilder()
+                    .setJob(job.toString())
+                    .setDataset(dataset)
+                    .setSeenVersion(seenVersion)
+                    .setTimeoutMillis(timeout.toMillis())
+                    .setCatalogTimeoutMillis(node.waitMillis())
+                    .setAgeMillis(age.elapsed().toMillis())
+                    .build();
+            node.call(ClientsGrpc.getSaveMethod(), request, frame -> accept(frame, deadline));
+        });
+        return new SaveReport(report, savedVersion);
+    }
+
+    private JobReport withFailover(FailoverNodes nodes, BiConsumer<NodeTry, ProgressDeadline> attempt) {
         ProgressDeadline deadline = nodes.deadline(timeout, progress);
         nodes.withFailover(deadline, node -> {
             try {
-                fetch(nodes, node, deadline);
+                attempt.accept(node, deadline);
             } catch (TrixelException e) {
                 // A try that was turned away has sent no bytes that a tally would have to find.
                 mayHaveBegun |= e.retryAfter().isEmpty() || hasStripes;
@@ -164,6 +187,7 @@ final class ResultDownload {
                 ? unconfirmed.isPresent()
                 : frame.hasDone() && !doneChunks.contains(frame.getDone().getChunk());
         usage = UsageCounters.max(UsageCounters.sum(usage, bytesOf(frame)), frame.getTotal());
+        savedVersion = Math.max(savedVersion, frame.getSavedVersion());
         warnings.addAll(frame.getWarningsList());
         chunkCount = Math.max(chunkCount, frame.getChunking().getCount());
         hasStripes |= frame.getStripesCount() > 0;

@@ -282,6 +282,11 @@ public final class TrixelClient implements AutoCloseable {
         return jobs.run(job, snapshot, sink, progress);
     }
 
+    /** Runs a job, and makes its result a dataset, or replaces the steps in its range. No value comes to this client. */
+    public SaveReport save(JobText job, Optional<SnapshotName> snapshot, String dataset, ProgressListener progress) {
+        return jobs.save(job, snapshot, dataset, progress);
+    }
+
     private static Optional<SnapshotName> named(OptionalLong version) {
         return version.stream().mapToObj(SnapshotName::bare).findAny();
     }

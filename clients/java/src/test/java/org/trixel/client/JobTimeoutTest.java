@@ -18,8 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
-import org.trixel.model.result.ResultBlock;
-import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -130,18 +128,9 @@ class JobTimeoutTest {
     }
 
     private static void fetch(Dialer dialer, Duration timeout) {
-        ResultSink sink = new ResultSink() {
-            @Override
-            public void begin(ResultLayout layout) {}
-
-            @Override
-            public void accept(ResultBlock block) {}
-
-            @Override
-            public void finish() {}
-        };
         try (FailoverNodes nodes = new FailoverNodes(List.of("a:1", "b:1"), dialer)) {
-            var _ = new ResultDownload(new JobId(UUID.randomUUID().toString()), sink, _ -> {}, timeout).from(nodes);
+            var _ = new ResultDownload(new JobId(UUID.randomUUID().toString()), ResultSink.NONE, _ -> {}, timeout)
+                    .from(nodes);
         }
     }
 }

@@ -1,6 +1,7 @@
 package org.trixel.protocol;
 
 import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import org.trixel.model.dataset.Accumulation;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetMetadata;
 import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.TimeSampling;
@@ -55,6 +57,15 @@ public final class DatasetWire {
                 DatasetProto.Rectilinear.Builder axes = message.getRectilinearBuilder();
                 IntStream.range(0, grid.rows()).map(grid::latitude).forEach(axes::addLatitudes);
                 IntStream.range(0, grid.columns()).map(grid::longitude).forEach(axes::addLongitudes);
+                if (grid.hasGivenExtents()) {
+                    axes.addAllGroupedAxes(grid.axes());
+                    IntStream.rangeClosed(0, grid.rows())
+                            .map(GridExtents.of(grid)::southEdge)
+                            .forEach(axes::addSouthEdges);
+                    IntStream.rangeClosed(0, grid.columns())
+                            .map(GridExtents.of(grid)::westEdge)
+                            .forEach(axes::addWestEdges);
+                }
             }
             case Geometry.CurvilinearGrid grid ->
                 message.getCurvilinearBuilder()
@@ -129,13 +140,20 @@ public final class DatasetWire {
         return switch (message.getGeometryCase()) {
             case RECTILINEAR -> {
                 DatasetProto.Rectilinear axes = message.getRectilinear();
-                yield new RectilinearGrid(
-                        IntStream.range(0, axes.getLatitudesCount())
-                                .map(axes::getLatitudes)
-                                .toArray(),
-                        IntStream.range(0, axes.getLongitudesCount())
-                                .map(axes::getLongitudes)
-                                .toArray());
+                int[] latitudes = IntStream.range(0, axes.getLatitudesCount())
+                        .map(axes::getLatitudes)
+                        .toArray();
+                int[] longitudes = IntStream.range(0, axes.getLongitudesCount())
+                        .map(axes::getLongitudes)
+                        .toArray();
+                yield axes.getSouthEdgesCount() + axes.getWestEdgesCount() == 0
+                        ? new RectilinearGrid(latitudes, longitudes)
+                        : new RectilinearGrid(
+                                latitudes,
+                                longitudes,
+                                Ints.toArray(axes.getSouthEdgesList()),
+                                Ints.toArray(axes.getWestEdgesList()),
+                                axes.getGroupedAxesList());
             }
             case CURVILINEAR ->
                 new Geometry.CurvilinearGrid(

@@ -14,6 +14,8 @@ import org.trixel.catalog.state.JobRegistry;
 import org.trixel.catalog.state.MemberWriter;
 import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TileMapWriter;
+import org.trixel.catalog.state.tables.SaveTable;
+import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
@@ -41,6 +43,12 @@ public interface Catalog extends AutoCloseable {
      * fails {@code DatasetCheck}.
      */
     void create(UUID request, Dataset dataset, Duration timeout);
+
+    /** Likewise, for a dataset that is to hold a job's result. */
+    void createSaved(Command.Create create, Duration timeout);
+
+    /** Which datasets are saved results, and how they were made, by this node's replica. */
+    SaveTable saves();
 
     /**
      * Begins to widen a dataset's halo: every later commit must store at least this halo, which replaces any that is

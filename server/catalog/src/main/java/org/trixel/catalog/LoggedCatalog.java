@@ -20,6 +20,7 @@ import org.trixel.catalog.state.MemberWriter;
 import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TileMapWriter;
 import org.trixel.catalog.state.limits.FormatGate;
+import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
@@ -231,6 +232,16 @@ public abstract class LoggedCatalog implements Catalog {
     @Override
     public CompactionRegistry compactions() {
         return replica().compactions(this::writeInTurn);
+    }
+
+    @Override
+    public void createSaved(Command.Create create, Duration timeout) {
+        write(Command.newBuilder().setCreate(create).build(), timeout);
+    }
+
+    @Override
+    public SaveTable saves() {
+        return replica().saves();
     }
 
     @Override

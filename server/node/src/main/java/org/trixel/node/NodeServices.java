@@ -16,6 +16,7 @@ import org.trixel.node.query.merge.ChunkResultCache;
 import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.save.SaveService;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.piece.cut.ScratchSpace;
@@ -49,7 +50,10 @@ public final class NodeServices implements AutoCloseable {
         data.route(routes);
         maintenance.route(routes);
         queries.route(routes, guard);
-        new IngestServices(network, catalog, cpu, heap, data, scratch, maintenance.leaseRenewalPeriod()).route(routes);
+        IngestServices ingests =
+                new IngestServices(network, catalog, cpu, heap, data, scratch, maintenance.leaseRenewalPeriod());
+        ingests.route(routes);
+        new SaveService(network, catalog, queries.plans(), ingests, scratch).route(routes);
         new ExportService(network, catalog, data, heap, limits.resultBytes()).route(routes);
         new AdminServices(network, catalog, cpu, data, maintenance).route(routes);
     }

@@ -190,13 +190,7 @@ public final class GroupReader {
                     "'%s' is neither a rectilinear grid nor one with the very positions of '%s'. Name one that is, or use 'degrees'.",
                     field.text(), driver.name());
         }
-        List<String> coordinates = Stream.of("lat", "lon")
-                .filter(name -> gridDataset
-                        .flatMap(ofStage)
-                        .map(stage -> stage.space().coordinates().contains(name))
-                        .orElse(true))
-                .toList();
-        GridCells cells = new GridCells(grid, coordinates, region);
+        GridCells cells = new GridCells(grid, grid.axes(), region);
         if (cells.count() == 0) {
             throw field.refusal("the job's region holds the centre of no cell of this grid. Widen the region.");
         }

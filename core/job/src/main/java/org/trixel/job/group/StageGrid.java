@@ -40,7 +40,8 @@ public record StageGrid(RectilinearGrid grid, int firstGroupColumn) {
                                 .toArray(),
                         longitudes,
                         edges(lines.rows.getFirst().lowerEdge(), lines.rows),
-                        edges(west, lines.columns)),
+                        edges(west, lines.columns),
+                        space.coordinates()),
                 lines.firstGroupColumn);
     }
 

@@ -1,10 +1,12 @@
 package org.trixel.model.dataset;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static org.trixel.mesh.Microdegrees.FULL_TURN;
 import static org.trixel.mesh.Microdegrees.QUARTER_TURN;
 
 import com.google.common.base.Suppliers;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Microdegrees;
@@ -15,27 +17,57 @@ import org.trixel.mesh.Microdegrees;
  * into [-180, 180) degrees, so they may fall once along a row. Immutable.
  */
 public final class RectilinearGrid implements Geometry {
+    public static final List<String> AXES = List.of("lat", "lon");
+
     private final int[] latitudes;
     private final int[] longitudes;
     private final Supplier<GridExtents> extents;
+    private final boolean hasGivenExtents;
+    private final List<String> axes;
 
     /** The axes must already be in this class's order. */
     public RectilinearGrid(int[] latitudes, int[] longitudes) {
         this.latitudes = latitudes.clone();
         this.longitudes = longitudes.clone();
         extents = Suppliers.memoize(() -> GridExtents.around(this));
+        hasGivenExtents = false;
+        axes = AXES;
     }
 
     /**
-     * A grid whose extents are given, as a stage's are. It may have a single row or column, and its seam is before its
-     * first column. It is never stored.
+     * A grid whose extents are given, as a stage's or a saved result's are. It may have a single row or column, and its seam is before its
+     * first column.
      *
      * @param southEdges as {@link GridExtents#southEdge} gives them, and likewise the west edges
      */
-    public RectilinearGrid(int[] latitudes, int[] longitudes, int[] southEdges, int[] westEdges) {
+    public RectilinearGrid(int[] latitudes, int[] longitudes, int[] southEdges, int[] westEdges, List<String> axes) {
         this.latitudes = latitudes.clone();
         this.longitudes = longitudes.clone();
         extents = Suppliers.memoize(() -> new GridExtents(this, southEdges, westEdges));
+        hasGivenExtents = true;
+        this.axes = AXES.stream().filter(axes::contains).toList();
+        checkArgument(
+                southEdges.length == rows() + 1 && westEdges.length == columns() + 1,
+                "An axis needs one edge more than it has centres");
+    }
+
+    /** Those of {@link #AXES} that a result on this grid has. A zonal mean lacks one. */
+    public List<String> axes() {
+        return axes;
+    }
+
+    public boolean hasGivenExtents() {
+        return hasGivenExtents;
+    }
+
+    /** Whether it has cells, and its extents rise, span at most the globe, and each hold their centre. */
+    public boolean extentsHoldCentres() {
+        GridExtents own = extents();
+        return (axes.contains("lat") ? rows() > 0 : rows() == 1)
+                && (axes.contains("lon") ? columns() > 0 : columns() == 1)
+                && (long) own.westEdge(columns()) - own.westEdge(0) <= 2L * FULL_TURN
+                && IntStream.range(0, rows()).allMatch(row -> own.rowOf(latitudes[row]) == row)
+                && IntStream.range(0, columns()).allMatch(column -> own.columnOf(longitudes[column]) == column);
     }
 
     public int rows() {

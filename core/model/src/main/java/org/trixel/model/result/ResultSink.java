@@ -5,6 +5,18 @@ package org.trixel.model.result;
  * so it need not fit in memory. Calls come from one thread at a time.
  */
 public interface ResultSink {
+    /** For a result that is wanted only for its report. */
+    ResultSink NONE = new ResultSink() {
+        @Override
+        public void begin(ResultLayout layout) {}
+
+        @Override
+        public void accept(ResultBlock block) {}
+
+        @Override
+        public void finish() {}
+    };
+
     /** Called once, first. */
     void begin(ResultLayout layout);
 

@@ -1,5 +1,8 @@
 package org.trixel.piece.cut;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -40,11 +43,28 @@ final class BandAllowance {
         }
     }
 
+    /** Divides selections into runs that each fit. */
+    static List<List<PatchSelection>> runsOf(CutBudget budget, List<PatchSelection> selections) {
+        long largest = selections.stream()
+                .mapToLong(each -> bytesOf(each, budget.layers()))
+                .max()
+                .orElse(1);
+        if (largest > budget.cutterLimits().bandBytes()) {
+            throw CutBudget.cellsTooLarge();
+        }
+        return Lists.partition(
+                selections, Ints.saturatedCast(budget.cutterLimits().bandBytes() / largest));
+    }
+
     private PatchSelection charge(PatchSelection selection) {
-        long layerBytes = LAYER_BYTES + (long) (selection.shape().cellCount() * FrameEncoder.MAX_BYTES_PER_CELL);
-        if (left.addAndGet(-(PATCH_BYTES + selection.heapBytes() + layers * layerBytes)) < 0) {
+        if (left.addAndGet(-bytesOf(selection, layers)) < 0) {
             throw new Exceeded();
         }
         return selection;
+    }
+
+    private static long bytesOf(PatchSelection selection, int layers) {
+        long layerBytes = LAYER_BYTES + (long) (selection.shape().cellCount() * FrameEncoder.MAX_BYTES_PER_CELL);
+        return PATCH_BYTES + selection.heapBytes() + layers * layerBytes;
     }
 }

@@ -23,6 +23,12 @@ record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLim
     /** So that any patch fits in a piece with room to spare. */
     static final int MAX_PATCH_BYTES = Batch.MAX_PIECE_BYTES / 2;
 
+    /** So that a patch has room for one row. */
+    static final int MAX_LAYERS = MAX_PATCH_BYTES
+            / (int) (GridPatch.COLUMNS * FrameEncoder.MAX_BYTES_PER_CELL
+                    + FrameEncoder.MAX_OVERHEAD_BYTES
+                    + ChecksummedBlock.TRAILER_BYTES);
+
     /** About what the JVM spends on an array and a reference to it. */
     static final int ARRAY_OVERHEAD_BYTES = 24;
 
@@ -36,7 +42,7 @@ record CutBudget(long batchBytes, int layers, int copies, CutterLimits cutterLim
 
     CutBudget {
         checkArgument(batchBytes > 0, "A budget must be positive");
-        if (patchCells(layers) < GridPatch.COLUMNS) {
+        if (layers > MAX_LAYERS) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "A cell of this dataset has %d values, which is too many. Create it with fewer --variables.",

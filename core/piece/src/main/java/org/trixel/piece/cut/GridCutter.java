@@ -31,6 +31,8 @@ final class GridCutter implements UnitCutter {
         }
     }
 
+    private record Step(int unit, PatchSteps.Entry entry, Set<TimeRange> buckets) {}
+
     private final Selector selector;
     private final Function<IngestUnit.Step, Set<TimeRange>> bucketsOf;
     private final CutBudget budget;
@@ -64,27 +66,38 @@ final class GridCutter implements UnitCutter {
             PatchSteps.Entry entry = new PatchSteps.Entry(firstUnit + unit, units.get(unit));
             Set<TimeRange> buckets = bucketsOf.apply((IngestUnit.Step) entry.unit());
             staging.advanceTo(buckets);
-            cells += size.sumOverWindows(source, unit, part -> stage(source, unit, entry, buckets, part));
+            cells += size.sumOverWindows(source, unit, part -> stage(source, new Step(unit, entry, buckets), part));
         }
         return cells;
     }
 
-    private long stage(CellSource source, int unit, PatchSteps.Entry entry, Set<TimeRange> buckets, BandPart part) {
+    private long stage(CellSource source, Step step, BandPart part) {
         Optional<BandLayout> found = halved.contains(part) ? Optional.empty() : layoutOf(source, part);
         if (found.isEmpty()) {
             halved.add(part);
+            if (part.band().rowCount() == 1
+                    && source.schema().geometry() instanceof RectilinearGrid grid
+                    && grid.hasGivenExtents()) {
+                // One cell of a saved result may reach every trixel, so these take turns.
+                List<List<PatchSelection>> runs = BandAllowance.runsOf(
+                        budget, budget.cutterLimits().compute(() -> selector.select(source, part, each -> each)));
+                return IntStream.range(0, runs.size())
+                        .mapToLong(run -> stage(source, step, part, BandLayout.of(runs.get(run), budget.layers()), run))
+                        .sum();
+            }
             List<BandPart> halves =
                     source.schema().geometry() instanceof RectilinearGrid ? part.halvesOfGrid() : part.halvesOfPoints();
-            return halves.stream()
-                    .mapToLong(half -> stage(source, unit, entry, buckets, half))
-                    .sum();
+            return halves.stream().mapToLong(half -> stage(source, step, half)).sum();
         }
-        BandLayout layout = found.get();
+        return stage(source, step, part, found.get(), 0);
+    }
+
+    private long stage(CellSource source, Step step, BandPart part, BandLayout layout, int run) {
         BandFrames frames =
-                budget.cutterLimits().compute(() -> new BandFrames(source, unit, part, layout.selections()));
+                budget.cutterLimits().compute(() -> new BandFrames(source, step.unit, part, layout.selections()));
         // A streamed step may have other positions than its grid, which shows only at the step's end.
-        Object band = List.of(part, layout.selections().size());
-        staging.add(band, layout.selections(), layout.groups(), entry, frames, buckets);
+        Object band = List.of(part, run, layout.selections().size());
+        staging.add(band, layout.selections(), layout.groups(), step.entry, frames, step.buckets);
         return layout.cells();
     }
 

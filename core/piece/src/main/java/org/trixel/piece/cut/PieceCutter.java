@@ -21,6 +21,9 @@ import org.trixel.model.time.TimeRange;
  * by one thread at a time. Once a call has thrown, the ingest must be abandoned.
  */
 public final class PieceCutter implements AutoCloseable {
+    /** The most values that a stored cell may have at a step. */
+    public static final int MAX_LAYERS = CutBudget.MAX_LAYERS;
+
     private final Dataset dataset;
     private final UnitList units;
     private final StagingArea staging;

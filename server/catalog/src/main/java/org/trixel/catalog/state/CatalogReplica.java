@@ -26,6 +26,7 @@ import org.trixel.catalog.state.limits.UnknownEntry;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DiskTable;
+import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.v1.Command;
@@ -127,6 +128,10 @@ public final class CatalogReplica implements AutoCloseable {
 
     public JobRegistry jobs(CommandLog log) {
         return new JobRegistry(store, log);
+    }
+
+    public SaveTable saves() {
+        return new SaveTable(store);
     }
 
     public RetentionRegistry retention(CommandLog log) {

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.view.StoredBatch;
@@ -72,6 +73,11 @@ final class DatasetCoverage {
                         .setBytes(found.getBytes());
             }
         }
+        if (request.getWantsCoverage()
+                && !request.getDataset().isEmpty()
+                && catalog.saves().of(dataset.id()).isPresent()) {
+            description.addAllMadeBy(inTurn(() -> new SaveHistory(catalog).of(dataset, snapshot)));
+        }
         dataset.metadata().box().map(ModelWire::encode).ifPresent(description.getCoverageBuilder()::setBox);
         if (dataset.schema().geometry() instanceof RectilinearGrid grid) {
             description
@@ -82,11 +88,15 @@ final class DatasetCoverage {
         }
     }
 
-    /** It walks the batches as a survey does, and so takes its turn with those. */
     UnitOriginsProto origins(long from, Dataset dataset, long snapshot) {
+        return inTurn(() -> UnitOrigins.pageFrom(from, catalog.view(), dataset, snapshot));
+    }
+
+    /** For a walk over many batches. */
+    private <T> T inTurn(Supplier<T> walk) {
         InterruptibleWaits.acquire(surveying, 1);
         try {
-            return UnitOrigins.pageFrom(from, catalog.view(), dataset, snapshot);
+            return walk.get();
         } finally {
             surveying.release();
         }
@@ -111,12 +121,7 @@ final class DatasetCoverage {
         if (known != null) {
             return known;
         }
-        InterruptibleWaits.acquire(surveying, 1);
-        try {
-            return surveyed.get(key, _ -> survey(dataset, key));
-        } finally {
-            surveying.release();
-        }
+        return inTurn(() -> surveyed.get(key, _ -> survey(dataset, key)));
     }
 
     private DatasetDescription survey(Dataset dataset, Key key) {
@@ -208,6 +213,6 @@ final class DatasetCoverage {
                 .map(i -> Microdegrees.eastward(centres.applyAsInt(i - 1), centres.applyAsInt(i)))
                 .sorted()
                 .toArray();
-        return steps[(steps.length - 1) / 2];
+        return count < 2 ? 0 : steps[(steps.length - 1) / 2];
     }
 }

@@ -5,6 +5,8 @@ import static org.trixel.node.auth.AccessRole.PEER;
 
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
@@ -18,6 +20,7 @@ import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.SaveProto;
 
 /**
  * Builds the node's part in ingests, and registers its RPCs. A node coordinates an ingest for a client that streams
@@ -74,6 +77,16 @@ public final class IngestServices {
 
         routes.unary(PeersGrpc.getRelayMethod(), PEER, relay::relay).limitedAs(RequestClass.RELAYED_PARCEL);
         routes.unary(PeersGrpc.getStoreMethod(), PEER, relay::store).limitedAs(RequestClass.STORED_PARCEL);
+    }
+
+    /**
+     * Ingests a job's result, and returns its version.
+     *
+     * @param seenVersion the commit may replace only what was written up to this one
+     */
+    public long save(
+            Dataset dataset, CellSource result, SaveProto save, long seenVersion, String user, Duration timeout) {
+        return streaming.save(dataset, result, save, seenVersion, user, timeout);
     }
 
     private Committed delete(DeleteRequest request) {

@@ -16,6 +16,7 @@ import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.Receipts;
 import org.trixel.protocol.v1.ReplicateRequest;
+import org.trixel.protocol.v1.SaveProto;
 
 /**
  * Connects an {@code IngestPipeline} that runs on this node, for {@link StreamingIngestService}, directly to the
@@ -33,7 +34,7 @@ final class NodeIngestCalls implements IngestCalls {
     private final boolean isBulk;
     private final Stopwatch age = new Stopwatch();
     private final StageTimer stages = new StageTimer();
-    private long seenVersion;
+    private final IngestManifest.Builder additions = IngestManifest.newBuilder();
 
     /** Of the client's timeout, which begins again only when some cells have been stored. */
     private volatile Duration timeLeft;
@@ -72,7 +73,11 @@ final class NodeIngestCalls implements IngestCalls {
 
     /** The next commit may replace only what was written up to this version. */
     void commitAsOf(long version) {
-        seenVersion = version;
+        additions.setSeenVersion(version);
+    }
+
+    void commitAsSave(SaveProto save) {
+        additions.setSave(save);
     }
 
     @Override
@@ -103,7 +108,7 @@ final class NodeIngestCalls implements IngestCalls {
 
     @Override
     public Committed commit(IngestManifest manifest) {
-        committer.commit(manifest.toBuilder().setSeenVersion(seenVersion).build(), maxWait(), stages);
+        committer.commit(manifest.toBuilder().mergeFrom(additions.build()).build(), maxWait(), stages);
         return catalog.ingests()
                 .outcomeOf(UUID.fromString(manifest.getIngest()))
                 .orElseThrow();

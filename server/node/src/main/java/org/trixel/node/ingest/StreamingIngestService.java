@@ -14,6 +14,7 @@ import org.trixel.catalog.view.IngestState;
 import org.trixel.ingest.IngestLease;
 import org.trixel.ingest.IngestPipeline;
 import org.trixel.ingest.slab.SlabSource;
+import org.trixel.model.cells.CellSource;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
@@ -33,6 +34,7 @@ import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.IngestRequest;
 import org.trixel.protocol.v1.IngestRequest.StepCase;
+import org.trixel.protocol.v1.SaveProto;
 
 /**
  * The coordinator of an ingest, which serves the {@code Clients.Ingest} stream. It reserves memory, receives
@@ -52,6 +54,7 @@ final class StreamingIngestService {
     /** On busy nodes a parcel takes seconds to reach all its holders. The memory plan bounds their bytes too. */
     private static final int PARCELS_IN_FLIGHT_OF_A_PART = 8;
 
+    private static final long MIN_CELLS_OF_A_SAVED_STEP = 1024;
     private static final Duration START_TIMEOUT = Duration.ofSeconds(20);
 
     private final Catalog catalog;
@@ -117,6 +120,28 @@ final class StreamingIngestService {
                         .setVersion(outcome.getVersion())
                         .setReplaced(outcome.getReplaced()))
                 .build());
+    }
+
+    /** As {@link IngestServices#save}. Its cells are on this node already. */
+    long save(Dataset dataset, CellSource result, SaveProto save, long seenVersion, String user, Duration timeout) {
+        NodeIngestCalls calls = new NodeIngestCalls(
+                catalog, verifier, replicator, committer, health, timeout, Duration.ZERO, /* isBulk= */ false);
+        calls.commitAsOf(seenVersion);
+        calls.commitAsSave(save);
+        HaloCost halo = new HaloCost(
+                dataset.schema(),
+                dataset.ingestHalo(),
+                catalog.view().federation().tiling());
+        // However few its cells, each tile in their extents gets a piece, and so a place in the manifest.
+        long cells = Math.max(MIN_CELLS_OF_A_SAVED_STEP, (long) result.rows() * result.columns())
+                * result.units().size();
+        IngestMemoryPlan memoryPlan = IngestMemoryPlan.of(dataset, cells, (int) halo.copies(), memory.maxBytes());
+        try (var _ = memory.reserve(user, memoryPlan.bytes(), timeout);
+                IngestPipeline pipeline = newPipeline(dataset, memoryPlan, calls, Optional.empty())) {
+            pipeline.add(result);
+            pipeline.finish();
+            return pipeline.commit().getVersion();
+        }
     }
 
     /**
@@ -188,6 +213,7 @@ final class StreamingIngestService {
             Optional<IngestPipeline.PageSink> pages,
             Ending<T> ending) {
         Dataset dataset = datasets.requireById(datasetId(start), calls.maxWait());
+        catalog.saves().checkTakesIngests(dataset.id());
         HaloCost halo = new HaloCost(
                 dataset.schema(),
                 dataset.ingestHalo(),

@@ -30,6 +30,7 @@ import org.trixel.node.scheduler.memory.ParentBudget;
  */
 public final class QueryServices implements AutoCloseable {
     private final JobMemory memory;
+    private final JobPlanner plans;
     private final CoordinatorRole coordinator;
     private final MergerRole merger;
     private final HolderRole holder;
@@ -47,7 +48,7 @@ public final class QueryServices implements AutoCloseable {
             ScanLoadTracker scanLoad) {
         memory = JobMemory.within(heap);
         PlanMemory planMemory = new PlanMemory(cpu, memory);
-        JobPlanner plans = new JobPlanner(
+        plans = new JobPlanner(
                 catalog, data.datasets(), catalog.view().federation().tiling(), planMemory);
         coordinator = new CoordinatorRole(network, catalog, cpu, memory, plans, planMemory, limits);
         merger = new MergerRole(network, catalog, cpu, memory, plans, limits, results);
@@ -65,6 +66,10 @@ public final class QueryServices implements AutoCloseable {
         coordinator.report(metrics);
         metrics.queue("scan_memory", memory.scans().waiting());
         metrics.queue("merge_memory", memory.merges().waiting());
+    }
+
+    public JobPlanner plans() {
+        return plans;
     }
 
     public WarmUp startWarmUp() {

@@ -16,8 +16,6 @@ import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
 import org.trixel.cluster.link.WanSpec;
-import org.trixel.model.result.ResultBlock;
-import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.ResultSink;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.InterruptibleWaits;
@@ -120,7 +118,7 @@ public final class LinkBenchmark {
     }
 
     private void runJob() {
-        clients.get(1).run(MAP, OptionalLong.empty(), new Discard(), ProgressListener.NONE);
+        clients.get(1).run(MAP, OptionalLong.empty(), ResultSink.NONE, ProgressListener.NONE);
     }
 
     private void wipeAndRestart(List<LocalNode> nodes) throws IOException {
@@ -140,16 +138,5 @@ public final class LinkBenchmark {
             process.destroyForcibly();
             InterruptibleWaits.join(process.onExit());
         });
-    }
-
-    private static final class Discard implements ResultSink {
-        @Override
-        public void begin(ResultLayout layout) {}
-
-        @Override
-        public void accept(ResultBlock block) {}
-
-        @Override
-        public void finish() {}
     }
 }

@@ -61,6 +61,7 @@ record DatasetView(
         @Nullable String timeStep,
         long gapCount,
         List<List<String>> gaps,
+        List<SaveView> madeBy,
         Map<String, Object> attributes) {
     private static final int MAX_GAPS_PRINTED = 5;
 
@@ -78,7 +79,7 @@ record DatasetView(
     static final List<String> HEADINGS = List.of("NAME", "GEOMETRY", "VARIABLES", "HOLDS", "CELLS", "SIZE");
 
     static DatasetView ofEmpty(Dataset dataset) {
-        return of(new DatasetInfo(dataset, 0, Optional.empty(), 0, 0, CoverageProto.getDefaultInstance()));
+        return of(new DatasetInfo(dataset, 0, Optional.empty(), 0, 0, CoverageProto.getDefaultInstance(), List.of()));
     }
 
     static DatasetView of(DatasetInfo info) {
@@ -127,6 +128,9 @@ record DatasetView(
                                 schema.calendar().format(gap.getAfter()),
                                 schema.calendar().format(gap.getBefore())))
                         .toList(),
+                info.madeBy().stream()
+                        .map(save -> SaveView.of(save, schema.calendar()))
+                        .toList(),
                 dataset.metadata().attributes());
     }
 
@@ -158,6 +162,7 @@ record DatasetView(
             rows.add(List.of("pending halo", pendingHalo.describe()));
         }
         Reading.describe(readerOptions).forEach(line -> rows.add(List.of("reading", line)));
+        madeBy.forEach(save -> rows.add(List.of("saved", save.describe())));
         rows.add(List.of("holds", holds() + (firstTime == null ? "" : ", " + firstTime + " to " + lastTime)));
         rows.add(List.of("cells", HumanFormat.count(cells) + ", in " + HumanFormat.bytes(bytes) + " a copy"));
         return HumanFormat.table(rows);

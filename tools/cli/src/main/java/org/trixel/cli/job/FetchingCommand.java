@@ -8,25 +8,19 @@ import org.trixel.client.ProgressListener;
 import org.trixel.client.TrixelClient;
 import org.trixel.formats.write.ResultFile;
 import org.trixel.model.result.ResultSink;
-import picocli.CommandLine.Option;
 
 /**
  * The base of {@code run} and {@code result}, which stream a job's result into a {@link ResultFile} and then print a
  * {@link JobSummary}. The file appears only when it is complete; after a failure, an older file stays as it was.
  */
 abstract class FetchingCommand extends ClientCommand {
-    @Option(
-            names = {"-o", "--output"},
-            paramLabel = "OUT",
-            required = true,
-            description = "Ends in .nc, .zarr or .csv. It appears only when it is whole.")
-    Path output;
+    static final String OUTPUT_HELP = "Ends in .nc, .zarr or .csv. It appears only when it is whole.";
 
     interface Fetch {
         JobReport into(ResultSink sink, TrixelClient client, ProgressListener progress);
     }
 
-    final void save(Fetch fetch) {
+    final void fetch(Path output, Fetch fetch) {
         long start = System.nanoTime();
         JobReport report;
         try (ResultFile file = ResultFile.create(output)) {

@@ -71,6 +71,10 @@ public record JobSummary(
     }
 
     public String describe(Path output) {
+        return describe(output.toString());
+    }
+
+    String describe(String output) {
         List<String> lines = new ArrayList<>();
         lines.add("Wrote %s in %s s: job %s, at snapshot %s."
                 .formatted(output, seconds, job, requireNonNullElse(snapshotId, snapshot)));

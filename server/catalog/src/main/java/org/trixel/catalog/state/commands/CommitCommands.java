@@ -79,12 +79,16 @@ final class CommitCommands {
         return once(transition, idOf(manifest), manifest.getDataset(), RequestFingerprints.of(manifest), () -> {
             CommitCommands commitCommands =
                     unlessLocked(transition, datasets.current(DatasetId.parse(manifest.getDataset())));
+            SaveCommands.check(transition, commitCommands.dataset, manifest);
             LeaseCommands.end(transition, ingest);
             WriteConflicts conflicts =
                     new WriteConflicts(transition, commitCommands.dataset, manifest.getSeenVersion());
             List<BatchRecord.Builder> batches = new ManifestCheck(transition).check(manifest, commitCommands.dataset);
             conflicts.checkTombstones(manifest);
             long version = transition.nextVersion();
+            if (manifest.hasSave()) {
+                commitCommands.clearForSave(manifest, conflicts, version);
+            }
             commitCommands.add(manifest, batches, conflicts, version);
             commitCommands.finish(version);
             return commitCommands.unitsLost;
@@ -190,6 +194,27 @@ final class CommitCommands {
             transition.pendingWrites().put(key, units.recordOf(unit, version));
         }
         countIngested(units.count(), version);
+    }
+
+    /** Removes the steps in a saved job's range that its result does not replace. */
+    private void clearForSave(IngestManifest manifest, WriteConflicts conflicts, long version) {
+        SaveCommands.record(transition, dataset, manifest.getSave(), version);
+        if (manifest.getSave().hasReplacedSteps()) {
+            TimeRange steps = ModelWire.decode(manifest.getSave().getReplacedSteps());
+            StoreKey prefix = CatalogTable.UNITS.key.and(dataset.id());
+            Set<Long> replaced = Set.copyOf(manifest.getStepsList());
+            transition.store().scan(prefix.and(steps.start()), prefix.and(steps.end()), (step, record) -> {
+                if (!replaced.contains(step.numberAfter(prefix))) {
+                    remove(step, record, conflicts);
+                }
+                return true;
+            });
+            WriteConflicts.putTombstone(
+                    transition,
+                    dataset,
+                    DeleteRequest.newBuilder().setSteps(ModelWire.encode(steps)).build(),
+                    version);
+        }
     }
 
     void countIngested(int units, long version) {

@@ -102,6 +102,11 @@ final class DatasetCommands {
         int generation = DropTable.nextGeneration(transition.store(), name);
         Command.Create.Builder record = create.toBuilder();
         record.getDatasetBuilder().clearCancelledWidenings().setGeneration(generation);
+        if (create.hasSaved()) {
+            transition
+                    .pendingWrites()
+                    .put(CatalogTable.SAVED_DATASETS.key.and(new DatasetId(name, generation)), create.getSaved());
+        }
         SnapshotNames.addCreation(transition, new DatasetId(name, generation), fingerprint);
         own.accept(new DatasetId(name, generation));
         transition.pendingWrites().put(id, fingerprint);

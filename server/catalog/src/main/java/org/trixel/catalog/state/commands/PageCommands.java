@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.state.tables.DiskTable;
+import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
@@ -41,6 +42,7 @@ record PageCommands(StateTransition transition, DatasetCommands datasets) {
                 transition, CommitCommands.idOf(page), page.getDataset(), RequestFingerprints.of(page), () -> {
                     UUID ingest = UUID.fromString(stage.getIngest());
                     Dataset dataset = datasets.current(DatasetId.parse(page.getDataset()));
+                    new SaveTable(transition.store()).checkTakesIngests(dataset.id());
                     BulkIngestRecord bulk = openRecord(ingest, dataset);
                     LeaseCommands.end(transition, UUID.fromString(page.getIngest()));
                     CommitCommands commits = new CommitCommands(transition, dataset);

@@ -40,7 +40,7 @@ public final class CommandLimits {
             case STAGE_PAGE -> checkManifest(command.getStagePage().getPage(), budget);
             case CREATE -> {
                 checkId(command.getCreate().getRequest());
-                DatasetCheck.decode(command.getCreate().getDataset());
+                DatasetCheck.decode(command.getCreate());
             }
             case DELETE -> {
                 checkGranule(command.getDelete().getGranule());

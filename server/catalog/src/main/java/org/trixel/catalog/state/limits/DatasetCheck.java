@@ -8,7 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.trixel.catalog.v1.Command;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
@@ -52,6 +54,16 @@ public final class DatasetCheck {
 
     /** Refuses a dataset that is too large before it decodes it, and then one that makes no sense. */
     public static Dataset decode(DatasetProto message) {
+        return decode(message, /* isSaved= */ false);
+    }
+
+    /** Likewise, but a job's saved result has its groups' extents, and may have a single row or column. */
+    public static Dataset decode(Command.Create create) {
+        create.getSaved().getInputsList().forEach(DatasetId::parse);
+        return decode(create.getDataset(), create.hasSaved());
+    }
+
+    private static Dataset decode(DatasetProto message, boolean isSaved) {
         checkSize(message);
         Dataset dataset;
         try {
@@ -59,7 +71,7 @@ public final class DatasetCheck {
         } catch (IllegalArgumentException e) {
             throw malformed("%s", Ascii.truncate(String.valueOf(e.getMessage()), 200, "..."));
         }
-        checkGeometry(dataset.schema());
+        checkGeometry(dataset.schema(), isSaved);
         checkVariables(dataset.schema());
         dataset.metadata()
                 .variables()
@@ -158,8 +170,14 @@ public final class DatasetCheck {
         }
     }
 
-    private static void checkGeometry(Schema schema) {
+    private static void checkGeometry(Schema schema, boolean isSaved) {
         switch (schema.geometry()) {
+            case RectilinearGrid grid
+            when grid.hasGivenExtents() -> {
+                if (!isSaved || !grid.extentsHoldCentres()) {
+                    throw malformed("only a saved result has extents of its own, and they must hold its centres");
+                }
+            }
             case RectilinearGrid grid -> {
                 if (!grid.isInOrder()) {
                     throw malformed(

@@ -114,6 +114,12 @@ public enum CatalogTable {
     UNTAGGED_VERSIONS(89),
     /** Tagged version, serial, batch number → nothing, for a batch that is kept only for such a version. */
     TAGGED_BATCHES(90),
+    /** Dataset → {@code SavedDataset}, if it is a job's saved result. */
+    SAVED_DATASETS(95),
+    /** Dataset, start of what a save covers, its version → {@code SaveRecord}. */
+    SAVES(96),
+    /** Dataset, job id → the version that its result was saved as. */
+    SAVE_IDS(97),
     /**
      * Index → {@code Entry}, for the latest. From here on, tables are no part of the state, and differ between nodes.
      */

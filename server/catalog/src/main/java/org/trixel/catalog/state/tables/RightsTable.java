@@ -45,21 +45,29 @@ public record RightsTable(StoreReader store) {
         return grants;
     }
 
+    /** A job's saved result needs the right to all that it was made from, too. */
     public boolean mayRead(String user, DatasetId dataset) {
+        return new SaveTable(store).withInputs(dataset).stream().allMatch(each -> mayReadAlone(user, each));
+    }
+
+    private boolean mayReadAlone(String user, DatasetId dataset) {
         OwnerRecord owner = ownerOf(dataset);
         return !owner.getIsRestricted()
                 || owner.getOwner().equals(user)
                 || grantOf(dataset, user).isPresent();
     }
 
-    public void checkRead(String user, DatasetId dataset) {
-        if (!mayRead(user, dataset)) {
-            throw new TrixelException(
-                    ErrorCode.FORBIDDEN,
-                    "Dataset '%s' is restricted, and user '%s' may not read it. %s",
-                    dataset.name(),
-                    user,
-                    remedy(user, dataset, "read"));
+    public void checkRead(String user, DatasetId asked) {
+        for (DatasetId dataset : new SaveTable(store).withInputs(asked)) {
+            if (!mayReadAlone(user, dataset)) {
+                throw new TrixelException(
+                        ErrorCode.FORBIDDEN,
+                        "Dataset '%s' is restricted, and user '%s' may not read it%s. %s",
+                        dataset.name(),
+                        user,
+                        dataset.equals(asked) ? "" : ", nor '%s', which was made from it".formatted(asked.name()),
+                        remedy(user, dataset, "read"));
+            }
         }
     }
 

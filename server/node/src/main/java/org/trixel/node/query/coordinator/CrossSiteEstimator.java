@@ -160,7 +160,7 @@ final class CrossSiteEstimator {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "Stage '%s' is unreduced: it has at least half as many groups as it reads cells. Such cells count as raw and may"
-                            + " not cross between sites, but no one site holds all the data. Group the stage more coarsely.",
+                            + " not cross between sites, but no one site holds all the data. Group the stage more coarsely, or --save it first.",
                     unreduced.reference().getStage());
         }
     }

@@ -1,0 +1,76 @@
+package org.trixel.catalog.state.commands;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.Set;
+import java.util.TreeSet;
+import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.SaveTable;
+import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.PendingWrites;
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.v1.SaveRecord;
+import org.trixel.catalog.v1.SavedDataset;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.JobId;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.SaveProto;
+
+/** Keeps the {@link SaveTable} in step as a job's result is committed. {@link CommitCommands} changes the steps. */
+final class SaveCommands {
+    private SaveCommands() {}
+
+    /** Refuses an ingest into a saved dataset, a save into any other, and a second attempt at one save. */
+    static void check(StateTransition transition, Dataset dataset, IngestManifest manifest) {
+        SaveTable table = new SaveTable(transition.store());
+        if (!manifest.hasSave()) {
+            table.checkTakesIngests(dataset.id());
+            return;
+        }
+        checkArgument(table.of(dataset.id()).isPresent(), "its dataset was not made by a save");
+        if (table.versionOf(dataset.id(), new JobId(manifest.getSave().getJob()))
+                .isPresent()) {
+            throw new TrixelException(
+                    ErrorCode.WRITE_CONFLICT,
+                    "Another attempt has saved job %s.",
+                    manifest.getSave().getJob());
+        }
+    }
+
+    static void record(StateTransition transition, Dataset dataset, SaveProto save, long version) {
+        PendingWrites writes = transition.pendingWrites();
+        SavedDataset before = new SaveTable(transition.store()).of(dataset.id()).orElseThrow();
+        Set<String> inputs = new TreeSet<>(before.getInputsList());
+        save.getReadsList()
+                .forEach(read -> inputs.add(DatasetId.parse(read.getDataset()).toString()));
+        writes.put(
+                CatalogTable.SAVED_DATASETS.key.and(dataset.id()),
+                before.toBuilder()
+                        .clearInputs()
+                        .addAllInputs(inputs)
+                        .setLastVersion(version)
+                        .build());
+        writes.put(CatalogTable.SAVE_IDS.key.and(dataset.id()).and(new JobId(save.getJob())), version);
+        TimeRange covered = dataset.schema().isTimeless() ? TimeRange.ALWAYS : ModelWire.decode(save.getTime());
+        StoreKey prefix = CatalogTable.SAVES.key.and(dataset.id());
+        transition.store().scan(prefix.and(covered.start()), prefix.and(covered.end()), (key, row) -> {
+            if (KeyValueStore.parse(row, SaveRecord.parser()).getCovered().getEnd() <= covered.end()) {
+                writes.remove(key);
+            }
+            return true;
+        });
+        writes.put(
+                prefix.and(covered.start()).and(version),
+                SaveRecord.newBuilder()
+                        .setSave(save)
+                        .setVersion(version)
+                        .setCovered(ModelWire.encode(covered))
+                        .build());
+    }
+}

@@ -1,0 +1,92 @@
+package org.trixel.catalog.state.tables;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.store.StoreKey;
+import org.trixel.catalog.store.StoreReader;
+import org.trixel.catalog.v1.SaveRecord;
+import org.trixel.catalog.v1.SavedDataset;
+import org.trixel.model.dataset.DatasetId;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.JobId;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.v1.DeleteRequest;
+
+/** Which datasets are saved results of jobs, what they were made from, and the saves that made their steps. */
+public record SaveTable(StoreReader store) {
+    /** Empty for a dataset that takes ingests. It outlives a dropped one, whose rights it goes on deciding. */
+    public Optional<SavedDataset> of(DatasetId dataset) {
+        return store.get(CatalogTable.SAVED_DATASETS.key.and(dataset), SavedDataset.parser());
+    }
+
+    public void checkTakesIngests(DatasetId dataset) {
+        if (of(dataset).isPresent()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Dataset '%s' is a job's saved result, so it takes no ingest. Run its job again with --save, or create another dataset.",
+                    dataset.name());
+        }
+    }
+
+    /** A dataset, and all that it was made from, however indirectly. */
+    public List<DatasetId> withInputs(DatasetId dataset) {
+        List<DatasetId> found = new ArrayList<>(List.of(dataset));
+        Set<DatasetId> seen = new HashSet<>(found);
+        for (int next = 0; next < found.size(); next++) {
+            of(found.get(next))
+                    .ifPresent(saved -> saved.getInputsList().stream()
+                            .map(DatasetId::parse)
+                            .filter(seen::add)
+                            .forEach(found::add));
+        }
+        return found;
+    }
+
+    /** The version that a job's result was saved as. */
+    public Optional<Long> versionOf(DatasetId dataset, JobId job) {
+        return store.number(CatalogTable.SAVE_IDS.key.and(dataset).and(job));
+    }
+
+    /** Those that later ones have not wholly replaced, oldest first. */
+    public List<SaveRecord> liveSaves(DatasetId dataset) {
+        StoreKey prefix = CatalogTable.SAVES.key.and(dataset);
+        List<SaveRecord> all = new ArrayList<>();
+        store.scan(prefix, prefix.end(), (_, row) -> all.add(KeyValueStore.parse(row, SaveRecord.parser())));
+        all.sort(Comparator.comparingLong(SaveRecord::getVersion));
+        List<SaveRecord> live = new ArrayList<>();
+        RangeSet<Long> replaced = TreeRangeSet.create();
+        for (SaveRecord save : all.reversed()) {
+            Range<Long> covered = Range.closedOpen(
+                    save.getCovered().getStart(), save.getCovered().getEnd());
+            if (!replaced.encloses(covered)) {
+                live.add(save);
+            }
+            replaced.add(covered);
+        }
+        return live.reversed();
+    }
+
+    /** Whether steps at any of these times have been deleted after a version, even if there were none. */
+    public boolean hasDeleteAfter(long version, DatasetId dataset, TimeRange times) {
+        StoreKey prefix = CatalogTable.TOMBSTONES.key.and(dataset);
+        AtomicBoolean isFound = new AtomicBoolean();
+        store.scan(prefix.and(version + 1), prefix.end(), (_, row) -> {
+            isFound.set(ModelWire.decode(
+                            KeyValueStore.parse(row, DeleteRequest.parser()).getSteps())
+                    .overlaps(times));
+            return !isFound.get();
+        });
+        return isFound.get();
+    }
+}

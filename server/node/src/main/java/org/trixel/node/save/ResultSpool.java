@@ -1,0 +1,153 @@
+package org.trixel.node.save;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.DoubleBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.util.List;
+import org.trixel.job.Stage;
+import org.trixel.job.group.Grouping;
+import org.trixel.model.cells.CellPositions;
+import org.trixel.model.cells.CellSource;
+import org.trixel.model.cells.IngestUnit;
+import org.trixel.model.cells.LayerValues;
+import org.trixel.model.cells.Packing;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.ResultBlock;
+import org.trixel.piece.cut.ScratchSpace;
+
+/**
+ * A job's result in a scratch file, entry by entry. Its blocks come in any order and perhaps twice, and an ingest then
+ * reads it step by step, as the cells of a {@link Stage}.
+ */
+final class ResultSpool implements CellSource {
+    /** The scratch space allows for several ingests of two files each. A result of the largest size needs this many shares. */
+    private static final int SCRATCH_SHARES = 4;
+
+    private final Stage stage;
+    private final FileChannel file;
+    private final long groups;
+
+    ResultSpool(Stage stage, ScratchSpace scratch) {
+        this.stage = stage;
+        groups = stage.job().grouping().count();
+        long bytes = stage.job().resultBytes(Long.MAX_VALUE);
+        if (bytes > SCRATCH_SHARES * scratch.maxFileBytes()) {
+            throw new TrixelException(
+                    ErrorCode.DISK_FULL,
+                    "The node has no room for the result's %,d bytes. Save a shorter range at a time.",
+                    bytes);
+        }
+        try {
+            file = scratch.newFile();
+        } catch (IOException e) {
+            throw failure(e);
+        }
+    }
+
+    void add(ResultBlock.Dense block) {
+        try {
+            for (int entry = 0; entry < block.values().length; entry++) {
+                ByteBuffer bytes = bufferOf(block.values()[entry].length);
+                bytes.asDoubleBuffer().put(block.values()[entry]);
+                while (bytes.hasRemaining()) {
+                    file.write(bytes, offsetOf(entry, block.firstGroup()) + bytes.position());
+                }
+            }
+        } catch (IOException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public LayerValues read(int unit, int layer, int firstRow, int rowCount) {
+        Stage.Field field = stage.fieldOf(layer, unit);
+        Grouping grouping = stage.job().grouping();
+        long map = ((long) field.period() * grouping.by().count() + field.category())
+                * grouping.space().count();
+        long start = offsetOf(field.entry(), map + field.region() + (long) firstRow * columns());
+        double[] values = new double[rowCount * columns()];
+        ByteBuffer bytes = bufferOf(values.length);
+        try {
+            while (bytes.hasRemaining()) {
+                checkState(file.read(bytes, start + bytes.position()) >= 0, "The result is not whole");
+            }
+        } catch (IOException e) {
+            throw failure(e);
+        }
+        DoubleBuffer inGroupOrder = bytes.flip().asDoubleBuffer();
+        int shift = stage.grid().firstGroupColumn();
+        for (int row = 0; row < values.length; row += columns()) {
+            inGroupOrder.get(values, row + columns() - shift, shift).get(values, row, columns() - shift);
+        }
+        return new LayerValues.Doubles(values, Packing.NONE);
+    }
+
+    @Override
+    public String name() {
+        return "The job's result";
+    }
+
+    @Override
+    public Schema schema() {
+        return stage.dataset().schema();
+    }
+
+    @Override
+    public List<IngestUnit> units() {
+        return Lists.transform(ContiguousSet.closedOpen(0, stage.stepCount()).asList(), stage::step);
+    }
+
+    @Override
+    public int rows() {
+        return stage.grid().grid().rows();
+    }
+
+    @Override
+    public int columns() {
+        return stage.grid().grid().columns();
+    }
+
+    @Override
+    public int chunkRows(int layer) {
+        return 1;
+    }
+
+    @Override
+    public CellPositions positions(int firstRow, int rowCount) {
+        throw new IllegalStateException("A rectilinear grid's positions are its axes");
+    }
+
+    @Override
+    public void close() {
+        try {
+            file.close();
+        } catch (IOException e) {
+            throw failure(e);
+        }
+    }
+
+    private long offsetOf(int entry, long group) {
+        return Double.BYTES * (entry * groups + group);
+    }
+
+    private static ByteBuffer bufferOf(int values) {
+        return ByteBuffer.allocate(Double.BYTES * values).order(ByteOrder.nativeOrder());
+    }
+
+    /** Another node's disk may do better. */
+    private static TrixelException failure(IOException cause) {
+        return cause instanceof ClosedChannelException
+                ? TrixelException.interrupted()
+                : new TrixelException(ErrorCode.DISK_FULL, "The node cannot keep the result on its disk: %s.", cause)
+                        .causedBy(cause);
+    }
+}

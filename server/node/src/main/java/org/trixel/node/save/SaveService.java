@@ -1,0 +1,216 @@
+package org.trixel.node.save;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.limits.DatasetCheck;
+import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.SavedDataset;
+import org.trixel.job.SavedJob;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.JobId;
+import org.trixel.model.result.ResultBlock;
+import org.trixel.node.auth.AccessRole;
+import org.trixel.node.auth.Permissions;
+import org.trixel.node.auth.Principal;
+import org.trixel.node.ingest.IngestServices;
+import org.trixel.node.query.plan.JobPlan;
+import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.ProgressSigns;
+import org.trixel.node.rpc.RequestChecks;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.Witnesses;
+import org.trixel.piece.cut.PieceCutter;
+import org.trixel.piece.cut.ScratchSpace;
+import org.trixel.protocol.DatasetWire;
+import org.trixel.protocol.ResultWire;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.ResultFrame;
+import org.trixel.protocol.v1.SaveProto;
+import org.trixel.protocol.v1.SaveRequest;
+
+/**
+ * Serves {@code Save}. It fetches a job's result into a {@link ResultSpool}, as a client with the caller's rights would,
+ * and ingests that. One commit removes the steps in the job's range, adds the new ones and records the save. A first save
+ * creates its dataset only once the result is whole. Any node can do all this again after a failure. Thread-safe.
+ */
+public record SaveService(
+        PeerNetwork network, Catalog catalog, JobPlanner plans, IngestServices ingests, ScratchSpace scratch) {
+    private static final int FIRST_FORMAT = 7;
+
+    /** The catalog keeps each save's text, and one reply lists them all. */
+    private static final int MAX_TEXT_CHARACTERS = 1 << 18;
+
+    private static final int MAX_INGESTS = 3;
+
+    public void route(RpcRoutes routes) {
+        routes.stream(
+                        ClientsGrpc.getSaveMethod(),
+                        AccessRole.WRITER,
+                        (caller, request, replies) -> save(caller, request, routes, replies))
+                .checkedBy(request -> {
+                    RequestChecks.checkId("job", request.getJob());
+                    RequestChecks.checkName("dataset", request.getDataset());
+                    RequestChecks.checkTimeout(request.getTimeoutMillis());
+                    RequestChecks.checkDuration("catalog_timeout_millis", request.getCatalogTimeoutMillis());
+                });
+    }
+
+    private void save(Principal caller, SaveRequest request, RpcRoutes routes, Consumer<ResultFrame> replies) {
+        Duration wait = Duration.ofMillis(request.getCatalogTimeoutMillis());
+        catalog.requireFormat(FIRST_FORMAT, "Saving a result", wait);
+        // The name may have been dropped or saved under, and rights changed, through other nodes.
+        catalog.sync(wait);
+        JobPlan plan = plans.ofId(new JobId(request.getJob()), wait);
+        new Permissions(catalog).checkRead(caller, plan.record());
+        try (var _ = plans.hold(plan)) {
+            SavedJob job =
+                    SavedJob.of(request.getDataset(), plan.job(), plan.record().getRegions());
+            check(caller, request, plan, job);
+            try (ResultSpool result = new ResultSpool(job.stage(), scratch)) {
+                routes.answer(caller, ClientsGrpc.getFetchMethod(), fetchOf(request), frame -> {
+                    if (frame.hasBlock()) {
+                        result.add((ResultBlock.Dense) ResultWire.decode(frame.getBlock()));
+                    }
+                    replies.accept(frame.toBuilder().clearBlock().build());
+                });
+                long version;
+                // An ingest bounds its own waits.
+                try (var _ = new ProgressSigns(
+                        new AtomicLong()::incrementAndGet,
+                        sign -> replies.accept(
+                                ResultFrame.newBuilder().setProgress(sign).build()))) {
+                    version = store(caller, request, plan, job, result);
+                    new Witnesses(network, catalog.view()).awaitSafe(wait);
+                }
+                replies.accept(ResultFrame.newBuilder().setSavedVersion(version).build());
+            }
+        }
+    }
+
+    private static FetchRequest fetchOf(SaveRequest request) {
+        return FetchRequest.newBuilder()
+                .setJob(request.getJob())
+                .setAcceptsPacked(true)
+                .setTimeoutMillis(request.getTimeoutMillis())
+                .setCatalogTimeoutMillis(request.getCatalogTimeoutMillis())
+                .setAgeMillis(request.getAgeMillis())
+                .build();
+    }
+
+    /** Whatever can be refused before the job is computed. */
+    private void check(Principal caller, SaveRequest request, JobPlan plan, SavedJob job) {
+        if (plan.record().getText().length() > MAX_TEXT_CHARACTERS) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "A job that is saved may have %,d characters. Put its regions in a file.",
+                    MAX_TEXT_CHARACTERS);
+        }
+        int layers = job.stage().dataset().schema().layerCount();
+        if (layers > PieceCutter.MAX_LAYERS) {
+            throw new TrixelException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "The result has %,d values for each cell and step, and a dataset may have %,d. Save fewer entries, classes or regions under each name.",
+                    layers,
+                    PieceCutter.MAX_LAYERS);
+        }
+        var _ = DatasetCheck.decode(creationOf(plan, job));
+        Optional<Dataset> target = existing(caller, job);
+        long lastSave = target.flatMap(dataset -> catalog.saves().of(dataset.id()))
+                .map(SavedDataset::getLastVersion)
+                .orElse(0L);
+        if (lastSave > request.getSeenVersion()
+                && target.flatMap(dataset -> catalog.saves().versionOf(dataset.id(), plan.id()))
+                        .isEmpty()) {
+            throw new TrixelException(
+                    ErrorCode.WRITE_CONFLICT,
+                    "Others keep saving dataset '%s'. Try again, or stop them first.",
+                    request.getDataset());
+        }
+    }
+
+    /** The dataset of the job's name, if there is one. Refuses one that the job may not be saved as. */
+    private Optional<Dataset> existing(Principal caller, SavedJob job) {
+        Optional<Dataset> found = catalog.view().dataset(job.stage().name());
+        found.ifPresent(dataset -> {
+            new Permissions(catalog).checkWrite(caller, dataset.id());
+            SavedDataset first = catalog.saves()
+                    .of(dataset.id())
+                    .orElseThrow(() -> new TrixelException(
+                            ErrorCode.DATASET_EXISTS,
+                            "Dataset '%s' exists, and was not made by --save. Choose another name.",
+                            dataset.name()));
+            if (!first.getFingerprint().equals(job.fingerprint())
+                    || !dataset.schema().equals(job.stage().dataset().schema())) {
+                throw new TrixelException(
+                        ErrorCode.BAD_JOB,
+                        "Dataset '%s' was saved by a job that differs from this one in more than its 'time'. See that with"
+                                + " 'trixel dataset show %1$s --json', or choose another name.",
+                        dataset.name());
+            }
+            job.checkWholePeriods(first.getOrigin());
+        });
+        return found;
+    }
+
+    private static Command.Create creationOf(JobPlan plan, SavedJob job) {
+        Dataset stage = job.stage().dataset();
+        return Command.Create.newBuilder()
+                .setRequest(plan.id().text())
+                .setDataset(DatasetWire.encode(
+                        new Dataset(stage.name(), stage.schema(), Halo.DEFAULT, Map.of()).with(stage.metadata())))
+                .setSaved(SavedDataset.newBuilder()
+                        .setFingerprint(job.fingerprint())
+                        .setOrigin(job.range().start())
+                        .addAllInputs(plan.record().getDatasetsList()))
+                .build();
+    }
+
+    private long store(Principal caller, SaveRequest request, JobPlan plan, SavedJob job, ResultSpool result) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        for (int tries = 1; ; tries++) {
+            try {
+                Dataset dataset = existing(caller, job).orElseGet(() -> create(caller, plan, job, timeout));
+                return catalog.saves().versionOf(dataset.id(), plan.id()).orElseGet(() -> {
+                    SaveProto save = new SaveDescriber(catalog.view(), plan).describe(dataset);
+                    return caller.acting(
+                            "run --save",
+                            dataset.name(),
+                            () -> ingests.save(
+                                    dataset,
+                                    result,
+                                    save,
+                                    request.getSeenVersion(),
+                                    plan.record().getUser(),
+                                    timeout));
+                });
+            } catch (TrixelException e) {
+                // Too many of its copies were lost meanwhile; or another save has just created the dataset.
+                if (tries == MAX_INGESTS
+                        || !(e.code() == ErrorCode.STALE_INGEST || e.code() == ErrorCode.DATASET_EXISTS)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Dataset create(Principal caller, JobPlan plan, SavedJob job, Duration timeout) {
+        String name = job.stage().name();
+        return caller.acting("dataset create", name, () -> {
+            catalog.createSaved(creationOf(plan, job), timeout);
+            return existing(caller, job)
+                    .orElseThrow(() -> new TrixelException(
+                            ErrorCode.UNKNOWN_DATASET,
+                            "Dataset '%s' was dropped while it was saved. Save it again.",
+                            name));
+        });
+    }
+}
