@@ -24,6 +24,8 @@ final class HttpRoutes implements Consumer<HttpCall> {
     private final PrometheusMetrics metrics;
     private final ZarrResults results;
     private final ReplyMemory memory;
+    private final ConsoleFiles consoleFiles = new ConsoleFiles();
+    private final ConsoleCalls consoleCalls;
 
     /** By the first segment of the path. Each handler gets the others. */
     private final Map<String, BiConsumer<HttpCall, List<String>>> handlers = Map.of(
@@ -36,7 +38,13 @@ final class HttpRoutes implements Consumer<HttpCall> {
             "results",
             this::result,
             SignedAddresses.ROUTE,
-            this::signedResult);
+            this::signedResult,
+            "",
+            (call, _) -> consoleFiles.send(call, "index.html"),
+            "console",
+            (call, path) -> consoleFiles.send(call, String.join("/", path)),
+            "api",
+            this::consoleCall);
 
     HttpRoutes(NodeAccess node, SignedAddresses addresses, PrometheusMetrics metrics) {
         this.node = node;
@@ -44,6 +52,7 @@ final class HttpRoutes implements Consumer<HttpCall> {
         this.metrics = metrics;
         results = new ZarrResults(node.heap());
         memory = new ReplyMemory(node.heap());
+        consoleCalls = new ConsoleCalls(node.calls(), memory);
     }
 
     @Override
@@ -60,7 +69,7 @@ final class HttpRoutes implements Consumer<HttpCall> {
         } catch (RuntimeException e) {
             call.sendFailure(e);
         } finally {
-            metrics.observeRequest(handler == null ? "other" : first(path), call.status(), time.elapsed());
+            metrics.observeRequest(handler == null ? "other" : "/" + first(path), call.status(), time.elapsed());
         }
     }
 
@@ -130,6 +139,10 @@ final class HttpRoutes implements Consumer<HttpCall> {
                                             .ifPresentOrElse(
                                                     bytes -> call.sendObject(type, bytes), call::sendNotFound));
                         }));
+    }
+
+    private void consoleCall(HttpCall call, List<String> path) {
+        consoleCalls.answer(call, callerOf(call), String.join("/", path));
     }
 
     private void other(HttpCall call) {

@@ -1,0 +1,49 @@
+// The tile map, coloured by the tiles' sizes or by their load.
+import { call } from "./api.js";
+import { choice, controls, element, facts, note, panel, sized, table } from "./dom.js";
+import * as format from "./format.js";
+import { shapeLayer, worldMap } from "./map.js";
+import { trixel } from "./shapes.js";
+
+const LIMIT = 2000;
+const ROWS = 12;
+const MEASURES = [
+  { name: "bytes", of: (tile) => +tile.bytes, format: format.bytes },
+  { name: "load", of: (tile) => tile.load, format: (seconds) => `${d3.format(".3~s")(seconds)}s` },
+];
+
+export async function tilesPage(page) {
+  const [map, summary] = [worldMap(), element("div")];
+  let [measure] = MEASURES;
+  let reply;
+
+  function draw() {
+    const tiles = reply.leaves.map((leaf) => leaf.report);
+    const greatest = d3.rollups(tiles, (same) => d3.max(same, measure.of), (each) => +each.tile.trixel).sort(([a], [b]) => a - b);
+    map.show(shapeLayer(greatest.map(([id]) => trixel(id)), greatest.map(([, value]) => value), measure.format));
+    const rows = d3.sort(tiles, (each) => -measure.of(each)).slice(0, ROWS)
+      .map((each) => [each.tile.trixel, startOf(each.tile), ...MEASURES.map((column) => column.format(column.of(each)))]);
+    summary.replaceChildren(
+      table(["Trixel", "From", "Size", "Load"], rows),
+      facts({ "Base level": `${reply.tileLevel}`, Splits: reply.splits, "Splits pending": reply.pendingSplits, "Moves pending": reply.pendingMoves }),
+      reply.hasMoreLeaves ? note(`The map has only the ${format.count(LIMIT)} largest and busiest tiles. Choose a date to see the rest.`) : "",
+    );
+  }
+
+  async function load(day) {
+    const selection = Number.isFinite(day) ? { times: { start: day, end: day + 1 } } : {};
+    reply = await call("ShowMap", { limit: LIMIT, selection });
+    draw();
+  }
+
+  await load();
+  const by = choice("Colour by", MEASURES.map(({ name }) => name), (i) => {
+    measure = MEASURES[i];
+    draw();
+  });
+  const date = element("label", {}, "Date", element("input", { type: "date", onchange: ({ target }) => load(target.valueAsNumber) }));
+  const meaning = note("Each trixel shows its greatest tile. Load is the processor time of recent scans.");
+  page.append(sized("large", panel("Tile map", controls(by, date), meaning, map.node)), panel("Hottest tiles", summary));
+}
+
+const startOf = ({ period }) => (Number.isSafeInteger(+period?.start) ? format.time(period.start) : "timeless");
