@@ -7,7 +7,7 @@ RELEASE_FILES=(
     trixel LICENSE README.md CHANGELOG.md deploy docs journal scripts clients/python core/protocol/src/main/protobuf
 )
 NOT_IN_RELEASE=(
-    __pycache__ '.*_cache' trixel/v1 scripts/{package.sh,peers.sh,test.sh,journal_index.py,UpgradeClasses.java}
+    __pycache__ '.*_cache' src/trixel/v1 scripts/{package.sh,peers.sh,test.sh,journal_index.py,UpgradeClasses.java}
 )
 
 # Prints the archive's path.

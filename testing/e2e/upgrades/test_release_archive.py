@@ -7,6 +7,7 @@ import shlex
 import shutil
 import socket
 import subprocess
+import sys
 
 import numpy as np
 
@@ -82,6 +83,9 @@ def test_a_release_runs_the_main_job_outside_any_checkout(tmp_path):
                 assert node.wait(PATIENCE_SECONDS) in (0, int(unit["Service"]["SuccessExitStatus"]))
             finally:
                 node.kill()
+    pip = [sys.executable, "-m", "pip", "install", "--no-deps", "--no-build-isolation", "--target", tmp_path / "site"]
+    subprocess.run([*pip, release / "clients/python"], check=True)
+    assert (tmp_path / "site/trixel/v1/fetch_pb2.py").exists()
     shutil.rmtree(release)
 
     reference = Archive()
