@@ -1,5 +1,6 @@
 package org.trixel.http;
 
+import java.util.function.ToIntFunction;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
@@ -66,8 +67,12 @@ final class HttpCall {
         }
     }
 
-    String method() {
+    private String method() {
         return request.getMethod();
+    }
+
+    String userAgent() {
+        return Strings.nullToEmpty(request.getHeaders().get(HttpHeader.USER_AGENT));
     }
 
     List<String> path() {
@@ -182,12 +187,16 @@ final class HttpCall {
     }
 
     void sendFailure(Throwable failure) {
+sendFailure(failure, HttpCall::statusOf);
+}
+
+void sendFailure(Throwable failure, ToIntFunction<ErrorCode> status) {
         if (failure instanceof TrixelException known) {
-            sendError(statusOf(known.code()), known.code(), String.valueOf(known.getMessage()));
+            sendError(status.applyAsInt(known.code()), known.code(), String.valueOf(known.getMessage()));
         } else {
             LOG.error("An HTTP request failed", failure);
             sendFailure(
-                    new TrixelException(ErrorCode.INTERNAL, "A node failed unexpectedly. Its log has the details."));
+                    new TrixelException(ErrorCode.INTERNAL, "A node failed unexpectedly. Its log has the details."), status);
         }
     }
 

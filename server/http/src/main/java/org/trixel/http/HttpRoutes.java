@@ -19,6 +19,8 @@ import org.trixel.protocol.v1.ClientsGrpc;
 
 /** The table of a node's HTTP addresses, which {@code docs/http.md} describes, and of who may ask for each. Thread-safe. */
 final class HttpRoutes implements Consumer<HttpCall> {
+    private static final String CHUNK_TYPE = "application/octet-stream";
+
     private final NodeAccess node;
     private final SignedAddresses addresses;
     private final PrometheusMetrics metrics;
@@ -36,9 +38,9 @@ final class HttpRoutes implements Consumer<HttpCall> {
             "metrics",
             leaf(this::scrape),
             "results",
-            this::result,
+            failingAloud(this::result),
             SignedAddresses.ROUTE,
-            this::signedResult,
+            failingAloud(this::signedResult),
             "",
             (call, _) -> consoleFiles.send(call, "index.html"),
             "console",
@@ -79,6 +81,25 @@ final class HttpRoutes implements Consumer<HttpCall> {
                 other(call);
             } else if (call.allows("GET", "HEAD")) {
                 handler.accept(call);
+            }
+        };
+    }
+
+    /**
+     * GDAL takes a chunk with any error status for missing values, but does report one that it cannot decode. So it alone
+     * gets a failure as the content of the chunk.
+     */
+    private static BiConsumer<HttpCall, List<String>> failingAloud(BiConsumer<HttpCall, List<String>> handler) {
+        return (call, path) -> {
+            try {
+                handler.accept(call, path);
+            } catch (RuntimeException e) {
+                boolean isChunk = !path.isEmpty() && path.getLast().matches("\\d[\\d.]*");
+                if (!isChunk
+                        || !call.userAgent().matches(".*(GDAL|QGIS)/.*")) {
+                    throw e;
+                }
+                call.sendFailure(e, _ -> HttpStatus.OK_200);
             }
         };
     }
@@ -124,7 +145,7 @@ final class HttpRoutes implements Consumer<HttpCall> {
         }
         JobId job = new JobId(jobIn(path));
         String key = String.join("/", rest(path));
-        String type = key.contains(".z") ? HttpCall.JSON_TYPE : "application/octet-stream";
+        String type = key.contains(".z") ? HttpCall.JSON_TYPE : CHUNK_TYPE;
         ZarrResults.Fetcher fetcher =
                 (request, frames) -> node.calls().call(caller, ClientsGrpc.getFetchMethod(), request, frames);
         node.calls()

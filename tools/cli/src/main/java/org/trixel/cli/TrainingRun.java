@@ -18,6 +18,7 @@ import java.util.concurrent.TimeoutException;
 import org.trixel.cluster.ClusterSpec;
 import org.trixel.cluster.LocalCluster;
 import org.trixel.cluster.LocalNode;
+import org.trixel.http.HttpPort;
 import org.trixel.model.tile.Tiling;
 import org.trixel.node.Node;
 import org.trixel.node.process.Logging;
@@ -81,8 +82,11 @@ final class TrainingRun {
                 nodes.add(Node.start(cluster.configOf(node)));
             }
             Process client = startClient();
-            commands.perform();
-            new NodeTrainingRun(folder, cluster, commands).perform();
+            // No request is made, so the server's own classes stay out of what every node loads as it starts.
+            try (var _ = new HttpPort(nodes.getFirst().access())) {
+                commands.perform();
+                new NodeTrainingRun(folder, cluster, commands).perform();
+            }
             checkState(client.onExit().join().exitValue() == 0, "The clients' training run failed");
         } catch (IOException e) {
             throw new UncheckedIOException(e);

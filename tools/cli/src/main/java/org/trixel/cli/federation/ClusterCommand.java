@@ -133,10 +133,15 @@ public final class ClusterCommand {
             terminal().answer(new Started(cluster.nodes(), survives), () -> """
                     The cluster serves, with %s at %s.
                     Its data survives %s.
-                    To use it: eval "$(./trixel cluster env --dir %s)"\
+                    %sTo use it: eval "$(./trixel cluster env --dir %s)"\
                     """.formatted(
-                            nodes, String.join(", ", cluster.federation().sites()), survives, quote(dir.toString())));
+                            nodes, String.join(", ", cluster.federation().sites()), survives, consoleLine(cluster), quote(dir.toString())));
         }
+
+private static String consoleLine(LocalCluster cluster) {
+String address = cluster.nodes().getFirst().http();
+return address == null ? "" : "Its console is at " + address + ".\n";
+}
 
         private static void setHealing(LocalCluster cluster, Duration time) {
             try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {
