@@ -1,6 +1,5 @@
 package org.trixel.http;
 
-import java.util.function.ToIntFunction;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
@@ -15,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.eclipse.jetty.http.ByteRange;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -187,16 +187,17 @@ final class HttpCall {
     }
 
     void sendFailure(Throwable failure) {
-sendFailure(failure, HttpCall::statusOf);
-}
+        sendFailure(failure, HttpCall::statusOf);
+    }
 
-void sendFailure(Throwable failure, ToIntFunction<ErrorCode> status) {
+    void sendFailure(Throwable failure, ToIntFunction<ErrorCode> status) {
         if (failure instanceof TrixelException known) {
             sendError(status.applyAsInt(known.code()), known.code(), String.valueOf(known.getMessage()));
         } else {
             LOG.error("An HTTP request failed", failure);
             sendFailure(
-                    new TrixelException(ErrorCode.INTERNAL, "A node failed unexpectedly. Its log has the details."), status);
+                    new TrixelException(ErrorCode.INTERNAL, "A node failed unexpectedly. Its log has the details."),
+                    status);
         }
     }
 

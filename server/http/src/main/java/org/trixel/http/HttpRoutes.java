@@ -95,8 +95,7 @@ final class HttpRoutes implements Consumer<HttpCall> {
                 handler.accept(call, path);
             } catch (RuntimeException e) {
                 boolean isChunk = !path.isEmpty() && path.getLast().matches("\\d[\\d.]*");
-                if (!isChunk
-                        || !call.userAgent().matches(".*(GDAL|QGIS)/.*")) {
+                if (!isChunk || !call.userAgent().matches(".*(GDAL|QGIS)/.*")) {
                     throw e;
                 }
                 call.sendFailure(e, _ -> HttpStatus.OK_200);

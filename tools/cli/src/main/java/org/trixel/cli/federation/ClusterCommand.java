@@ -135,13 +135,17 @@ public final class ClusterCommand {
                     Its data survives %s.
                     %sTo use it: eval "$(./trixel cluster env --dir %s)"\
                     """.formatted(
-                            nodes, String.join(", ", cluster.federation().sites()), survives, consoleLine(cluster), quote(dir.toString())));
+                            nodes,
+                            String.join(", ", cluster.federation().sites()),
+                            survives,
+                            consoleLine(cluster),
+                            quote(dir.toString())));
         }
 
-private static String consoleLine(LocalCluster cluster) {
-String address = cluster.nodes().getFirst().http();
-return address == null ? "" : "Its console is at " + address + ".\n";
-}
+        private static String consoleLine(LocalCluster cluster) {
+            String address = cluster.nodes().getFirst().http();
+            return address == null ? "" : "Its console is at " + address + ".\n";
+        }
 
         private static void setHealing(LocalCluster cluster, Duration time) {
             try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {
