@@ -70,6 +70,8 @@ def test_one_jobs_summaries_serve_others_on_few_bytes(mirror, random):
     assert pair.report["bytes_read"] < scanned / 100
     assert pair.reused("c.mask < 1 and rain.rate < 50", group={"degrees": 4}) == 3
     assert pair.report["bytes_read"] < scanned / 3
+    assert pair.reused("c.mask < 1 and rain.rate < 70") == 3
+    assert pair.report["bytes_read"] < scanned / 100
     assert pair.reused(region={"south": 26}, time=["2016-01-02", "2016-01-03T07:00"], group={"time": "month"}) == 0.5
     assert pair.reused(reuse=False) == 0
 

@@ -155,7 +155,7 @@ class ReuseTest {
                             trial.pick("", "time: day", "time: day", "time: month", "time: month_of_year", "time: 2d"))
                     .filter(part -> !part.isEmpty())
                     .collect(Collectors.joining(", "));
-            trial.check(MASKED.replace("3h", trial.pick("3h", "3h", "3h", "1h"))
+            String text = MASKED.replace("3h", trial.pick("3h", "3h", "3h", "1h"))
                     + trial.pick(
                             ALL_DAYS,
                             ALL_DAYS,
@@ -164,7 +164,12 @@ class ReuseTest {
                     + region
                     + (where.isEmpty() ? "" : "where: '" + where + "'\n")
                     + (group.isEmpty() ? "" : "group: {" + group + "}\n")
-                    + computes.get(i % 4 / 3));
+                    + computes.get(i % 4 / 3);
+            trial.check(text);
+            if (where.contains("50")) {
+                // Finds the outliers that the last job has listed.
+                trial.check(text.replace("50", trial.pick("50", "51", "100", "1.99")));
+            }
         }
     }
 

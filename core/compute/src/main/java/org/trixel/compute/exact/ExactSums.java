@@ -289,9 +289,14 @@ public final class ExactSums {
 
     private void mergeColumn(int[] indexes, WireReader in, double sign) {
         long[] bits = in.readColumn(indexes.length);
-        for (int i = 0; i < bits.length; i++) {
+        long used = 0;
+        for (long each : bits) {
+            used |= each;
+        }
+        // Zeros are added too, since a sparse field's sums are zero in no order that a branch could foresee.
+        for (int i = 0; used != 0 && i < bits.length; i++) {
             double value = sign * Double.longBitsToDouble(bits[i]);
-            if (bits[i] != 0 && indexes[i] >= 0 && !addsToHigh(parts, indexes[i], value)) {
+            if (indexes[i] >= 0 && !addsToHigh(parts, indexes[i], value)) {
                 in.require(Double.isFinite(value));
                 add(indexes[i], value);
             }

@@ -29,7 +29,7 @@ public final class ChunkReuse {
         Function<TimeRange, HashCode> during(TimeRange stamps);
     }
 
-    /** A day that lies wholly in one of the chunk's periods, with a hash for each of the job's recipes. */
+    /** A day that lies wholly in one of the chunk's periods, with a hash for each of {@link JobReuse#dayDigests}. */
     record Day(TimeRange times, int period, List<HashCode> digests) {}
 
     /**
@@ -58,10 +58,11 @@ public final class ChunkReuse {
         List<HashCode> keys = keysOf(slice, tile);
         Map<HashCode, byte[]> found = reuse.store.getAll(keys);
         List<DayReuse> days = new ArrayList<>();
-        int recipes = reuse.dayRecipes.size();
+        int each = reuse.dayDigests.size();
+        boolean isInside = !slice.days.isEmpty() && boxes.get().holdsAllOf(tile.trixel());
         for (Day day : slice.days) {
-            int first = days.size() * recipes;
-            days.add(new DayReuse(this, day, keys.subList(first, first + recipes), found));
+            int first = days.size() * each;
+            days.add(new DayReuse(this, day, isInside, keys.subList(first, first + each), found));
         }
         return new TileReuse(this, tile, days, keys.getLast(), slice.firstKey, found);
     }
@@ -71,7 +72,7 @@ public final class ChunkReuse {
         return keysOf(sliceOf(tile.period()), tile).stream().anyMatch(reuse.store::mayHave);
     }
 
-    /** By day and recipe, and last that of the tile summary. */
+    /** Day by day, and last that of the tile summary. */
     private static List<HashCode> keysOf(Slice slice, Tile tile) {
         List<HashCode> keys = new ArrayList<>();
         slice.days.forEach(day -> day.digests.forEach(digest -> keys.add(SummaryKeys.at(digest, tile.trixel()))));
@@ -136,8 +137,8 @@ public final class ChunkReuse {
                 days.add(new Day(
                         day,
                         number,
-                        reuse.dayRecipes.stream()
-                                .map(recipe -> SummaryKeys.of(recipe.digest(), day, stamps, content))
+                        reuse.dayDigests.stream()
+                                .map(digest -> SummaryKeys.of(digest, day, stamps, content))
                                 .toList()));
             }
         }

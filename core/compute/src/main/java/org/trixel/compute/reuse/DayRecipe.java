@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.trixel.compute.eval.ExpressionInputs;
 import org.trixel.compute.state.Moments;
 import org.trixel.compute.state.StatePlan;
@@ -23,10 +24,12 @@ import org.trixel.piece.codec.BlockBounds;
  * are left open, so that it serves other jobs too. Jobs with the same {@link #digest} share summaries. Immutable.
  *
  * @param measured the driver's value without which no aggregate takes a cell, if there is one
+ * @param outliers names the {@link Outliers} that go with a summary, if its aggregates can be corrected by those
  * @param filter the conjuncts that a summary's scan applies: all but the thresholds
  */
 record DayRecipe(
         HashCode digest,
+        Optional<HashCode> outliers,
         Optional<Expression.Value> measured,
         ValueThresholds thresholds,
         Optional<ClassCondition> classes,
@@ -79,7 +82,27 @@ record DayRecipe(
                 fixed.stream().map(SummaryKeys::describe).sorted().toList(),
                 classes.map(open -> SummaryKeys.describe(open.value())).orElse(""));
         boolean maySubtract = moments.values().stream().allMatch(Moments.SUBTRACTABLE_PARTS::containsAll);
-        return new DayRecipe(digest, measured, thresholds, classes, filter, maySubtract);
+        boolean hasOutliers = maySubtract
+                && !thresholds.conditions().isEmpty()
+                && ExpressionInputs.of(List.copyOf(moments.keySet())).inputs().size() == 1;
+        HashCode outliers = SummaryKeys.of(
+                digest,
+                classes.map(ClassCondition::passing),
+                Double.isFinite(thresholds.kept().least()),
+                Double.isFinite(thresholds.kept().limit()));
+        return new DayRecipe(
+                digest,
+                Optional.of(outliers).filter(_ -> hasOutliers),
+                measured,
+                thresholds,
+                classes,
+                filter,
+                maySubtract);
+    }
+
+    /** The conjuncts that keep just those of a summary's cells which the thresholds reject. */
+    Stream<Expression> rejection() {
+        return Stream.concat(Stream.of(thresholds.rejection()), filter.stream());
     }
 
     BitSet passingClasses() {

@@ -46,29 +46,38 @@ final class DayReuse {
         }
     }
 
+    /** Whether every place in the tile is the chunk's. */
+    final boolean isInside;
+
     private final ChunkReuse chunk;
     private final Job job;
     private final ChunkReuse.Day day;
     private final List<HashCode> keys;
     private final Map<HashCode, byte[]> found;
+    private Outliers outliers = Outliers.NONE;
     private @Nullable Source source;
     private List<Patch> driving = List.of();
 
-    /** @param keys by recipe */
-    DayReuse(ChunkReuse chunk, ChunkReuse.Day day, List<HashCode> keys, Map<HashCode, byte[]> found) {
+    /** @param keys as {@link JobReuse#dayDigests} */
+    DayReuse(ChunkReuse chunk, ChunkReuse.Day day, boolean isInside, List<HashCode> keys, Map<HashCode, byte[]> found) {
+        this.isInside = isInside;
         this.chunk = chunk;
         this.job = chunk.reuse.job;
         this.day = day;
         this.keys = keys;
         this.found = found;
-        for (int recipe = keys.size() - 1; recipe >= 0 && source == null; recipe--) {
+        for (int recipe = chunk.reuse.dayRecipes.size() - 1; recipe >= 0 && source == null; recipe--) {
             byte[] bytes = found.get(keys.get(recipe));
             source = bytes == null ? null : sourceOf(chunk.reuse.dayRecipes.get(recipe), DaySummary.parse(bytes));
+        }
+        byte[] listed = keys.size() > chunk.reuse.dayRecipes.size() ? found.get(keys.getLast()) : null;
+        if (listed != null && needsCells()) {
+            outliers = Outliers.parse(listed);
         }
     }
 
     private @Nullable Source sourceOf(DayRecipe recipe, DaySummary summary) {
-        long cells = chunk.boxes.get().cellsOf(summary.census());
+        long cells = isInside ? summary.cells() : chunk.boxes.get().cellsOf(summary.census());
         for (int join = 0; join < job.joins().size() && cells != summary.cells(); join++) {
             long unmatched = summary.unmatched()[join];
             if (unmatched != 0 && unmatched != summary.cells() && !chunk.reuse.failsOnlyWholeSteps(join)) {
@@ -89,7 +98,25 @@ final class DayReuse {
     }
 
     boolean needsCells() {
-        return source == null || source.needsCorrection();
+        return source == null
+                || (source.needsCorrection()
+                        && !source.recipe.thresholds().kept().contains(outliers.unlisted()));
+    }
+
+    /** Whether a scan of the rejected cells is likely to find few enough to list. Zeros seldom are few. */
+    private boolean mayListOutliers(DayRecipe recipe) {
+        ValueThresholds.Range kept = recipe.thresholds().kept();
+        return isInside
+                && recipe.outliers().isPresent()
+                && !outliers.tooStrict().contains(kept)
+                && (kept.contains(0)
+                        || !DaySummary.boundsOf(driving, recipe.measured().orElseThrow())
+                                .mayHaveZero());
+    }
+
+    /** A correction that spares later jobs theirs may read as much as a scan would. */
+    private boolean isWorthCorrecting(DayRecipe recipe, double share) {
+        return recipe.isCheapToCorrect(driving, mayListOutliers(recipe) ? 1 : share);
     }
 
     long cellsServed() {
@@ -110,7 +137,7 @@ final class DayReuse {
             return List.of();
         }
         driving = StepSelection.of(ofTile, job.driver().schema(), this::holds);
-        if (source != null && source.recipe.isCheapToCorrect(driving, MAX_CORRECTION)) {
+        if (source != null && isWorthCorrecting(source.recipe, MAX_CORRECTION)) {
             return source.recipe.doubtful(driving);
         }
         source = null;
@@ -136,7 +163,7 @@ final class DayReuse {
             DayRecipe recipe = chunk.reuse.dayRecipes.get(number);
             HashCode key = keys.get(number);
             Optional<DaySummary> earlier = Optional.ofNullable(found.get(key)).map(DaySummary::parse);
-            Optional<BitSet> classes = recipe.isCheapToCorrect(driving, MAX_FIRST_CORRECTION)
+            Optional<BitSet> classes = isWorthCorrecting(recipe, MAX_FIRST_CORRECTION)
                     ? earlier.map(DaySummary::classes).or(() -> classesOf(recipe, input))
                     : Optional.empty();
             if (classes.isPresent()) {
@@ -164,7 +191,7 @@ final class DayReuse {
     }
 
     /** The day must be {@link #isServed served}. */
-    void addTo(LaneScans scans, TileInput tile) {
+    void addTo(LaneScans scans, TileInput tile, Map<HashCode, byte[]> made) {
         Source from = requireNonNull(source);
         ScanState total = scans.total().state();
         total.cellCounts().addScanned(from.cells);
@@ -174,8 +201,25 @@ final class DayReuse {
         ScanState.KeyTranslation groups = chunk.boxes.get().into(day.period());
         from.parts.added().forEach(part -> total.addGroups(part.partial(), groups));
         from.parts.subtracted().forEach(part -> total.subtractGroups(part.partial(), groups));
-        List<Patch> doubtful = from.needsCorrection() ? from.recipe.doubtful(driving) : List.of();
-        if (!doubtful.isEmpty()) {
+        if (!from.needsCorrection()) {
+            return;
+        }
+        ValueThresholds.Range kept = from.recipe.thresholds().kept();
+        if (!needsCells()) {
+            outliers.subtractFrom(total, kept, groups);
+            return;
+        }
+        List<Patch> doubtful = from.recipe.doubtful(driving);
+        if (mayListOutliers(from.recipe)) {
+            ChunkScan rejected = scans.rejectedByBox(job, from.recipe);
+            rejected.add(inputOf(doubtful, tile));
+            made.put(
+                    keys.getLast(),
+                    scans.listing
+                            .improve(outliers, kept, from.cells, rejected.state())
+                            .toBytes());
+            total.subtractGroups(rejected.drain().bytes(), groups);
+        } else if (!doubtful.isEmpty()) {
             ChunkScan rejected = scans.rejected(job, from.recipe);
             rejected.add(inputOf(doubtful, tile));
             total.subtractGroups(rejected.drain().bytes(), ScanState.KeyTranslation.shiftedBy(0));

@@ -2,6 +2,7 @@ package org.trixel.compute.reuse;
 
 import com.google.common.base.Suppliers;
 import com.google.common.hash.HashCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,6 +30,9 @@ public final class JobReuse {
     final ReusePolicy policy;
     final List<DayRecipe> dayRecipes;
 
+    /** Those of the recipes, and then that of their {@link Outliers}, if any. */
+    final List<HashCode> dayDigests = new ArrayList<>();
+
     /** Of all that the job says, but for its range of time. */
     final HashCode digest;
 
@@ -39,6 +43,8 @@ public final class JobReuse {
         this.store = store;
         this.policy = policy;
         dayRecipes = DayRecipe.allOf(job);
+        dayRecipes.forEach(recipe -> dayDigests.add(recipe.digest()));
+        dayRecipes.forEach(recipe -> recipe.outliers().ifPresent(dayDigests::add));
         coverings = job.joins().stream()
                 .<Supplier<Boolean>>map(join -> Suppliers.memoize(() -> coversDriver(join)))
                 .toList();

@@ -16,6 +16,7 @@ import org.trixel.job.expression.BinaryOperator;
 import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.Grouping;
+import org.trixel.job.group.StampRule;
 import org.trixel.job.group.TimeGroups;
 import org.trixel.job.group.ValueGroups;
 import org.trixel.mesh.Box;
@@ -28,7 +29,9 @@ public final class LaneScans {
     private final Supplier<ChunkScan> newScan;
     private final Map<HashCode, ChunkScan> byBox = new HashMap<>();
     final BoxCensus census = new BoxCensus();
+    final OutlierListing listing = new OutlierListing();
     private ChunkScan total;
+    private @Nullable ChunkScan rejectedByBox;
     private @Nullable ChunkScan rejected;
     private @Nullable ChunkScan ofOneTile;
     private boolean keepsTilesApart = true;
@@ -43,30 +46,35 @@ public final class LaneScans {
         return total;
     }
 
-    /** Takes every step that it is given into one period, and groups it by box. */
+    /** Makes a recipe's summaries. */
     ChunkScan byBox(Job job, DayRecipe recipe) {
-        return byBox.computeIfAbsent(recipe.digest(), _ -> {
-            int boxes = BoxGroups.ROWS * BoxGroups.COLUMNS;
-            Grouping grouping = new Grouping(
-                    new TimeGroups.Whole(job.timeGroups().range()),
-                    ValueGroups.NONE,
-                    BoxGroups.BOXES,
-                    Box.WORLD,
-                    boxes,
-                    job.grouping().stamps());
-            return scanOf(job, recipe.filter().stream(), new Chunk(grouping, 0, 1, 0, 1, 0, boxes));
-        });
+        return byBox.computeIfAbsent(recipe.digest(), _ -> scanOf(job, recipe.filter().stream(), allBoxes(job)));
     }
 
     /** Takes the cells that a summary holds and the job's thresholds reject. Only one recipe of a job has thresholds. */
     ChunkScan rejected(Job job, DayRecipe recipe) {
         if (rejected == null) {
-            rejected = scanOf(
-                    job,
-                    Stream.concat(Stream.of(recipe.thresholds().rejection()), recipe.filter().stream()),
-                    total.state().chunk());
+            rejected = scanOf(job, recipe.rejection(), total.state().chunk());
         }
         return rejected;
+    }
+
+    /** Likewise, but by box, and it feeds the {@link #listing} too. */
+    ChunkScan rejectedByBox(Job job, DayRecipe recipe) {
+        if (rejectedByBox == null) {
+            rejectedByBox = scanOf(job, recipe.rejection(), allBoxes(job));
+            rejectedByBox.state().addTarget(recipe.measured().orElseThrow(), listing);
+        }
+        return rejectedByBox;
+    }
+
+    /** It has one period, so a scan must be given one day's steps at a time. */
+    private static Chunk allBoxes(Job job) {
+        int boxes = BoxGroups.ROWS * BoxGroups.COLUMNS;
+        TimeGroups whole = new TimeGroups.Whole(job.timeGroups().range());
+        StampRule stamps = job.grouping().stamps();
+        return new Chunk(
+                new Grouping(whole, ValueGroups.NONE, BoxGroups.BOXES, Box.WORLD, boxes, stamps), 0, 1, 0, 1, 0, boxes);
     }
 
     private static ChunkScan scanOf(Job job, Stream<Expression> conjuncts, Chunk chunk) {

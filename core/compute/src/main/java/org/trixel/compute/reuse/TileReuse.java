@@ -137,7 +137,7 @@ final class TileReuse implements TileWork {
             scanWhole(scans);
             return;
         }
-        served.forEach(day -> day.addTo(scans, input));
+        served.forEach(day -> day.addTo(scans, input, made));
         List<Patch> rest = outside(served);
         if (!rest.isEmpty()) {
             scans.total().add(with(rest));
@@ -147,7 +147,7 @@ final class TileReuse implements TileWork {
     /** No job scans a cell outside its region or its time for the sake of a summary. */
     private boolean isWorthSummarising(List<DayReuse> lacking, LaneScans scans) {
         return DayRecipe.cellsOf(input.driving()) >= Math.max(1, policy.minCells)
-                && chunk.boxes.get().holdsAllOf(input.tile().trixel())
+                && lacking.getFirst().isInside
                 && (lacking.size() < days.size() || Iterables.any(lacking, day -> day.fillsItsBoxes(scans)));
     }
 

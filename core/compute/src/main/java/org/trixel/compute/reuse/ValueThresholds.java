@@ -11,15 +11,28 @@ import org.trixel.piece.codec.BlockBounds;
  * The parts of a {@code where} that compare the aggregated value with constants. A summary is made without them, and
  * the cells that they reject are subtracted from it. Zone maps tell which few patches may have such cells.
  */
-record ValueThresholds(List<Expression> conditions, double least, double limit) {
-    static final ValueThresholds NONE =
-            new ValueThresholds(List.of(), Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+record ValueThresholds(List<Expression> conditions, Range kept) {
+    static final ValueThresholds NONE = new ValueThresholds(List.of(), Range.ALL);
+
+    /** The values from {@code least} up to, but not including, {@code limit}. */
+    record Range(double least, double limit) {
+        static final Range ALL = new Range(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
+        static final Range EMPTY = new Range(Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
+
+        boolean contains(double value) {
+            return least <= value && value < limit;
+        }
+
+        boolean contains(Range other) {
+            return least <= other.least && other.limit <= limit;
+        }
+    }
 
     /** @param value one without which no aggregate takes a cell, so that it matters not whether a missing one passes */
     static ValueThresholds among(List<Expression> conjuncts, Expression.Value value) {
         List<Expression> found = new ArrayList<>();
-        double least = NONE.least;
-        double limit = NONE.limit;
+        double least = Range.ALL.least;
+        double limit = Range.ALL.limit;
         for (Expression part : conjuncts) {
             ThresholdCondition threshold = ThresholdCondition.of(part).orElse(null);
             if (threshold != null && part.operands().contains(value)) {
@@ -28,22 +41,20 @@ record ValueThresholds(List<Expression> conditions, double least, double limit) 
                 limit = threshold.holdsBelow() ? Math.min(limit, threshold.limit()) : limit;
             }
         }
-        return new ValueThresholds(found, least, limit);
+        return new ValueThresholds(found, new Range(least, limit));
     }
 
     boolean mayReject(BlockBounds bounds) {
         return !conditions.isEmpty()
-                && (bounds.least() < least || bounds.greatest() >= limit || (bounds.mayHaveZero() && !passesZero()));
+                && (bounds.least() < kept.least
+                        || bounds.greatest() >= kept.limit
+                        || (bounds.mayHaveZero() && !kept.contains(0)));
     }
 
     boolean mayPass(BlockBounds bounds) {
         return conditions.isEmpty()
-                || (bounds.greatest() >= least && bounds.least() < limit)
-                || (bounds.mayHaveZero() && passesZero());
-    }
-
-    private boolean passesZero() {
-        return least <= 0 && 0 < limit;
+                || (bounds.greatest() >= kept.least && bounds.least() < kept.limit)
+                || (bounds.mayHaveZero() && kept.contains(0));
     }
 
     /** Holds for the values that fail. It is made of thresholds too, since scanners are quickest with those. */

@@ -200,6 +200,30 @@ public final class ScanState {
         read(partial, new CellCounts(job), keys, (in, found) -> state -> ((Moments) state).subtract(found, in));
     }
 
+    /** Takes out cells that were added before, if every aggregate reads this one value alone. Skips negative keys. */
+    public void subtractCells(long[] keys, double[] values) {
+        int[] groupIndexes = new int[keys.length];
+        groups.addAll(keys, 0, 0, groupIndexes);
+        for (Target target : targets) {
+            for (int cell = 0; cell < keys.length; cell++) {
+                double stored = values[cell];
+                double value = target.argument().evaluate(_ -> stored);
+                if (groupIndexes[cell] != GroupState.NO_GROUP && !Double.isNaN(value)) {
+                    ((Moments) target.state()).subtract(groupIndexes[cell], value);
+                }
+            }
+        }
+    }
+
+    /** Has the scanner, which must not exist yet, feed one more state. */
+    public void addTarget(Expression argument, ValueState state) {
+        targets.add(new Target(argument, state));
+    }
+
+    public long keyOf(int groupIndex) {
+        return groups.key(groupIndex);
+    }
+
     private void read(
             byte[] partial,
             CellCounts counts,

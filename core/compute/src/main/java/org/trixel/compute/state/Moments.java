@@ -246,6 +246,18 @@ public final class Moments implements ValueState, MergedState {
         mergeTotals(groupIndexes, in, -1);
     }
 
+    /** Likewise, for one finite value. */
+    public void subtract(int groupIndex, double value) {
+        checkState(!needsExtremes(), "A value cannot be taken out of a minimum or a maximum");
+        counts[groupIndex]--;
+        if (hasSum) {
+            sums.addShort(groupIndex, -value);
+        }
+        if (hasSquares) {
+            squares.addProduct(groupIndex, -value, value);
+        }
+    }
+
     private void mergeTotals(int[] groupIndexes, WireReader in, int sign) {
         long[] more = in.readColumn(groupIndexes.length);
         for (int i = 0; sign < 0 && i < more.length; i++) {
