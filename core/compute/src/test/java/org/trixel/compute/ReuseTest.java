@@ -83,7 +83,7 @@ class ReuseTest {
             List<TileWork> done = new ArrayList<>();
             Answer found = ShuffledRun.run(job, store, random, ChunkScan::new, (_, chunk) -> {
                 Optional<ChunkReuse> reuse = JobReuse.of(job, summaries, policy)
-                        .map(ofJob -> new ChunkReuse(ofJob, chunk, _ -> _ -> contentOf(job)));
+                        .map(ofJob -> new ChunkReuse(ofJob, chunk, _ -> _ -> contentOf(job), (_, _) -> {}));
                 return tile -> {
                     done.add(reuse.map(each -> each.lookUp(tile)).orElseGet(TileWork.Plain::new));
                     return done.getLast();

@@ -6,7 +6,9 @@ import com.google.common.hash.Hasher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.trixel.job.group.Chunk;
@@ -42,10 +44,13 @@ public final class ChunkReuse {
     final JobReuse reuse;
     final Chunk chunk;
     final Supplier<BoxGroups> boxes;
+    final BiConsumer<Tile, Set<HashCode>> onSaved;
     private final Contents contents;
     private final Map<TimeRange, Slice> slices = new ConcurrentHashMap<>();
 
-    public ChunkReuse(JobReuse reuse, Chunk chunk, Contents contents) {
+    /** @param onSaved is told the keys of a tile's new summaries */
+    public ChunkReuse(JobReuse reuse, Chunk chunk, Contents contents, BiConsumer<Tile, Set<HashCode>> onSaved) {
+        this.onSaved = onSaved;
         this.reuse = reuse;
         this.chunk = chunk;
         this.contents = contents;

@@ -197,6 +197,7 @@ final class TileReuse implements TileWork {
     public void save() {
         if (!made.isEmpty()) {
             chunk.reuse.store.putAll(made);
+            chunk.onSaved.accept(input.tile(), made.keySet());
         }
     }
 

@@ -4,14 +4,22 @@ import com.google.common.hash.HashCode;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.trixel.catalog.view.CatalogView;
 import org.trixel.compute.reuse.ChunkReuse;
 import org.trixel.compute.reuse.JobReuse;
 import org.trixel.compute.reuse.ReusePolicy;
 import org.trixel.compute.reuse.SummaryStore;
 import org.trixel.job.Job;
 import org.trixel.job.group.Chunk;
+import org.trixel.model.tile.Tile;
 import org.trixel.node.query.plan.JobPlan;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.protocol.v1.Empty;
 
 /** Lets this node's scans use and leave summaries. Thread-safe. */
 public final class ReuseService {
@@ -21,13 +29,32 @@ public final class ReuseService {
 
     private final Optional<SummaryStore> store;
     private final ReusePolicy policy;
+    private final BiConsumer<Tile, Set<HashCode>> onSaved;
 
     /** The values hold no plan, so they go when the plans do. */
     private final Map<JobPlan, Optional<OfJob>> jobs = Collections.synchronizedMap(new WeakHashMap<>());
 
     public ReuseService(Optional<SummaryStore> store, ReusePolicy policy) {
+        this(store, policy, (_, _) -> {});
+    }
+
+    private ReuseService(Optional<SummaryStore> store, ReusePolicy policy, BiConsumer<Tile, Set<HashCode>> onSaved) {
+        this.onSaved = onSaved;
         this.store = store;
         this.policy = policy;
+    }
+
+    /** The same, with {@link SummarySharing}. */
+    public ReuseService sharing(PeerNetwork network, CatalogView catalog, BooleanSupplier isScanning) {
+        return store.map(kept -> new SummarySharing(network, catalog, kept, isScanning))
+                .map(sharing -> new ReuseService(store, policy, sharing::offer))
+                .orElse(this);
+    }
+
+    /** Answers another holder's call. */
+    public void keep(SharedSummaries request, Consumer<Empty> replies) {
+        store.ifPresent(kept -> SummarySharing.keep(request, kept));
+        replies.accept(Empty.getDefaultInstance());
     }
 
     /** For a job whose tiles have all their input on this node. Empty if summaries do not suit it. */
@@ -36,7 +63,7 @@ public final class ReuseService {
             return Optional.empty();
         }
         return jobs.computeIfAbsent(plan, _ -> prepare(plan.job()))
-                .map(job -> new ChunkReuse(job.reuse, chunk, new TileContents(plan, job.definitions)::during));
+                .map(job -> new ChunkReuse(job.reuse, chunk, new TileContents(plan, job.definitions)::during, onSaved));
     }
 
     private Optional<OfJob> prepare(Job job) {

@@ -27,6 +27,7 @@ import org.trixel.protocol.v1.ScanRequest;
 /** Builds the node's role as a holder, which scans its tiles for jobs, and registers its RPCs. */
 public final class HolderRole {
     private final ScanService scans;
+    private final ReuseService reuse;
     private final StagePages stagePages;
     private final TrixelSummaryService summaries;
     private final AtomicInteger scansUnderWay = new AtomicInteger();
@@ -42,6 +43,7 @@ public final class HolderRole {
             ScanLoadTracker scanLoad,
             StageStore stages,
             ReuseService reuse) {
+        this.reuse = reuse;
         stagePages = new StagePages(network, catalog.view(), plans, stages, memory.cacheBytes());
         summaries = new TrixelSummaryService(network, catalog.view(), plans, data.pieces(), cpu, memory);
         scans = new ScanService(
@@ -52,7 +54,7 @@ public final class HolderRole {
                 data.haloExchange(),
                 summaries,
                 new StageLoader(stagePages, new OwnedCells(memory.cacheBytes() / 2), cpu),
-                reuse,
+                reuse.sharing(network, catalog.view(), this::isScanning),
                 cpu,
                 scanLoad,
                 memory.scans(),
@@ -81,6 +83,10 @@ public final class HolderRole {
                 PeersGrpc.getSummariseMethod(),
                 PEER,
                 guard.guard(request -> request.getJob().getId(), forPeers(summaries::summarise)));
+        routes.stream(
+                PeersGrpc.getKeepSummariesMethod(),
+                PEER,
+                forPeers((_, request, replies) -> reuse.keep(request, replies)));
         routes.stream(PeersGrpc.getReadStageMethod(), PEER, forPeers(stagePages::serve));
     }
 }
