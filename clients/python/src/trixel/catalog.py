@@ -111,6 +111,7 @@ class Catalog:
 
     federation: Federation
     snapshot: str | None = None
+    may_reuse: bool = True
 
     @property
     def version(self) -> int | None:

@@ -175,7 +175,7 @@ class Submission:
 
     def __init__(self, catalog: Catalog, query: Query) -> None:
         coverage = PinnedCoverage(catalog)
-        self.job = compiler.to_job(query, coverage)
+        self.job = compiler.to_job(query, coverage) | ({} if catalog.may_reuse else {"reuse": False})
         self._federation = catalog.federation
         self._request = SubmitRequest(
             id=str(uuid.uuid4()),
@@ -187,6 +187,7 @@ class Submission:
             isinstance(job := query.frame, WrittenJob)
             and query.entries == compiler.entries_of(job)
             and len(job.files) < 2
+            and catalog.may_reuse
         ):
             self._request.text, self._request.regions = job.text, job.files[0][1] if job.files else ""
         else:

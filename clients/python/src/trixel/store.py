@@ -46,6 +46,10 @@ class Store:
             raise bad_argument(f"{snapshot!r} is neither a version nor a snapshot_id.")
         return Store(replace(self._catalog, snapshot=name))
 
+    def without_reuse(self) -> "Store":
+        """A view whose jobs say `reuse: false`, and so scan every cell. Their answers are the same."""
+        return Store(replace(self._catalog, may_reuse=False))
+
     def datasets(self) -> pd.DataFrame:
         """What each dataset holds: its first and last time, and a box round its cells."""
         rows = {each.name: each.row() for each in self._catalog.describe_all()}
