@@ -1,5 +1,6 @@
 """The two ways to make a history."""
 
+import os
 import time
 
 from harness.cluster import Cluster
@@ -30,11 +31,14 @@ def kinds_of(mode):
     return KINDS + aimed.get(mode, ())
 
 
-def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, flood=None, **links):
+def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, flood=None, reuse=False, **links):
     """`links` are options of `cluster up`."""
     every_kind = kinds_of(mode)
     rounds = rounds or len(kinds or every_kind)
     history = History(folder)
+    os.environ.update(TRIXEL_SUMMARISE_ALL="1", TRIXEL_SUMMARY_BYTES="" if reuse else "0")
+    if reuse:
+        history.note({"event": "reuse"})
     with Cluster(folder / "cluster", **links, **cluster_options(mode)) as cluster:
         sites = {site: cluster.names(site) for site in cluster.sites()}
         urls = {site: [cluster.node(name)["url"] for name in names] for site, names in sites.items()}

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from ..history import of_type, read
-from . import contents, crowding, errors, liveness, order, reshaping, retention, saved, streaming
+from . import contents, crowding, errors, liveness, order, reshaping, retention, reuse, saved, streaming
 
 
 def check(folder, faults_file=None):
@@ -19,6 +19,7 @@ def check(folder, faults_file=None):
         *liveness.violations(events),
         *reshaping.violations(events),
         *retention.violations(events),
+        *reuse.violations(events),
         *crowding.violations(folder, events),
         *streaming.violations(folder, events),
     ]

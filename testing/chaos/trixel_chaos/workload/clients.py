@@ -84,7 +84,7 @@ class Workload:
 
     def ask_for_lost_data(self):
         client = self.client("mourner", partial(self.federation.one_node, timeout=5))
-        client.run(jobs.census(self.shared.datasets[0]), without_replicas=True)
+        client.run(jobs.census(self.shared.datasets[0]) | {"reuse": False}, without_replicas=True)
 
     def _clients(self):
         federation = self.federation
