@@ -6,8 +6,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from harness.cluster import eventually
+from harness.cluster import Cluster, eventually
 from harness.files import write_grid
+from harness.mirror import Mirror
 
 pytestmark = pytest.mark.usefixtures("one_jvm")
 
@@ -114,3 +115,15 @@ def test_summaries_outlast_a_kill_and_damage_costs_only_time(mirror, random):
     damaged[::200] ^= 1
     damaged.tofile(records)
     assert (pair.reused(), pair.reused()) == (0, 3)
+
+
+def test_the_sites_other_holder_is_given_the_summaries(tmp_path, random, cluster_options):
+    with Cluster(tmp_path / "cluster", **cluster_options | {"nodes_per_site": 2}) as cluster:
+        pair = Pair(Mirror(cluster, tmp_path), random, "shared")
+        assert pair.reused() == 0
+        logs = [Path(node["dir"], "summaries", "records") for node in cluster.nodes()]
+        eventually(
+            lambda: all(map(Path.exists, logs)) and len({log.stat().st_size for log in logs}) == 1,
+            "both nodes have all three days",
+        )
+        assert [pair.reused(time=[f"2016-01-0{day}", TIME[1]]) for day in (1, 2, 3)] == [3, 2, 1]

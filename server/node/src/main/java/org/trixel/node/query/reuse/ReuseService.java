@@ -20,6 +20,7 @@ import org.trixel.model.tile.Tile;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.SharedSummaries;
 
 /** Lets this node's scans use and leave summaries. Thread-safe. */
 public final class ReuseService {

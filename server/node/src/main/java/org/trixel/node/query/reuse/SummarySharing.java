@@ -1,6 +1,7 @@
 package org.trixel.node.query.reuse;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashCode;
@@ -21,6 +22,7 @@ import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.SharedSummaries;
 
 /**
  * Copies new summaries to their tiles' other holders at this site. Mergers ask whichever holder is less busy, so without

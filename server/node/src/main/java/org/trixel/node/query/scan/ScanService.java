@@ -25,6 +25,7 @@ import org.trixel.catalog.view.StoredBatch;
 import org.trixel.compute.ChunkScan;
 import org.trixel.compute.reuse.ChunkReuse;
 import org.trixel.compute.reuse.LaneScans;
+import org.trixel.compute.reuse.SummarisedTiles;
 import org.trixel.compute.reuse.TileWork;
 import org.trixel.compute.state.Carry;
 import org.trixel.compute.task.Partial;
@@ -300,12 +301,13 @@ public final class ScanService {
             private void scanTile(int item) {
                 Tile tile = tiles.get(item);
                 TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
-                loader.attempt(() -> inTurn(() -> fetched(item, loader))).ifPresent(work -> {
+                loader.attempt(() -> inTurn(() -> fetched(item, loader))).ifPresent(first -> {
                     covered.add(item);
                     if (isProbe) {
                         send(new Partial(new byte[0], 0));
                         return;
                     }
+                    TileWork work = first.needsCells() ? first : inTurn(() -> withNextSummarised(first));
                     Optional<Optional<Partial>> scanned = loader.attempt(() -> cpu.compute(
                             share,
                             rank(),
@@ -338,6 +340,20 @@ public final class ScanService {
                     }
                 }
                 return work;
+            }
+
+            /** Takes and covers further tiles, until one needs its cells. That one is left unfinished. */
+            private TileWork withNextSummarised(TileWork first) {
+                SummarisedTiles batch = new SummarisedTiles(first);
+                while (unfinished.size() == 1 && batch.hasRoom() && !queue.isEmpty()) {
+                    cursor.next().ifPresent(item -> {
+                        unfinished.add(item);
+                        if (batch.offer(reuse.orElseThrow().lookUp(tiles.get(item)))) {
+                            covered.add(unfinished.removeLast());
+                        }
+                    });
+                }
+                return batch;
             }
 
             private Optional<Partial> add(Tile tile, TileWork work) {
