@@ -69,7 +69,7 @@ def test_one_jobs_summaries_serve_others_on_few_bytes(mirror, random):
 
     assert pair.reused() == 3
     assert pair.report["bytes_read"] < scanned / 100
-    assert pair.reused("c.mask < 1 and rain.rate < 50", group={"degrees": 4}) == 3
+    assert 2 < pair.reused("c.mask < 1 and rain.rate < 50", group={"degrees": 4}) < 3
     assert pair.report["bytes_read"] < scanned / 3
     assert pair.reused("c.mask < 1 and rain.rate < 70") == 3
     assert pair.report["bytes_read"] < scanned / 100

@@ -274,13 +274,16 @@ class ReuseTest {
                 .isZero();
 
         assertThat(trial.check(job + "where: m.a < 0.5 and d.b < 70\ngroup: {degrees: 6}"))
-                .isOne();
+                .isStrictlyBetween(0.8, 1.0);
+        assertThat(trial.check(job + "where: m.a < 0.5 and d.b < 90")).isOne();
         assertThat(trial.check(job + "where: not m.a\nregion: {south: 30, north: 33, west: 0, east: 41}"))
                 .isOne();
         assertThat(trial.check(MASKED + MEAN + "where: m.a == 0\ntime: [2020-02-28, '2020-02-29T06:00']"))
                 .isEqualTo(0.8);
         assertThat(trial.check(job + "where: m.a <= 1 and d.b < 80")).isZero();
         assertThat(trial.check(job + "where: m.a == 1")).isOne();
+        // The first finds too many outliers to list, and the second summarises with the threshold.
+        assertThat(trial.check(job + "where: m.a == 0 and d.b > 0.5")).isZero();
         assertThat(trial.check(job + "where: m.a == 0 and d.b > 0.5")).isZero();
         assertThat(trial.check(job + "where: d.b > 0.5 and m.a == 0\ngroup: {time: day}"))
                 .isOne();

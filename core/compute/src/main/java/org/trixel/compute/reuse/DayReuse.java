@@ -119,8 +119,12 @@ final class DayReuse {
         return recipe.isCheapToCorrect(driving, mayListOutliers(recipe) ? 1 : share);
     }
 
+    /** Those that a correction reads do not count. */
     long cellsServed() {
-        return source == null ? 0 : source.cells;
+        if (source == null) {
+            return 0;
+        }
+        return Math.max(0, source.cells - DayRecipe.cellsOf(source.recipe.doubtful(driving)));
     }
 
     TimeRange times() {
