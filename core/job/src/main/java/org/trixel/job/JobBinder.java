@@ -93,6 +93,9 @@ final class JobBinder {
                         dataset -> Optional.ofNullable(inputs.get(dataset.name()))
                                 .map(stage -> stage.job().grouping()))
                 .read(spec.get("time"), spec.get("region"), regionsGeoJson, by, formulas, stamps);
+        if (!spec.formats().mayCutSpaceFirst()) {
+            grouping = grouping.cutInTimeFirst();
+        }
         if (!formulas.running().isEmpty()) {
             grouping = grouping.withRestarts(TimeGroupReader.restarts(
                     spec.get("restart"), driver, grouping.time().range()));

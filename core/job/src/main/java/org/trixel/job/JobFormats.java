@@ -19,6 +19,10 @@ public record JobFormats(int ofSnapshot, int ofPartials) {
         return hasEarlierRules(ofSnapshot);
     }
 
+    boolean mayCutSpaceFirst() {
+        return ofPartials >= 7;
+    }
+
     boolean partialsNameRegions() {
         return ofPartials >= 7;
     }

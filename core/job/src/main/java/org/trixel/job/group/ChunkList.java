@@ -8,16 +8,28 @@ import java.util.RandomAccess;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.Calendar;
+import org.trixel.model.time.TimeRange;
 
 /**
  * Divides a result into {@link Chunk}s, in row-major order, as a list whose elements are computed on demand. A chunk is
  * some whole periods if one period fits; otherwise a band of rows of one period, or at worst a part of a row. A tile is
- * read once for each chunk that touches it, so cuts in time follow the tiles' time buckets where they can.
+ * read once for each chunk that touches it, so cuts in time follow the tiles' time buckets where they can. A map of short
+ * periods is cut into a few bands first, since a chunk of a few steps would read whole blocks for a part of each.
  *
  * <p>Categories such as levels have layers of their own, so they are cut before space is. Those that depend on the
  * cells' values would have every cell read again for each cut, so they are cut last.
  */
 public final class ChunkList extends AbstractList<Chunk> implements RandomAccess {
+    /** A reader that goes through a result in order must keep so many chunks, which are of the same periods. */
+    private static final int MAX_BANDS = 8;
+    /** A band's groups of one period are sent as a block, which must be worth a message. */
+    private static final int MIN_BAND_GROUPS = 4096;
+    /** How much further than its own periods, and its own latitudes, a chunk reads: about one patch of hourly steps, and two of a fine grid. */
+    private static final double EXTRA_MILLIS = 32.0 * Calendar.HOUR_MILLIS;
+
+    private static final double EXTRA_MICRODEGREES = 6.4e6;
+
     private final Grouping grouping;
     private final int periodsPerChunk;
     /** How many periods the first chunk lacks, because the job starts between two cuts. */
@@ -35,14 +47,16 @@ public final class ChunkList extends AbstractList<Chunk> implements RandomAccess
         this.grouping = grouping;
         int periods = grouping.time().count();
         int fitting = periodsThatFit(grouping);
-        this.periodsPerChunk = fitting >= periods ? Math.max(1, periods) : alignedPeriods(fitting, tiling);
-        this.periodsSkipped = fitting < periods && grouping.time() instanceof CalendarPeriods consecutive
+        this.periodsPerChunk = fitting >= periods ? Math.max(1, periods) : cheapestPeriods(fitting, tiling);
+        this.periodsSkipped = fitting < periods
+                        && (periodsPerChunk < periods || grouping.isSparse())
+                        && grouping.time() instanceof CalendarPeriods consecutive
                 ? Math.floorMod(consecutive.firstNumber(), periodsPerChunk)
                 : 0;
 
         long spaceCount = grouping.space().count();
         this.categoriesPerChunk = categoriesThatFit(grouping);
-        int maxGroups = grouping.groupsPerChunk() / categoriesPerChunk;
+        int maxGroups = grouping.groupsPerChunk() / categoriesPerChunk / periodsPerChunk;
         int columns = rowLength(grouping.space()).orElse(0);
         if (columns > 0 && spaceCount > maxGroups) {
             this.stretchLength = (long) columns * Math.max(1, maxGroups / columns);
@@ -130,6 +144,46 @@ public final class ChunkList extends AbstractList<Chunk> implements RandomAccess
         double height =
                 StrictMath.sin(Math.toRadians(box.north() / 1e6)) - StrictMath.sin(Math.toRadians(box.south() / 1e6));
         return width / 360e6 * height / 2;
+    }
+
+    /** The number of periods for which the least is read more than once. */
+    private int cheapestPeriods(int fitting, Tiling tiling) {
+        int best = alignedPeriods(fitting, tiling);
+        if (!grouping.mayCutSpaceFirst()
+                || grouping.by().count() > 1
+                || !(grouping.space() instanceof GroupLattice map)) {
+            return best;
+        }
+        int periods = grouping.time().count();
+        for (int bands = 2; bands <= MAX_BANDS; bands++) {
+            long room = (long) bands * grouping.groupsPerChunk() / map.count();
+            int count = room >= periods ? periods : alignedPeriods((int) Math.max(1, room), tiling);
+            if (rowsThatFit(map, count) * map.columns() >= MIN_BAND_GROUPS
+                    && timesRead(map, count, tiling) < timesRead(map, best, tiling)) {
+                best = count;
+            }
+        }
+        return best;
+    }
+
+    private int rowsThatFit(GroupLattice map, int periods) {
+        return Math.min(map.rows(), grouping.groupsPerChunk() / periods / map.columns());
+    }
+
+    /** Nothing is gained by more periods than fill a bucket. */
+    private double timesRead(GroupLattice map, int periods, Tiling tiling) {
+        TimeGroups time = grouping.time();
+        TimeRange some = time instanceof StepPeriods
+                ? time.range()
+                : time.stretchAround(time.range().start());
+        double millis =
+                (double) (some.end() - some.start()) * periods / (time instanceof StepPeriods ? time.count() : 1);
+        double cuts = (double) map.rows() / rowsThatFit(map, periods) - 1;
+        return (1 + EXTRA_MILLIS / Math.min(millis, (double) tiling.bucketMillis()))
+                * (1
+                        + cuts
+                                * EXTRA_MICRODEGREES
+                                / (grouping.region().north() - grouping.region().south()));
     }
 
     /** The most periods, of those that fit, that make whole buckets or divide one evenly. */

@@ -16,6 +16,7 @@ import org.trixel.model.tile.Tiling;
  * @param groupsPerChunk the most groups that a {@link Chunk} should hold
  * @param stamps gives the time by which a driving step is grouped
  * @param restarts if the job has running values, the periods through which they pass without a restart
+ * @param mayCutSpaceFirst false if a node of an earlier release, whose chunks have either one period or all of space, may run the job
  */
 public record Grouping(
         TimeGroups time,
@@ -24,7 +25,8 @@ public record Grouping(
         Box region,
         int groupsPerChunk,
         StampRule stamps,
-        Optional<TimeGroups> restarts) {
+        Optional<TimeGroups> restarts,
+        boolean mayCutSpaceFirst) {
     public Grouping {
         if (space instanceof SpaceGroups.Trixels) {
             ResultLimits.checkCategories((long) time.count() * by.count());
@@ -35,7 +37,7 @@ public record Grouping(
 
     public Grouping(
             TimeGroups time, ValueGroups by, SpaceGroups space, Box region, int groupsPerChunk, StampRule stamps) {
-        this(time, by, space, region, groupsPerChunk, stamps, Optional.empty());
+        this(time, by, space, region, groupsPerChunk, stamps, Optional.empty(), true);
     }
 
     public boolean isSparse() {
@@ -64,11 +66,15 @@ public record Grouping(
     }
 
     public Grouping withTime(TimeGroups periods) {
-        return new Grouping(periods, by, space, region, groupsPerChunk, stamps, restarts);
+        return new Grouping(periods, by, space, region, groupsPerChunk, stamps, restarts, mayCutSpaceFirst);
     }
 
     public Grouping withRestarts(TimeGroups periods) {
-        return new Grouping(time, by, space, region, groupsPerChunk, stamps, Optional.of(periods));
+        return new Grouping(time, by, space, region, groupsPerChunk, stamps, Optional.of(periods), mayCutSpaceFirst);
+    }
+
+    public Grouping cutInTimeFirst() {
+        return new Grouping(time, by, space, region, groupsPerChunk, stamps, restarts, false);
     }
 
     public ChunkList chunks(Tiling tiling) {

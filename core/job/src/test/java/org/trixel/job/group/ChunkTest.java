@@ -42,6 +42,19 @@ class ChunkTest {
     }
 
     @Test
+    void anHourlyMapIsCutIntoBandsOfWholeBlocksOfSteps() {
+        Job job = rainJob("time: [2015-01-02, 2015-02-01]", "group: {degrees: 1, time: hour}");
+        List<Chunk> chunks = job.chunks(Tiling.DEFAULT);
+        assertThat(chunks.get(9).periodCount()).isEqualTo(32);
+        assertThat(chunks.get(9).times().start() % (32 * Calendar.HOUR_MILLIS)).isZero();
+        assertThat(chunks).allMatch(chunk -> chunk.groupCount() <= job.groupsPerChunk());
+        assertThat(chunks.stream().mapToLong(Chunk::groupCount).sum())
+                .isEqualTo(job.grouping().count());
+        assertThat(job.grouping().cutInTimeFirst().chunks(Tiling.DEFAULT))
+                .allMatch(chunk -> chunk.periodCount() == 4 && chunk.box().equals(Box.WORLD));
+    }
+
+    @Test
     void aFineResultIsCutIntoBandsOfRows() {
         List<Chunk> chunks = rainJob("group: {degrees: 0.1, time: hour}").chunks(Tiling.DEFAULT);
         assertThat(chunks).hasSize(8760 * 25);
