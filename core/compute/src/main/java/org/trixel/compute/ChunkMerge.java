@@ -232,9 +232,7 @@ public final class ChunkMerge {
             selection.narrow();
         });
         MemoryAccount.current().release(MemoryUse.HISTOGRAMS);
-        int[] open = IntStream.range(0, groupCount())
-                .filter(groupIndex -> selections.stream().anyMatch(selection -> selection.keyRange(groupIndex) != null))
-                .toArray();
+        int[] open = IntStream.range(0, groupCount()).filter(this::isOpen).toArray();
         KeyRange[][] keyRanges = selections.stream()
                 .map(selection ->
                         Arrays.stream(open).mapToObj(selection::keyRange).toArray(KeyRange[]::new))
@@ -244,6 +242,15 @@ public final class ChunkMerge {
                 Arrays.stream(open).mapToLong(this::keyOf).toArray(),
                 keyRanges);
         return open.length > 0;
+    }
+
+    private boolean isOpen(int groupIndex) {
+        for (QuantileSelection selection : selections) {
+            if (selection.keyRange(groupIndex) != null) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

@@ -8,6 +8,7 @@ import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.CellCentres;
 import org.trixel.compute.scan.LocalGroups;
 import org.trixel.compute.scan.PatchGrouping;
+import org.trixel.compute.scan.ScanState;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.GroupLattice;
 import org.trixel.job.group.Regridding;
@@ -24,13 +25,14 @@ import org.trixel.piece.GridPatch;
  */
 record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, long[] runStarts) {
 
-    static GridGrouping of(Chunk chunk, PatchFootprint footprint, RectangleAxes axes) {
+    static GridGrouping of(ScanState state, PatchFootprint footprint, RectangleAxes axes) {
+        Chunk chunk = state.chunk();
         RectangleAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
         RectangleAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
         return switch (chunk.grouping().space()) {
             case GroupLattice groups ->
-                byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), groups.columns());
-            case SpaceGroups.Whole _ -> byBandAndRun(chunk, footprint.rows(), axes.lattice(rows, columns), 1);
+                byBandAndRun(state, footprint.rows(), axes.lattice(rows, columns), groups.columns());
+            case SpaceGroups.Whole _ -> byBandAndRun(state, footprint.rows(), axes.lattice(rows, columns), 1);
             case SpaceGroups.CurvilinearCells _, Regridding _ ->
                 throw new IllegalArgumentException("GridScanner declines these groups");
             case SpaceGroups.Regions regions -> byRegion(regions, footprint.rows(), rows, columns);
@@ -39,7 +41,7 @@ record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, lon
     }
 
     private static GridGrouping byBandAndRun(
-            Chunk chunk, long[] rows, RectangleAxes.Lattice lattice, int groupsInARow) {
+            ScanState state, long[] rows, RectangleAxes.Lattice lattice, int groupsInARow) {
         int bandStarts = (int) lattice.down().starts();
         long runStarts = lattice.across().starts();
         long[] groups = new long[1 + Integer.bitCount(bandStarts) * Long.bitCount(runStarts)];
@@ -57,7 +59,7 @@ record GridGrouping(long[] inChunk, LocalGroups localGroups, int bandStarts, lon
                 long run = Long.lowestOneBit(runs & runs - 1) - Long.lowestOneBit(runs);
                 int groupColumn = lattice.across().indexes()[Long.numberOfTrailingZeros(runs)];
                 long group = (long) groupRow * groupsInARow + groupColumn;
-                boolean isMet = (run & inBand) != 0 && groupColumn != RectangleAxes.OUTSIDE && chunk.holdsSpace(group);
+                boolean isMet = (run & inBand) != 0 && groupColumn != RectangleAxes.OUTSIDE && state.needsSpace(group);
                 groups[localGroup++] = isMet ? group : PatchGrouping.OUTSIDE;
                 columns |= isMet ? run : 0;
             }

@@ -15,8 +15,8 @@ import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.CellCentres;
 import org.trixel.compute.scan.LocalGroups;
 import org.trixel.compute.scan.PositionalValues;
+import org.trixel.compute.scan.ScanState;
 import org.trixel.job.expression.Expression;
-import org.trixel.job.group.Chunk;
 import org.trixel.piece.GridPatch;
 
 /**
@@ -40,12 +40,12 @@ final class GridLayout {
     private final IdentityHashMap<Expression, long[]> positionalTruths = new IdentityHashMap<>(2);
     private final Map<CellClasses.Grain, CellClasses> classes = new EnumMap<>(CellClasses.Grain.class);
 
-    GridLayout(Chunk chunk, PatchFootprint footprint, RectangleAxes axes, PositionalValues.Programs programs) {
+    GridLayout(ScanState state, PatchFootprint footprint, RectangleAxes axes, PositionalValues.Programs programs) {
         RectangleAxes.Rows rows = axes.rowsFrom(footprint.firstRow());
         RectangleAxes.Columns columns = axes.columnsFrom(footprint.firstColumn());
         latitudes = rows.latitudes();
         longitudes = columns.longitudes();
-        placement = GridGrouping.of(chunk, footprint, axes);
+        placement = GridGrouping.of(state, footprint, axes);
         byRow = new PositionalValues(programs, () -> new CellCentres(latitudes, new int[GridPatch.ROWS]));
         byPlace = new PositionalValues(programs, this::centres);
         partners = new PartnerMaps(

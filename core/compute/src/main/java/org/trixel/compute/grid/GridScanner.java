@@ -7,6 +7,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ public final class GridScanner implements TileScanner {
 
     private final VisitCursor visit;
     private final Supplier<PlainScanner> plain;
+    private final Optional<WholeGroups> wholeGroups;
     private final GridStep at;
     private final RectangleAxes axes;
     private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
@@ -103,6 +105,7 @@ public final class GridScanner implements TileScanner {
                 .anyMatch(VisitCursor::readsTime);
         axes = new RectangleAxes(job, state.chunk());
         visit = new VisitCursor(job, state.chunk());
+        wholeGroups = WholeGroups.of(job, state);
         at = new GridStep(job, visit);
         plain = Suppliers.memoize(() -> new PlainScanner(job, state));
     }
@@ -128,12 +131,14 @@ public final class GridScanner implements TileScanner {
             List<PartnerGrid> partners = job.joins().stream()
                     .map(join -> new PartnerGrid(job, join, tile))
                     .toList();
+            wholeGroups.ifPresent(groups -> groups.enterTile(tile.tile().period(), stacks.keySet()));
             List<Patch> declined = new ArrayList<>();
             stacks.forEach((footprint, stack) -> {
                 if (!tryToScan(footprint, stack, partners)) {
                     declined.addAll(stack);
                 }
             });
+            wholeGroups.ifPresent(WholeGroups::leaveTile);
             schedules.clear();
             at.leaveTile();
             if (!declined.isEmpty()) {
@@ -152,6 +157,7 @@ public final class GridScanner implements TileScanner {
         GridLayout layout = layouts.get(footprint, this::layOut);
         if (layout.partners().areComplete()) {
             scan(layout, stack, partners);
+            wholeGroups.ifPresent(groups -> groups.leave(layout));
         }
         return layout.partners().areComplete();
     }
@@ -168,7 +174,7 @@ public final class GridScanner implements TileScanner {
 
     private GridLayout layOut(PatchFootprint footprint) {
         YieldPoint.offer();
-        return new GridLayout(state.chunk(), footprint, axes, positionalPrograms);
+        return new GridLayout(state, footprint, axes, positionalPrograms);
     }
 
     /**
@@ -224,6 +230,9 @@ public final class GridScanner implements TileScanner {
         if (nextPeriod != period || nextCategory != category) {
             pipeline.flush(at.layout());
             router.enter(at.layout().localGroups(), nextPeriod, nextCategory);
+            if (wholeGroups.isPresent() && nextPeriod != PeriodFinder.OUTSIDE) {
+                wholeGroups.get().enterPeriod(nextPeriod);
+            }
             period = nextPeriod;
             category = nextCategory;
         }

@@ -3,7 +3,6 @@ package org.trixel.compute.quantile;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
-import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
 
 /**
@@ -69,9 +68,33 @@ final class KeyHistogram {
         addTally(key, times << 1);
     }
 
+    /** As {@link #add} for each. If they do not fit, it is laid out only once, for them all. */
+    void addAll(long[] keys, int length) {
+        count += length;
+        for (int i = 0; i < length; i++) {
+            while (!tryToAdd(keys[i], 2)) {
+                int listed = list();
+                pool.makeRoom(listed + length - i);
+                System.arraycopy(keys, i, pool.floors, listed, length - i);
+                makeRoom(listed, length - i);
+            }
+        }
+    }
+
+    /** Adds a bucket of another histogram. */
+    void addBucket(long number, int otherShift, long tally) {
+        if (otherShift > shift) {
+            coarsen(otherShift);
+        }
+        count += tally >>> 1;
+        addTally(number << otherShift, tally);
+    }
+
     private void addTally(long key, long tally) {
         while (!tryToAdd(key, tally)) {
-            makeRoomFor(key);
+            int listed = list();
+            pool.floors[listed] = key;
+            makeRoom(listed, 1);
         }
     }
 
@@ -112,15 +135,14 @@ final class KeyHistogram {
         return index + 1;
     }
 
-    private void makeRoomFor(long key) {
-        int listed = list();
+    /** The pool lists its buckets, and then some keys that are to come. */
+    private void makeRoom(int listed, int coming) {
         if (cells.length < 2 * pool.maxSlots()) {
             int length = Math.min(GROWTH * cells.length, 2 * pool.maxSlots());
             pool.charge((long) Long.BYTES * (length - cells.length));
             cells = new long[length];
         } else {
-            pool.floors[listed] = key;
-            layOut(pool.floors, listed + 1);
+            layOut(pool.floors, listed + coming);
         }
         refill(listed);
     }
@@ -230,20 +252,11 @@ final class KeyHistogram {
         }
     }
 
-    /** Adds a histogram that was written, whose number of buckets has been read. */
-    void merge(int buckets, WireReader in) {
-        long otherShift = in.readUnsigned();
-        in.require(otherShift >= 0 && otherShift < Long.SIZE);
-        if (otherShift > shift) {
-            coarsen((int) otherShift);
-        }
-        long number = 0;
-        for (int bucket = 0; bucket < buckets; bucket++) {
-            number += in.readSigned();
-            long tally = in.readUnsigned();
-            in.require(tally > 1);
-            count += tally >>> 1;
-            addTally(number << otherShift, tally);
-        }
+    /** As {@link #write}, for a histogram of one key. */
+    static void writeOne(long key, long count, int shift, WireWriter out) {
+        out.writeUnsigned(1);
+        out.writeUnsigned(shift);
+        out.writeSigned(key >> shift);
+        out.writeUnsigned(count << 1 | (key >> shift << shift == key ? 0 : 1));
     }
 }

@@ -15,16 +15,13 @@ public record KeyRange(long floor, int bits) {
     private static final int DIGIT_BITS = 12;
 
     static long keyOf(double value) {
-        long magnitude = Double.doubleToRawLongBits(Math.abs(value));
-        return value < 0 ? -magnitude : magnitude;
+        long bits = Double.doubleToRawLongBits(value);
+        long sign = bits >> 63;
+        return (bits & Long.MAX_VALUE ^ sign) - sign;
     }
 
     static double valueOf(long key) {
         return key < 0 ? -Double.longBitsToDouble(-key) : Double.longBitsToDouble(key);
-    }
-
-    boolean holds(long key) {
-        return bits == Long.SIZE || (key ^ floor) >>> bits == 0;
     }
 
     /**

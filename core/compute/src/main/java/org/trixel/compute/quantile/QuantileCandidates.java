@@ -2,7 +2,8 @@ package org.trixel.compute.quantile;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.state.ValueState;
 import org.trixel.compute.wire.WireWriter;
@@ -11,94 +12,168 @@ import org.trixel.compute.wire.WireWriter;
  * The scan's side of one quantile in one pass: for each group, a {@link KeyHistogram} of the values that lie in the
  * group's {@link KeyRange}. If the merger is at another site the buckets are kept coarse, so that only counts cross,
  * and never cell values.
+ *
+ * <p>A scanner that can tell when it has seen a group's last cell has the values {@linkplain #startListing listed} until then. If they
+ * are all that the group has in any tile, the answer is selected here, and is sent as a histogram whose values are all that one.
  */
 public final class QuantileCandidates implements ValueState {
-    private final @Nullable KeyRange @Nullable [] keyRanges;
-    private final int bucketLimit;
+    /** For the lists of all a job's quantiles. */
+    private static final long LIST_BYTES = 8 << 20;
+
+    private static final long NO_KEY = Long.MIN_VALUE;
+
+    private final LongUnaryOperator rankOfCount;
     private final boolean mayShareValues;
-    private @Nullable KeyHistogram[] histograms = {};
-    private HistogramPool pool;
+    private final GroupHistograms histograms;
+    private final KeyLists lists;
+    private final BitSet answered = new BitSet();
+    private boolean isListing;
 
-    /** @param keyRanges by group index, after the first pass. A group without one needs nothing more. */
-    public QuantileCandidates(@Nullable KeyRange @Nullable [] keyRanges, int bucketLimit, boolean mayShareValues) {
-        this.keyRanges = keyRanges;
-        // A dense histogram has two buckets for each slot, which is more than should cross between sites.
-        this.bucketLimit = mayShareValues ? bucketLimit : bucketLimit / 2;
+    /** By group index, after the first pass. A group without one needs nothing more. */
+    private final @Nullable KeyRange @Nullable [] keyRanges;
+    /** The floor of each of those, and the mask of the bits that its keys share, side by side. The first pair is for no group. */
+    private final long[] prefixes;
+
+    /** @param rankOfCount gives the wanted rank, from 1, among so many values */
+    public QuantileCandidates(
+            QuantileQuery query,
+            int quantile,
+            int quantiles,
+            LongUnaryOperator rankOfCount,
+            int groupsOfChunk,
+            boolean mayShareValues) {
+        this.rankOfCount = rankOfCount;
         this.mayShareValues = mayShareValues;
-        pool = new HistogramPool(this.bucketLimit);
-    }
-
-    private @Nullable KeyRange keyRangeOf(int groupIndex) {
-        return keyRanges == null ? KeyRange.ALL : keyRanges[groupIndex];
+        // A dense histogram has two buckets for each slot, which is more than should cross between sites.
+        histograms = new GroupHistograms(query.bucketLimit(groupsOfChunk, quantiles) / (mayShareValues ? 1 : 2));
+        lists = new KeyLists(LIST_BYTES / quantiles);
+        keyRanges = query.isFirst() ? null : query.keyRanges()[quantile];
+        prefixes = new long[2 * query.keys().length + 2];
+        for (int group = NO_GROUP; keyRanges != null && group < keyRanges.length; group++) {
+            KeyRange range = group == NO_GROUP ? null : keyRanges[group];
+            prefixes[2 * group + 2] = range == null ? NO_KEY : range.floor();
+            prefixes[2 * group + 3] = range == null ? -1 : -1L << range.bits();
+        }
     }
 
     @Override
     public void grow(int capacity) {
-        histograms = Arrays.copyOf(histograms, capacity);
+        histograms.grow(capacity);
+        lists.grow(keyRanges == null ? capacity : 0);
+    }
+
+    /** For one tile of the first pass. Every group must then be {@linkplain #settle settled}, before {@link #stopListing}. */
+    public void startListing() {
+        isListing = true;
+    }
+
+    public void stopListing() {
+        isListing = false;
+        lists.release();
+    }
+
+    /** @param isWhole whether the group has no values but those that have been added */
+    public void settle(int group, boolean isWhole) {
+        int length = lists.length(group);
+        boolean selects = isWhole && histograms.hasOneKey(group);
+        if (selects && length > 0) {
+            long copies = histograms.count(group);
+            long place = rankOfCount.applyAsLong(length + copies) - 1;
+            histograms.replace(
+                    group,
+                    QuickSelect.select(lists.take(group), length, histograms.onlyKey(group), copies, place),
+                    length + copies);
+        } else if (length > 0) {
+            histograms.histogramOf(group, leastShift(group)).addAll(lists.take(group), length);
+        }
+        if (selects) {
+            answered.set(group);
+        }
     }
 
     @Override
     public void add(int[] groupIndexes, double[] values, int count) {
+        if (keyRanges != null) {
+            addInRanges(groupIndexes, values, count);
+            return;
+        }
         for (int i = 0; i < count; i++) {
-            if (groupIndexes[i] != NO_GROUP) {
+            int group = groupIndexes[i];
+            if (group != NO_GROUP
+                    && !Double.isNaN(values[i])
+                    && !(isListing && lists.add(group, KeyRange.keyOf(values[i])))) {
+                addRepeated(group, values[i], 1);
+            }
+        }
+    }
+
+    /** Few are, so they are tested in a loop of their own. */
+    private void addInRanges(int[] groupIndexes, double[] values, int count) {
+        for (int first = 0; first < count; first += Long.SIZE) {
+            long found = 0;
+            for (int i = Math.min(count, first + Long.SIZE) - 1; i >= first; i--) {
+                long outside = bitsOutside(groupIndexes[i], KeyRange.keyOf(values[i]));
+                found = found << 1 | ~(outside | -outside) >>> 63;
+            }
+            for (; found != 0; found &= found - 1) {
+                int i = first + Long.numberOfTrailingZeros(found);
                 addRepeated(groupIndexes[i], values[i], 1);
             }
         }
     }
 
+    /** Zero only if a key lies in the group's range. */
+    private long bitsOutside(int group, long key) {
+        return (key ^ prefixes[2 * group + 2]) & prefixes[2 * group + 3];
+    }
+
     @Override
     public void addRepeated(int groupIndex, double value, long times) {
-        KeyRange keyRange = keyRangeOf(groupIndex);
-        if (keyRange != null) {
-            add(groupIndex, keyRange, value, times);
+        long key = KeyRange.keyOf(value);
+        if (!Double.isNaN(value) && (keyRanges == null || bitsOutside(groupIndex, key) == 0)) {
+            histograms.add(groupIndex, key, times, leastShift(groupIndex));
         }
     }
 
-    private void add(int groupIndex, KeyRange keyRange, double value, long times) {
-        long key = KeyRange.keyOf(value);
-        if (keyRange.holds(key) && !Double.isNaN(value)) {
-            if (histograms[groupIndex] == null) {
-                histograms[groupIndex] = new KeyHistogram(pool, mayShareValues ? 0 : keyRange.finestCountingShift());
-            }
-            histograms[groupIndex].add(key, times);
-        }
+    private int leastShift(int group) {
+        return mayShareValues ? 0 : countingShift(group);
+    }
+
+    private int countingShift(int group) {
+        return (keyRanges == null ? KeyRange.ALL : requireNonNull(keyRanges[group])).finestCountingShift();
     }
 
     @Override
     public void markFilled(boolean[] flags) {
         for (int groupIndex = 0; groupIndex < flags.length; groupIndex++) {
-            flags[groupIndex] |= histograms[groupIndex] != null;
+            flags[groupIndex] |= histograms.count(groupIndex) > 0;
         }
     }
 
     @Override
     public int write(int[] groupIndexes, WireWriter out) {
-        return Arrays.stream(groupIndexes)
-                .map(groupIndex -> write(groupIndex, out))
-                .sum();
-    }
-
-    private int write(int groupIndex, WireWriter out) {
-        if (histograms[groupIndex] == null) {
-            out.writeUnsigned(0);
-            return 0;
+        int rawBytes = 0;
+        for (int group : groupIndexes) {
+            int start = out.size();
+            if (histograms.count(group) == 0) {
+                out.writeUnsigned(0);
+            } else if (answered.get(group)) {
+                histograms.write(group, 0, out);
+            } else if (histograms.write(group, leastShift(group), out) < countingShift(group)) {
+                rawBytes += out.size() - start;
+            }
         }
-        int start = out.size();
-        histograms[groupIndex].write(out);
-        return histograms[groupIndex].shift()
-                        < requireNonNull(keyRangeOf(groupIndex)).finestCountingShift()
-                ? out.size() - start
-                : 0;
+        return rawBytes;
     }
 
     @Override
     public void clear(int used) {
-        Arrays.fill(histograms, 0, used, null);
-        pool = new HistogramPool(bucketLimit);
+        histograms.clear(used);
+        answered.clear();
     }
 
     @Override
     public long bytesHeld() {
-        return 4L * histograms.length + pool.bytesHeld();
+        return histograms.bytesHeld();
     }
 }

@@ -17,10 +17,9 @@ public final class QuantileSelection {
     private record Search(KeyRange keyRange, long rank, long count) {}
 
     private final LongUnaryOperator rankOfCount;
-    private @Nullable KeyHistogram[] histograms = {};
+    private @Nullable GroupHistograms histograms;
     private @Nullable Search[] searches = {};
     private double[] answers = {};
-    private @Nullable HistogramPool pool;
 
     /** @param rankOfCount gives the wanted rank, from 1, among so many values */
     public QuantileSelection(LongUnaryOperator rankOfCount) {
@@ -29,7 +28,9 @@ public final class QuantileSelection {
 
     public void grow(int capacity) {
         int known = answers.length;
-        histograms = Arrays.copyOf(histograms, capacity);
+        if (histograms != null) {
+            histograms.grow(capacity);
+        }
         searches = Arrays.copyOf(searches, capacity);
         answers = Arrays.copyOf(answers, capacity);
         Arrays.fill(answers, known, capacity, Double.NaN);
@@ -40,20 +41,20 @@ public final class QuantileSelection {
         int buckets = in.readLength();
         if (buckets > 0) {
             in.require(Double.isNaN(answers[groupIndex]));
-            if (histograms[groupIndex] == null) {
-                pool = pool == null ? new HistogramPool(bucketLimit) : pool;
-                histograms[groupIndex] = new KeyHistogram(pool, 0);
+            if (histograms == null) {
+                histograms = new GroupHistograms(bucketLimit);
+                histograms.grow(answers.length);
             }
-            histograms[groupIndex].merge(buckets, in);
+            histograms.merge(groupIndex, buckets, in);
         }
     }
 
     /** Ends a pass, in which every tile must have been merged once. */
     public void narrow() {
-        for (int groupIndex = 0; groupIndex < histograms.length; groupIndex++) {
-            KeyHistogram histogram = histograms[groupIndex];
+        for (int groupIndex = 0; groupIndex < answers.length; groupIndex++) {
+
             Search search = searches[groupIndex];
-            long count = histogram == null ? 0 : histogram.count();
+            long count = histograms == null ? 0 : histograms.count(groupIndex);
             if (search != null && search.count() != count) {
                 throw new TrixelException(
                         ErrorCode.INTERNAL,
@@ -61,13 +62,12 @@ public final class QuantileSelection {
                         count,
                         search.count());
             }
-            if (count > 0) {
+            if (histograms != null && count > 0) {
                 long rank = search != null ? search.rank() : rankOfCount.applyAsLong(count);
-                narrow(groupIndex, histogram.bucketOfRank(rank), rank);
+                narrow(groupIndex, histograms.bucketOfRank(groupIndex, rank), rank);
             }
         }
-        Arrays.fill(histograms, null);
-        pool = null;
+        histograms = null;
     }
 
     private void narrow(int groupIndex, KeyHistogram.Bucket bucket, long rank) {

@@ -3,10 +3,10 @@ package org.trixel.compute.scan;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.trixel.compute.quantile.KeyRange;
 import org.trixel.compute.quantile.QuantileCandidates;
 import org.trixel.compute.quantile.QuantileQuery;
 import org.trixel.compute.state.AggregateStates;
@@ -60,6 +60,10 @@ public final class ScanState {
     private final Chunk chunk;
     private final QuantileQuery quantileQuery;
     private final List<Target> targets = new ArrayList<>();
+    private final List<QuantileCandidates> firstPassQuantiles = new ArrayList<>();
+    /** After the first pass of a dense chunk, the groups in space that are open in any period, counted from its first. */
+    private final BitSet openInSpace = new BitSet();
+
     private final List<PairTarget> pairTargets = new ArrayList<>();
 
     /** Where the pairs' states stand among the others, in a partial. */
@@ -89,16 +93,26 @@ public final class ScanState {
                             (pair, state) -> pairTargets.add(new PairTarget(pair, state)));
         }
         firstRankTarget = targets.size();
-        int bucketLimit = quantileQuery.bucketLimit(GroupTable.maxGroups(chunk), quantiles);
+
         for (int quantile = 0; quantile < quantiles; quantile++) {
-            KeyRange[] keyRanges =
-                    quantileQuery.isFirst() ? null : quantileQuery.keyRanges()[quantile];
-            QuantileCandidates candidates = new QuantileCandidates(keyRanges, bucketLimit, mayShareValues);
+            QuantileCandidates candidates = new QuantileCandidates(
+                    quantileQuery,
+                    quantile,
+                    quantiles,
+                    plan.ranks().get(quantile).ofCount(),
+                    GroupTable.maxGroups(chunk),
+                    mayShareValues);
+            if (quantileQuery.isFirst()) {
+                firstPassQuantiles.add(candidates);
+            }
             targets.add(new Target(plan.ranks().get(quantile).argument(), candidates));
         }
         groups = new GroupTable(
                 chunk, plan.bytesPerGroup(), capacity -> states().forEach(state -> state.grow(capacity)));
         clearGroups();
+        for (int i = 0; !chunk.isSparse() && i < quantileQuery.keys().length; i++) {
+            openInSpace.set((int) (quantileQuery.keys()[i] % chunk.spaceCount()));
+        }
     }
 
     /** In the order in which a partial holds them. */
@@ -132,6 +146,22 @@ public final class ScanState {
 
     public List<PairTarget> pairTargets() {
         return pairTargets;
+    }
+
+    /** None in a later pass. */
+    public List<QuantileCandidates> firstPassQuantiles() {
+        return firstPassQuantiles;
+    }
+
+    /** Whether a group in space is the chunk's, and this pass has any use for its cells. Not for groups by trixel. */
+    public boolean needsSpace(long group) {
+        return chunk.holdsSpace(group)
+                && (quantileQuery.isFirst() || openInSpace.get((int) (group - chunk.firstSpace())));
+    }
+
+    /** {@link GroupState#NO_GROUP} for a group that it has not met. */
+    public int findGroupIndex(long key) {
+        return groups.find(key);
     }
 
     public RunningTable running() {
