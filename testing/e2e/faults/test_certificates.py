@@ -48,3 +48,19 @@ def test_a_certificate_that_is_out_of_date_is_named_and_can_be_renewed(mirror):
         eventually(is_named, "the error names the certificate")
     with restart_with_a_certificate_for(36500):
         cluster.call("dataset", "list").succeeded()
+
+
+def test_one_command_renews_a_certificate_even_if_it_was_overwritten(mirror):
+    cluster = mirror.cluster
+    (name,) = cluster.names()
+    (certificate,) = cluster.folder.rglob(f"{name}.pem")
+    key = certificate.with_suffix(".key").read_bytes()
+    shutil.copy(certificate.with_name("authority.pem"), certificate)
+
+    assert "no node or site" in cluster.call("certificate", "renew", name, "nobody", folder=cluster.folder).failed()
+    assert "configure" in cluster.call("certificate", "renew", folder=cluster.node(name)["dir"]).failed()
+    assert list(cluster.json("certificate", "renew")["renewed"]) == [name]
+    assert certificate.with_suffix(".key").read_bytes() == key
+    cluster.kill(name)
+    cluster.start(name)
+    cluster.call("dataset", "list").succeeded()

@@ -130,7 +130,15 @@ def test_a_dropped_dataset_serves_its_confirmed_jobs_and_its_name_starts_afresh(
     assert "created again" in refusal(cluster, "submit", federation.write(count), snapshot=old)
     recompute(federation, submitted, job_file)
 
-    cluster.json("dataset", "drop", "rain", yes=True)
+    assert "exists" in refusal(cluster, "dataset", "restore", "rain")
+    cluster.json("dataset", "drop", "rain", yes=True, purge=True)
+    cluster.json("dataset", "restore", "rain")
+    federation.check(MAIN_JOB, snapshot=old)
+    federation.ingest("rain", weather.rain(day=1))
+    federation.check(MAIN_JOB)
+
+    cluster.json("dataset", "drop", "rain", yes=True, purge=True)
+    assert "No dropped dataset" in refusal(cluster, "dataset", "restore", "rain")
     cluster.json("retention", keep_jobs="1s")
     eventually(lambda: cluster.segment_bytes() == cloud_alone, "the space is back")
     assert [dataset["name"] for dataset in cluster.json("dataset", "list")["datasets"]] == ["cloud"]

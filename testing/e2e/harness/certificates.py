@@ -4,7 +4,7 @@ import subprocess
 
 
 def renew_certificate(certificate, days):
-    """As docs/operations.md says."""
+    """With OpenSSL, which can also make one that is out of date."""
     key = certificate.with_name("authority.key")
     x509 = ["openssl", "x509", "-copy_extensions", "copy"]
     ask = [*x509, "-x509toreq", "-in", certificate, "-key", certificate.with_suffix(".key")]

@@ -69,7 +69,9 @@ def test_no_value_of_any_field_makes_a_node_stumble(bare, cluster, method):
             request.names[:] = cluster.names()
         spoil(request)
         try:
-            reply = getattr(bare.clients, method)(iter([request]) if method == "Ingest" else request, timeout=120)
+            reply = getattr(bare.clients, method)(
+                iter([request]) if method in ("Ingest", "RecoverFrom") else request, timeout=120
+            )
             if isinstance(reply, grpc.Call):
                 list(reply)
         except grpc.RpcError as error:

@@ -86,7 +86,9 @@ def jobs(size):
 
 def send(bare, method, request):
     with contextlib.suppress(grpc.RpcError):
-        reply = getattr(bare.clients, method)(iter([request]) if method == "Ingest" else request, timeout=120)
+        reply = getattr(bare.clients, method)(
+            iter([request]) if method in ("Ingest", "RecoverFrom") else request, timeout=120
+        )
         if isinstance(reply, grpc.Call):
             list(reply)
 
@@ -104,7 +106,9 @@ def drop_new_datasets(bare):
         page = bare.clients.DescribeDatasets(client.DescribeRequest(after=after, timeout_millis=60_000))
         after, has_more = page.datasets[-1].dataset.name, page.has_more
         for name in {each.dataset.name for each in page.datasets} - {"canary", "target", "spare"}:
-            drop = client.DropRequest(id=new_id(), dataset=name, seen_version=page.version, timeout_millis=60_000)
+            drop = client.DropRequest(
+                id=new_id(), dataset=name, seen_version=page.version, timeout_millis=60_000, purge=True
+            )
             bare.clients.DropDataset(drop)
 
 

@@ -66,7 +66,7 @@ class Injector:
     def _inject(self, fault, random):
         """Returns a description of any corruption of files."""
         if "-in-healing" in fault.kind:
-            self._begin_healing(fault.nodes[-1])
+            self._begin_healing(fault.nodes[-1], self.cluster.freeze if fault.action == "freeze" else self.cluster.kill)
         match fault.action:
             case "kill":
                 self._strike(fault, signal.SIGKILL)
@@ -98,11 +98,11 @@ class Injector:
                 self._cut(fault.cuts)
         return []
 
-    def _begin_healing(self, name):
+    def _begin_healing(self, name, stop):
         """Returns as the first of the node's slots have been switched to others."""
         eventually(lambda: not self.cluster.status()["rebalancing"]["copies_to_make"], "nothing moves")
         before = self.cluster.times_logged("Switching")
-        self.cluster.kill(name)
+        stop(name)
         eventually(lambda: self.cluster.times_logged("Switching") > before, f"{name} is being made up for")
 
     def _cut(self, cuts):

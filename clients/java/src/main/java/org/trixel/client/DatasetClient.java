@@ -24,6 +24,7 @@ import org.trixel.protocol.v1.CreateRequest;
 import org.trixel.protocol.v1.DatasetList;
 import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.DropRequest;
+import org.trixel.protocol.v1.RestoreRequest;
 
 /** Creates, alters, describes and drops datasets. {@link TrixelClient} documents the calls. */
 final class DatasetClient {
@@ -86,9 +87,25 @@ final class DatasetClient {
         }
     }
 
-    long dropDataset(String dataset) {
-        DropRequest.Builder request =
-                DropRequest.newBuilder().setId(UUID.randomUUID().toString()).setDataset(dataset);
+    long restoreDataset(String dataset, OptionalLong droppedIn) {
+        RestoreRequest.Builder request = RestoreRequest.newBuilder()
+                .setId(UUID.randomUUID().toString())
+                .setDataset(dataset)
+                .setDroppedIn(droppedIn.orElse(0));
+        return nodes.write(
+                        ClientsGrpc.getRestoreDatasetMethod(),
+                        (millis, seen) -> request.setTimeoutMillis(millis)
+                                .setSeenVersion(seen)
+                                .build(),
+                        timeout)
+                .getVersion();
+    }
+
+    long dropDataset(String dataset, boolean purge) {
+        DropRequest.Builder request = DropRequest.newBuilder()
+                .setPurge(purge)
+                .setId(UUID.randomUUID().toString())
+                .setDataset(dataset);
         return nodes.write(
                         ClientsGrpc.getDropDatasetMethod(),
                         (millis, seen) -> request.setTimeoutMillis(millis)

@@ -112,6 +112,11 @@ final class NodeTry implements AutoCloseable {
         node.connection().stream(method, request, replies);
     }
 
+    /** Likewise, both ways. */
+    <Q, R> DuplexCall<Q, R> openUntimed(MethodDescriptor<Q, R> method) {
+        return node.connection().open(method, () -> {});
+    }
+
     boolean wasCutOff() {
         return wasCutOff;
     }

@@ -134,6 +134,10 @@ public final class TrixelClient implements AutoCloseable {
         return new MembersClient(nodes, timeout);
     }
 
+    public BackupClient backups() {
+        return new BackupClient(nodes, timeout);
+    }
+
     public void createDataset(Dataset dataset) {
         createDataset(dataset, /* force= */ false);
     }
@@ -159,9 +163,23 @@ public final class TrixelClient implements AutoCloseable {
         datasets.cancelWidening(dataset);
     }
 
-    /** Removes a dataset with all its versions, for good. Returns the version from which it is gone. */
+    /** Removes a dataset with all its versions. Returns the version from which it is gone. */
     public long dropDataset(String dataset) {
-        return datasets.dropDataset(dataset);
+        return datasets.dropDataset(dataset, /* purge= */ false);
+    }
+
+    /** As {@link #dropDataset}, but for good. Its space returns as soon as no job reads it. */
+    public long purgeDataset(String dataset) {
+        return datasets.dropDataset(dataset, /* purge= */ true);
+    }
+
+    /**
+     * Undoes a drop, while the version before it is kept. Returns the version from which the dataset is back.
+     *
+     * @param droppedIn the drop's version; empty for the latest of that name
+     */
+    public long restoreDataset(String dataset, OptionalLong droppedIn) {
+        return datasets.restoreDataset(dataset, droppedIn);
     }
 
     public RetentionStatus retention() {

@@ -5,8 +5,11 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.AccessRegistry;
+import org.trixel.catalog.state.BackupRegistry;
 import org.trixel.catalog.state.BulkIngestRegistry;
 import org.trixel.catalog.state.CompactionRegistry;
 import org.trixel.catalog.state.IngestRegistry;
@@ -19,9 +22,12 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
+import org.trixel.protocol.v1.BackupPart;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.RecoverFromReply;
+import org.trixel.protocol.v1.RecoverFromRequest;
 import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.protocol.v1.SplitSettingsProto;
@@ -157,6 +163,8 @@ public interface Catalog extends AutoCloseable {
     /** The retention policy, and the writes that drop datasets and collect what has expired. */
     RetentionRegistry retention();
 
+    BackupRegistry backups();
+
     /** Each user's submitted jobs, and the write that cancels one. */
     JobRegistry jobs();
 
@@ -174,6 +182,16 @@ public interface Catalog extends AutoCloseable {
      * ({@code BAD_ARGUMENT}) while there is a leader, or a voter that neither answers nor is named as lost.
      */
     RecoverReply recover(RecoverRequest request);
+
+    /** Gives the bootstrap record and the whole state, which is as it was some time before the first part. */
+    void export(Consumer<BackupPart> parts);
+
+    /**
+     * As {@link #recover}, after taking the state from what {@link #export} gave, unless a node has a later one.
+     *
+     * @param upload gives the parts, and then the request
+     */
+    RecoverFromReply recoverFrom(Supplier<RecoverFromRequest> upload);
 
     /** Whether this node leads the log. Only a hint: for a moment, two may think so. */
     boolean leads();

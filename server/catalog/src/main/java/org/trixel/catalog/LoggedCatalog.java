@@ -7,10 +7,13 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.trixel.catalog.peer.CatalogTimeout;
 import org.trixel.catalog.peer.JobWriteBatcher;
 import org.trixel.catalog.state.AccessRegistry;
 import org.trixel.catalog.state.Authorship;
+import org.trixel.catalog.state.BackupRegistry;
 import org.trixel.catalog.state.BulkIngestRegistry;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.CompactionRegistry;
@@ -33,9 +36,12 @@ import org.trixel.model.result.SnapshotName;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.v1.BackupPart;
 import org.trixel.protocol.v1.DeleteRequest;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.RecoverFromReply;
+import org.trixel.protocol.v1.RecoverFromRequest;
 import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.protocol.v1.SplitSettingsProto;
@@ -215,6 +221,20 @@ public abstract class LoggedCatalog implements Catalog {
     }
 
     @Override
+    public void export(Consumer<BackupPart> parts) {
+        throw hasNoBackups();
+    }
+
+    @Override
+    public RecoverFromReply recoverFrom(Supplier<RecoverFromRequest> upload) {
+        throw hasNoBackups();
+    }
+
+    private static TrixelException hasNoBackups() {
+        return new TrixelException(ErrorCode.BAD_ARGUMENT, "A catalog without Raft has no backups.");
+    }
+
+    @Override
     public IngestRegistry ingests() {
         return replica().ingests(this::writeInTurn);
     }
@@ -257,6 +277,11 @@ public abstract class LoggedCatalog implements Catalog {
     @Override
     public RetentionRegistry retention() {
         return replica().retention(this::writeInTurn);
+    }
+
+    @Override
+    public BackupRegistry backups() {
+        return replica().backups(this::writeInTurn);
     }
 
     @Override

@@ -9,7 +9,9 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.trixel.catalog.membership.BootstrapPermit;
+import org.trixel.catalog.membership.CatalogBackup;
 import org.trixel.catalog.membership.DiskReporter;
 import org.trixel.catalog.membership.MembershipManager;
 import org.trixel.catalog.membership.RecoveryCoordinator;
@@ -40,6 +42,9 @@ import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.LocalHealth;
 import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.Revocations;
+import org.trixel.protocol.v1.BackupPart;
+import org.trixel.protocol.v1.RecoverFromReply;
+import org.trixel.protocol.v1.RecoverFromRequest;
 import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.protocol.v1.UpgradeStatus;
@@ -58,6 +63,7 @@ public final class RatisCatalog extends LoggedCatalog {
     private final MembershipManager membership;
     private final CatalogService service;
     private final RecoveryCoordinator recovery;
+    private final CatalogBackup backup;
 
     RatisCatalog(
             RaftSettings settings,
@@ -116,6 +122,7 @@ public final class RatisCatalog extends LoggedCatalog {
             LongPolls polls = new LongPolls(replica);
             service = new CatalogService(node, peers, polls, membership::resume, catalogThreads.threads());
             recovery = new RecoveryCoordinator(node, peers, writer, settings.health());
+            backup = new CatalogBackup(node, peers, recovery, permit);
             catalogThreads.repeat(recovery::watchForSuccessor);
             catalogThreads.repeat(logLearner::step);
             catalogThreads.repeat(polls::step);
@@ -202,6 +209,16 @@ public final class RatisCatalog extends LoggedCatalog {
         } catch (InterruptedException e) {
             throw TrixelException.interrupted();
         }
+    }
+
+    @Override
+    public void export(Consumer<BackupPart> parts) {
+        backup.export(parts);
+    }
+
+    @Override
+    public RecoverFromReply recoverFrom(Supplier<RecoverFromRequest> upload) {
+        return backup.recoverFrom(upload);
     }
 
     @Override

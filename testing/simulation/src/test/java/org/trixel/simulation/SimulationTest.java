@@ -19,6 +19,7 @@ import org.trixel.simulation.oracle.Partners;
 import org.trixel.simulation.probe.OutsideInputs;
 import org.trixel.simulation.probe.StaticState;
 import org.trixel.simulation.scenario.Analyses;
+import org.trixel.simulation.scenario.BackupSchedules;
 import org.trixel.simulation.scenario.BulkIngests;
 import org.trixel.simulation.scenario.Census;
 import org.trixel.simulation.scenario.Healing;
@@ -108,6 +109,7 @@ class SimulationTest {
             Map.entry("wide", WideSites.class),
             Map.entry("shared", SharedEntries.class),
             Map.entry("bulk", BulkIngests.class),
+            Map.entry("backups", BackupSchedules.class),
             Map.entry("healing", Healing.class));
 
     @TempDir
@@ -186,6 +188,21 @@ class SimulationTest {
                         "node made up for within its site",
                         "nodes made up for while a site is lost",
                         "ambush after SWITCH_OVER");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void thePiecesThatBackupsNameStayUntilThoseAreReleased() {
+        List<Outcome> outcomes = new Schedules(folder, jvm, BackupSchedules.class)
+                .play(seeds(System.getProperty("seeds", "1-20")), JVMS);
+
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Dbackups -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("removed batch held", "split tile held", "moved slot held");
     }
 
     @Test

@@ -17,6 +17,8 @@ import org.trixel.cli.dataset.DeleteCommand;
 import org.trixel.cli.dataset.ExportCommand;
 import org.trixel.cli.dataset.IngestCommand;
 import org.trixel.cli.dataset.InspectCommand;
+import org.trixel.cli.federation.BackupCommand;
+import org.trixel.cli.federation.CertificateCommand;
 import org.trixel.cli.federation.ClusterCommand;
 import org.trixel.cli.federation.CompactionCommand;
 import org.trixel.cli.federation.ConfigureCommand;
@@ -84,7 +86,9 @@ final class TrixelCommand implements CommandContext {
             StatusCommand.class,
             HealingCommand.class,
             ResumeCommand.class,
+            BackupCommand.class,
             RecoverCommand.class,
+            CertificateCommand.class,
             UpgradeCommand.class,
             RetentionCommand.class,
             CompactionCommand.class,

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.trixel.catalog.placement.CopyRule;
 import org.trixel.catalog.raft.SeedMembers;
 import org.trixel.cluster.link.EmulatorRoutes;
@@ -31,6 +32,9 @@ import org.trixel.protocol.security.TokenHashes;
  * node's certificate and configuration. It starts no process. {@link Deployment} does the same for real machines.
  */
 final class ClusterSetup {
+    /** By these a node is reached too, whatever its own host. */
+    static final List<String> LOCAL_HOSTS = List.of(EmulatorRoutes.LOOPBACK, "localhost");
+
     private ClusterSetup() {}
 
     static void write(ClusterFolder folder, ClusterSpec spec) throws IOException {
@@ -118,7 +122,9 @@ final class ClusterSetup {
     private static NodeCredentials issue(ClusterFolder folder, CertificateAuthority authority, Member member)
             throws IOException {
         return authority.issue(
-                member.name(), List.of(member.host(), EmulatorRoutes.LOOPBACK, "localhost"), folder.secrets());
+                member.name(),
+                Stream.concat(Stream.of(member.host()), LOCAL_HOSTS.stream()).toList(),
+                folder.secrets());
     }
 
     private static LocalNode listing(ClusterFolder folder, Member member) {

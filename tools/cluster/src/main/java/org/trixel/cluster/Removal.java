@@ -49,17 +49,7 @@ public final class Removal {
     public Removal(Path folder) {
         this.folder = folder;
         this.cluster = LocalCluster.find(folder);
-        try {
-            authority =
-                    CertificateAuthority.loadFrom(cluster.isPresent() ? new ClusterFolder(folder).secrets() : folder);
-        } catch (IOException e) {
-            throw new TrixelException(
-                            ErrorCode.BAD_ARGUMENT,
-                            "%s is not the folder that 'trixel configure' wrote (%s). Name that one with --folder.",
-                            folder,
-                            e)
-                    .causedBy(e);
-        }
+        authority = new OperatorFolder(folder).authority();
     }
 
     /** Another federation may have nodes of the same names. */
@@ -176,10 +166,7 @@ public final class Removal {
     }
 
     private List<NodeConfig> configs() throws IOException {
-        List<Path> files = cluster.isPresent()
-                ? cluster.get().nodes().stream().map(cluster.get()::configOf).toList()
-                : Deployment.configsIn(folder);
-        return files.stream().map(NodeConfig::read).toList();
+        return new OperatorFolder(folder).configs();
     }
 
     private static List<String> namesOf(List<NodeStatus> nodes) {

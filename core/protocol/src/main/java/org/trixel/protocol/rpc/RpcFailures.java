@@ -76,7 +76,7 @@ public final class RpcFailures {
             return new TrixelException(
                     ErrorCode.NODE_UNREACHABLE,
                     "The certificate of node %s is out of date (%s). Check this machine's clock. If that is right, the"
-                            + " operator must renew the certificate: see \"Renewing a certificate\" in docs/operations.md.",
+                            + " operator must renew it, with 'trixel certificate renew'.",
                     node,
                     causes.getLast().getMessage());
         }

@@ -33,6 +33,10 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.crypto.params.ECPrivateKeyParameters;
+import org.bouncycastle.crypto.params.ECPublicKeyParameters;
+import org.bouncycastle.crypto.util.PrivateKeyFactory;
+import org.bouncycastle.crypto.util.SubjectPublicKeyInfoFactory;
 import org.bouncycastle.openssl.PEMException;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -132,26 +136,58 @@ public final class CertificateAuthority {
      * @param hosts every name or address by which clients and peers reach the node
      */
     public NodeCredentials issue(String node, Collection<String> hosts, Path folder) throws IOException {
+        KeyPair nodeKeys = newKeys("EC", NODE_KEYS);
+        NodeCredentials files = new NodeCredentials(
+                folder.resolve("authority.pem"), folder.resolve(node + ".pem"), folder.resolve(node + ".key"));
+        PrivateFolders.create(folder);
+        Files.writeString(files.authority(), pem("CERTIFICATE", certificate));
+        Files.writeString(files.certificate(), chainFor(node, hosts, nodeKeys.getPublic()));
+        PrivateFolders.write(
+                files.key(), pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
+        return files;
+    }
+
+    /**
+     * Replaces a node's certificate atomically, with one for the key that it has. It does not read the old one, which may be
+     * damaged.
+     */
+    public void renew(String node, Collection<String> hosts, NodeCredentials files) throws IOException {
+        if (!Files.readString(files.authority()).equals(pem("CERTIFICATE", certificate))) {
+            throw new IOException(files.authority() + " is of another federation than " + KEY_FILE);
+        }
+        PrivateFolders.write(files.certificate(), chainFor(node, hosts, publicKeyOf(files.key())));
+    }
+
+    private static PublicKey publicKeyOf(Path keyFile) throws IOException {
+        try (PemReader reader = new PemReader(Files.newBufferedReader(keyFile))) {
+            PemObject stored = reader.readPemObject();
+            if (stored == null
+                    || !(PrivateKeyFactory.createKey(stored.getContent()) instanceof ECPrivateKeyParameters secret)) {
+                throw new IOException(keyFile + " holds no node's key");
+            }
+            var point = secret.getParameters().getG().multiply(secret.getD());
+            return new JcaPEMKeyConverter()
+                    .getPublicKey(SubjectPublicKeyInfoFactory.createSubjectPublicKeyInfo(
+                            new ECPublicKeyParameters(point, secret.getParameters())));
+        } catch (IllegalArgumentException | IllegalStateException e) {
+            throw new IOException(keyFile + " holds no usable key", e);
+        }
+    }
+
+    private String chainFor(String node, Collection<String> hosts, PublicKey nodeKey) throws IOException {
         GeneralName[] names = hosts.stream()
                 .distinct()
                 .map(host -> new GeneralName(
                         InetAddresses.isInetAddress(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
                 .toArray(GeneralName[]::new);
-        KeyPair nodeKeys = newKeys("EC", NODE_KEYS);
+
         byte[] nodeCertificate = sign(
                 commonName(node),
-                nodeKeys.getPublic(),
+                nodeKey,
                 builder -> builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                         .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
 
-        NodeCredentials files = new NodeCredentials(
-                folder.resolve("authority.pem"), folder.resolve(node + ".pem"), folder.resolve(node + ".key"));
-        PrivateFolders.create(folder);
-        Files.writeString(files.authority(), pem("CERTIFICATE", certificate));
-        Files.writeString(files.certificate(), pem("CERTIFICATE", nodeCertificate) + pem("CERTIFICATE", certificate));
-        PrivateFolders.write(
-                files.key(), pem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
-        return files;
+        return pem("CERTIFICATE", nodeCertificate) + pem("CERTIFICATE", certificate);
     }
 
     private interface Extensions {

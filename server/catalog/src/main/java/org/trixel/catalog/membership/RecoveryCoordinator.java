@@ -131,14 +131,7 @@ public final class RecoveryCoordinator {
         Map<Member, Standing> answers = surveyWithoutLeader(survey.build());
         checkWellInformed(own, request.getRestored() ? catchUpWith(answers.values()) : applied, answers.values());
         Set<String> lost = namesOf(request.getLostList(), silentNodes(own, answers, Set.of()));
-        List<String> silent = silentNodes(own, answers, lost);
-        if (!silent.isEmpty()) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT,
-                    "Nothing was changed, since these nodes do not answer, and may have the newest ingests: %s. Start"
-                            + " them, if need be with empty disks, or name those that are gone for good after --lost.",
-                    String.join(" ", silent));
-        }
+        checkNoneSilent(silentNodes(own, answers, lost));
         if (mostAdvanced(answers.values()).getLeaversList().contains(node.self().name())) {
             // Whoever has that removal would refuse this node's recovery.
             throw unfinished("node " + node.self() + " is being removed, so another node must do it");
@@ -189,6 +182,16 @@ public final class RecoveryCoordinator {
                         .setKeptTerm(kept.getTerm())
                         .setKeptIndex(kept.getIndex()))
                 .build();
+    }
+
+    static void checkNoneSilent(List<String> silent) {
+        if (!silent.isEmpty()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "Nothing was changed, since these nodes do not answer, and may have the newest ingests: %s. Start"
+                            + " them, if need be with empty disks, or name those that are gone for good after --lost.",
+                    String.join(" ", silent));
+        }
     }
 
     /** A node stops as it applies its own removal, so it must get no seat. */
@@ -301,6 +304,15 @@ public final class RecoveryCoordinator {
         return names;
     }
 
+    void checkHasNoLeader() {
+        if (node.identity().bootstrap().isPresent() && takesWrites(health.stretch(PROBE_TIMEOUT))) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The catalog has a leader, and is at version %d, so there is nothing to recover. To go back to the backup all the same, stop every node, and move its folder 'catalog' away.",
+                    node.replica().head().getVersion());
+        }
+    }
+
     private boolean takesWrites(Duration timeout) {
         try {
             writer.write(
@@ -325,7 +337,7 @@ public final class RecoveryCoordinator {
                 node.replica().head().getVersion());
     }
 
-    private static TrixelException unfinished(String reason) {
+    static TrixelException unfinished(String reason) {
         return new TrixelException(
                 ErrorCode.CATALOG_UNAVAILABLE,
                 "The catalog is not recovered yet, since %s. It is safe to run 'trixel recover' again.",

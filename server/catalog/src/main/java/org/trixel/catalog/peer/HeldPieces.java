@@ -15,6 +15,14 @@ import org.trixel.model.error.TrixelException;
  * @param exist whether the disk had any as the node started
  */
 public record HeldPieces(boolean exist, Path originFile) {
+    /** Whether this disk has belonged to another federation. */
+    public boolean areForeignTo(Bootstrap bootstrap) {
+        return new DurableFile(originFile)
+                .read(Bootstrap.parser())
+                .filter(owner -> !owner.getId().equals(CatalogLineage.origin(bootstrap)))
+                .isPresent();
+    }
+
     /**
      * To be called before the node takes part in a catalog.
      *

@@ -138,6 +138,10 @@ public final class CatalogReplica implements AutoCloseable {
         return new RetentionRegistry(store, view, log);
     }
 
+    public BackupRegistry backups(CommandLog log) {
+        return new BackupRegistry(store, view, log);
+    }
+
     public MemberWriter members(CommandLog log) {
         return new MemberWriter(view::memberRegistry, () -> view.head().getHealing(), log);
     }
@@ -176,8 +180,16 @@ public final class CatalogReplica implements AutoCloseable {
             store.sync();
         }
         switch (outcome.kind()) {
-            case CREATE, BEGIN_WIDENING, FINISH_WIDENING, DROP, COLLECT, JOIN, UPDATE_MEMBERS, LEAVE, ADOPT_SEAT_PLAN ->
-                view.publishAfterEntry(outcome.changedDataset());
+            case CREATE,
+                    BEGIN_WIDENING,
+                    FINISH_WIDENING,
+                    DROP,
+                    RESTORE,
+                    COLLECT,
+                    JOIN,
+                    UPDATE_MEMBERS,
+                    LEAVE,
+                    ADOPT_SEAT_PLAN -> view.publishAfterEntry(outcome.changedDataset());
             default -> view.publish(outcome.head(), outcome.map());
         }
         releaseListeners.forEach(listener -> outcome.released().forEach(listener::released));
@@ -285,7 +297,7 @@ public final class CatalogReplica implements AutoCloseable {
 
     /** Does nothing, and returns false, if this replica has come as far by itself. */
     public boolean install(StateCopy copy) throws IOException {
-        long copied = copy.finish();
+        long copied = copy.finish().getIndex();
         synchronized (this) {
             resumeAfterFailure();
             checkHistory();

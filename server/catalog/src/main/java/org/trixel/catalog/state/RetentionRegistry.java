@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.UUID;
 import org.trixel.catalog.state.commands.JobCommands;
 import org.trixel.catalog.state.queries.StateView;
+import org.trixel.catalog.state.tables.BackupHolds;
+import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.KeyValueStore;
@@ -13,6 +15,7 @@ import org.trixel.catalog.v1.Head;
 import org.trixel.model.result.JobId;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.RestoreRequest;
 
 /**
  * The catalog's side of retention and garbage collection. It reads and sets how long versions and jobs are kept, renews
@@ -57,6 +60,7 @@ public final class RetentionRegistry {
         Head head = view.head();
         return head.getExpiry().getCollectedFrom() <= head.getVersion()
                 || view.hasDropsToClear()
+                || BackupHolds.areInUse(head)
                 || JobTable.isAnyKept(store, head);
     }
 
@@ -78,11 +82,27 @@ public final class RetentionRegistry {
      * has seen.
      */
     public long drop(UUID request, String name, long seenVersion, Duration timeout) {
+        return drop(request, name, seenVersion, false, timeout);
+    }
+
+    /** @param purge whether it is not to be kept for {@link #restore}, as none is in an earlier format */
+    public long drop(UUID request, String name, long seenVersion, boolean purge, Duration timeout) {
         Command.Drop.Builder drop = Command.Drop.newBuilder()
+                .setPurge(purge && view.format() >= DropTable.FIRST_FORMAT_THAT_RESTORES)
                 .setRequest(request.toString())
                 .setName(name)
                 .setSeenVersion(seenVersion);
         return log.write(Command.newBuilder().setDrop(drop).build(), timeout);
+    }
+
+    /** Returns the version from which the dataset is back, which is the same for a repeat. */
+    public long restore(RestoreRequest request, Duration timeout) {
+        Command.Restore.Builder restore = Command.Restore.newBuilder()
+                .setRequest(request.getId())
+                .setName(request.getDataset())
+                .setSeenVersion(request.getSeenVersion())
+                .setDroppedIn(request.getDroppedIn());
+        return log.write(Command.newBuilder().setRestore(restore).build(), timeout);
     }
 
     /** Keeps jobs as long as if they had been confirmed now. One that has been forgotten stays so. */

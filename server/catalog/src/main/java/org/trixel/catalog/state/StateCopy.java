@@ -34,12 +34,12 @@ public final class StateCopy implements AutoCloseable {
         replacement.append(page.getFile(), page.getPart().toByteArray());
     }
 
-    /** Checks the whole copy, and returns its index. */
-    long finish() throws IOException {
+    /** Checks the whole copy, and returns its head. */
+    public Head finish() throws IOException {
         List<Optional<byte[]>> rows = replacement.finish(CatalogTable.HEAD.key);
         Head head = Head.parseFrom(rows.getFirst().orElseThrow(() -> new IOException("The copied state is empty")));
         StateFormat.check(head);
-        return head.getIndex();
+        return head;
     }
 
     void install() {

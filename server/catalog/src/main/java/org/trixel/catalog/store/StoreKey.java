@@ -43,6 +43,10 @@ public final class StoreKey {
         return and(job.toString());
     }
 
+    public StoreKey and(StoreKey rest) {
+        return new StoreKey(Bytes.concat(bytes, rest.bytes));
+    }
+
     /** The first key past all that begin with this one. */
     public StoreKey end() {
         int length = bytes.length;

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,10 +36,12 @@ import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.result.JobId;
+import org.trixel.model.tile.PieceKey;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
+import org.trixel.protocol.v1.RestoreRequest;
 
 class GarbageCollectionTest {
     private static final Duration WAIT = Duration.ZERO;
@@ -279,10 +282,91 @@ class GarbageCollectionTest {
     }
 
     @Test
-    void aDroppedDatasetIsKeptForItsJobsAloneAndThenLeavesNoRows() {
+    void aDropCanBeUndoneWhileTheVersionBeforeItIsKept() {
+        long before = log.commit(steps(log.view, 0));
+        IngestManifest.Builder late = steps(log.view, 1);
+        long dropped = dropRain();
+        pass(Duration.ofDays(7).minusMinutes(10));
+        assertRefused(
+                ErrorCode.WRITE_CONFLICT,
+                () -> retentionRegistry.restore(
+                        restoring(0).toBuilder().setSeenVersion(before).build(), WAIT));
+        RestoreRequest request = restoring(0);
+        long restored = retentionRegistry.restore(request, WAIT);
+
+        assertThat(rainAt(restored)).hasSize(1);
+        retentionRegistry.check(pinned("before", before));
+        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> retentionRegistry.check(pinned("between", dropped)));
+        assertRefused(
+                ErrorCode.WRITE_CONFLICT,
+                () -> log.append(Command.newBuilder().setCommit(late.setSeenVersion(before))));
+        pass(Duration.ofDays(8));
+        assertThat(rainAt(restored)).hasSize(1);
+
+        dropRain();
+        assertThat(retentionRegistry.restore(request, WAIT)).isEqualTo(restored);
+        assertThat(log.view.dataset("rain")).as("after a late repeat").isEmpty();
+        pass(Duration.ofDays(7));
+        assertRefused(ErrorCode.UNKNOWN_DATASET, () -> retentionRegistry.restore(restoring(0), WAIT));
+        assertThat(allBatches()).isEmpty();
+    }
+
+    @Test
+    void anEarlierDatasetOfANameCanBeRestoredAndNoVersionThenReadsAsAnother() {
+        log.commit(steps(log.view, 0));
+        long first = dropRain();
+        log.create("second", RAIN);
+        assertRefused(ErrorCode.DATASET_EXISTS, () -> retentionRegistry.restore(restoring(first), WAIT));
+        dropRain();
+        long restored = retentionRegistry.restore(restoring(first), WAIT);
+        assertThat(log.view.summary("rain").units()).isEqualTo(1);
+
+        dropRain();
+        log.create("third", RAIN);
+        Dataset third = log.view.dataset("rain").orElseThrow();
+        assertThat(third.generation()).isEqualTo(2);
+        JobRecord job = pinned("job", restored).toBuilder()
+                .setDatasets(0, third.id().toString())
+                .build();
+        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> retentionRegistry.check(job));
+    }
+
+    @Test
+    void theBatchesThatABackupNamesAreHeldForSevenDaysAndNoOthers() {
+        keep(HOUR_LONG, HOUR_LONG);
+        BackupRegistry backups = log.replica.backups((command, _) -> log.append(command.toBuilder()));
+        UUID backup = UUID.randomUUID();
+        log.commit(steps(log.view, 0));
+        backups.noteBegun(backup, WAIT);
+        log.commit(steps(log.view, 0));
+        backups.noteTaken(backup, WAIT);
+        log.commit(steps(log.view, 0));
+        List<StoredBatch> batches = allBatches();
+        Predicate<StoredBatch> isHeld = batch -> backups.heldAt(
+                        log.view.federation().members().getFirst(),
+                        log.view.tileMap(),
+                        new IngestState.Committed(batch.serial()))
+                .test(new PieceKey(batch.id(), Samples.tile(0)));
+        dropRain();
+
+        assertRefused(ErrorCode.WRITE_CONFLICT, () -> backups.release(0, WAIT));
+        pass(Duration.ofDays(7).minusMinutes(10));
+        assertThat(allBatches()).isEmpty();
+        assertThat(batches).map(isHeld::test).containsExactly(true, true, false);
+
+        List<UUID> released = listen();
+        pass(Duration.ofMinutes(20));
+        assertThat(batches).noneMatch(isHeld);
+        assertThat(released).hasSize(2);
+        assertThat(rowsOf(CatalogTable.HOLDS, CatalogTable.HOLD_AGES)).isZero();
+        assertThat(retentionRegistry.isWaiting()).isFalse();
+    }
+
+    @Test
+    void aPurgedDatasetIsKeptForItsJobsAloneAndThenLeavesNoRows() {
         long version = log.commit(manyBatches(2500));
         log.confirm("before");
-        retentionRegistry.drop(UUID.randomUUID(), "rain", log.view.version(), WAIT);
+        retentionRegistry.drop(UUID.randomUUID(), "rain", log.view.version(), true, WAIT);
 
         assertThat(log.view.dataset("rain")).isEmpty();
         log.confirm("after");
@@ -328,7 +412,7 @@ class GarbageCollectionTest {
 
         long after = log.commit(steps(log.view, 0).setDataset(again.id().toString()));
         assertThat(rainAt(before)).hasSize(1);
-        pass(Duration.ofDays(2));
+        pass(Duration.ofDays(7));
         assertThat(log.view.batches(again.id(), TimeRange.ALWAYS, after))
                 .extracting(StoredBatch::version)
                 .containsExactly(after);
@@ -378,6 +462,19 @@ class GarbageCollectionTest {
             log.leaderMillis += Duration.ofMinutes(10).toMillis();
             collectAll();
         }
+    }
+
+    private long dropRain() {
+        return retentionRegistry.drop(UUID.randomUUID(), "rain", log.view.version(), WAIT);
+    }
+
+    private RestoreRequest restoring(long droppedIn) {
+        return RestoreRequest.newBuilder()
+                .setId(UUID.randomUUID().toString())
+                .setDataset("rain")
+                .setSeenVersion(log.view.version())
+                .setDroppedIn(droppedIn)
+                .build();
     }
 
     private void collectAll() {

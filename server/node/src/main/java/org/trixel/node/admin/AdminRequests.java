@@ -11,6 +11,7 @@ import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.DropRequest;
 import org.trixel.protocol.v1.MembersRequest;
 import org.trixel.protocol.v1.RecoverRequest;
+import org.trixel.protocol.v1.RestoreRequest;
 import org.trixel.protocol.v1.RetainRequest;
 
 /** Validates the form of clients' requests about members, datasets and retention. */
@@ -44,6 +45,12 @@ final class AdminRequests {
     }
 
     static void check(DropRequest request) {
+        checkTimeout(request.getTimeoutMillis());
+        checkId("id", request.getId());
+        checkName("dataset", request.getDataset());
+    }
+
+    static void check(RestoreRequest request) {
         checkTimeout(request.getTimeoutMillis());
         checkId("id", request.getId());
         checkName("dataset", request.getDataset());

@@ -79,6 +79,7 @@ public final class AdminServices {
         routes.unary(ClientsGrpc.getDescribeDatasetsMethod(), CLIENT, this::describeDatasets)
                 .checkedBy(AdminRequests::check);
         new RetentionService(catalog, witnesses).route(routes);
+        new BackupService(catalog, new LossSurvey(network, catalog)).route(routes);
         new UpgradeService(catalog).route(routes);
     }
 

@@ -12,6 +12,7 @@ import org.trixel.node.rpc.Witnesses;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.DropRequest;
+import org.trixel.protocol.v1.RestoreRequest;
 import org.trixel.protocol.v1.RetainRequest;
 import org.trixel.protocol.v1.RetentionStatus;
 
@@ -21,6 +22,9 @@ import org.trixel.protocol.v1.RetentionStatus;
  */
 record RetentionService(Catalog catalog, Witnesses witnesses) {
     void route(RpcRoutes routes) {
+        routes.unary(ClientsGrpc.getRestoreDatasetMethod(), OPERATOR, this::restore)
+                .audited("dataset restore", RestoreRequest::getDataset)
+                .checkedBy(AdminRequests::check);
         routes.unary(ClientsGrpc.getDropDatasetMethod(), OPERATOR, this::drop).checkedBy(AdminRequests::check);
         routes.settings(ClientsGrpc.getRetainMethod(), RetainRequest::hasWanted, this::retain)
                 .checkedBy(AdminRequests::check);
@@ -35,8 +39,16 @@ record RetentionService(Catalog catalog, Witnesses witnesses) {
                                 UUID.fromString(request.getId()),
                                 request.getDataset(),
                                 request.getSeenVersion(),
+                                request.getPurge(),
                                 timeout));
         return Committed.newBuilder().setVersion(version).build();
+    }
+
+    private Committed restore(RestoreRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        return Committed.newBuilder()
+                .setVersion(witnesses.confirm(timeout, () -> catalog.retention().restore(request, timeout)))
+                .build();
     }
 
     private RetentionStatus retain(RetainRequest request) {

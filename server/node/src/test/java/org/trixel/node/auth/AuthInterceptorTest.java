@@ -215,7 +215,16 @@ class AuthInterceptorTest {
         if (!ClientsGrpc.SERVICE_NAME.equals(method.getServiceName())) {
             return PEER;
         }
-        if (Set.of("ChangeMembers", "DropDataset", "FinalizeUpgrade", "Recover", "SplitTiles")
+        if (Set.of(
+                        "ChangeMembers",
+                        "DropDataset",
+                        "FinalizeUpgrade",
+                        "Recover",
+                        "SplitTiles",
+                        "Backup",
+                        "ReleaseBackups",
+                        "RecoverFrom",
+                        "RestoreDataset")
                 .contains(method.getBareMethodName())) {
             return OPERATOR;
         }

@@ -49,6 +49,7 @@ final class Scenario {
     private final Reshaper reshaper;
     private final DiskAudit disks;
     private final VersionAudit versions;
+    private Optional<BackupSchedules> backups = Optional.empty();
     private Optional<Healing> outages = Optional.empty();
 
     /** @param strike what each of the storm's faults does */
@@ -107,6 +108,11 @@ final class Scenario {
         play();
     }
 
+    void playWithBackups() {
+        backups = Optional.of(new BackupSchedules(cluster, requests));
+        play();
+    }
+
     void playInParts() {
         users.ingestInParts();
         play();
@@ -134,6 +140,7 @@ final class Scenario {
             world.note("HEALED");
             operator.awaitAll();
         }
+        backups.ifPresent(BackupSchedules::checkAndRelease);
         awaitOrder(growth.collects());
         DROPPED.forEach(users::createIfDropped);
         if (growth.reshapes() && dice.chance(0.3)) {
@@ -203,6 +210,7 @@ final class Scenario {
         requests.tolerateFailures(true);
         try (TaskGroup taskGroup = new TaskGroup(Integer.MAX_VALUE)) {
             grow(taskGroup, nemesis);
+            backups.ifPresent(script -> taskGroup.start(() -> useForAWhile(script::backUp)));
             for (int user = 0; user < USERS; user++) {
                 taskGroup.start(() -> useForAWhile(users::doAnything));
             }

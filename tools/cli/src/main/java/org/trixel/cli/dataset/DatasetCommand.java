@@ -29,6 +29,7 @@ import picocli.CommandLine.Option;
             DatasetCommand.Create.class,
             DatasetCommand.Alter.class,
             DropCommand.class,
+            RestoreCommand.class,
             DatasetCommand.ListAll.class,
             DatasetCommand.Show.class
         })

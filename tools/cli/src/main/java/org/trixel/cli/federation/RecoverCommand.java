@@ -1,9 +1,17 @@
 package org.trixel.cli.federation;
 
+import com.google.common.base.Strings;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.HumanFormat;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.v1.RecoverFromReply;
 import org.trixel.protocol.v1.RecoverReply;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,22 +38,97 @@ public final class RecoverCommand extends ClientCommand {
                     "The federation was restored from a backup. Goes on even if it has a leader, so that no version is given twice.")
     boolean restored;
 
+    @Option(
+            names = "--from",
+            paramLabel = "FILE",
+            description = "A file from `backup`, for when no node has the catalog any more.")
+    Optional<Path> backup = Optional.empty();
+
     record Recovered(long version, long nextVersion, List<String> voters) {}
+
+    /** The times are null for a timeless dataset. */
+    record Gone(
+            String dataset,
+            @Nullable String start,
+            @Nullable String end,
+            int pieces) {
+        static Gone of(RecoverFromReply.Loss loss) {
+            return new Gone(
+                    loss.getDataset(),
+                    Strings.emptyToNull(loss.getStart()),
+                    Strings.emptyToNull(loss.getEnd()),
+                    loss.getPieces());
+        }
+
+        String describe() {
+            return "\n  %s of %s%s"
+                    .formatted(
+                            HumanFormat.count(pieces, "piece"),
+                            dataset,
+                            start == null ? "" : " from " + start + " to " + end);
+        }
+    }
+
+    record RecoveredFrom(
+            long version,
+            long nextVersion,
+            List<String> voters,
+            boolean usedBackup,
+            List<Gone> gone,
+            List<String> warnings) {}
 
     @Override
     public void run() {
+        if (backup.isPresent()) {
+            recoverFrom(backup.get());
+            return;
+        }
         RecoverReply reply = request(
                 "Recovering the catalog",
                 (client, _) -> restored ? client.recoverRestored(lost) : client.recover(lost));
         terminal()
                 .answer(
                         new Recovered(reply.getVersion(), reply.getNextVersion(), reply.getVotersList()),
-                        () -> """
-                        The catalog is recovered, with %s. The last version that it kept is %d.
-                        The next will be %d. See 'trixel status' for what the federation survives now.\
-                        """.formatted(
-                                        HumanFormat.count(reply.getVotersCount(), "voter"),
-                                        reply.getVersion(),
-                                        reply.getNextVersion()));
+                        () -> describe(reply));
+    }
+
+    private void recoverFrom(Path file) {
+        if (restored) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "Give --from or --restored, not both.");
+        }
+        RecoverFromReply outcome = request(
+                "Recovering the catalog", (client, _) -> client.backups().recoverFrom(file, lost));
+        RecoverReply reply = outcome.getRecovered();
+        List<Gone> gone = outcome.getLossesList().stream().map(Gone::of).toList();
+        List<String> warnings = new ArrayList<>();
+        warnings.add(
+                outcome.getUsedBackup()
+                        ? "All that was done after the backup is undone, revocations and restrictions too. Repeat those now, and then the ingests."
+                        : "A node had a later catalog than the backup, so that one was kept.");
+        if (!gone.isEmpty()) {
+            warnings.add(
+                    "No node that answers has these pieces, so jobs that need them will fail. Ingest their cells again:"
+                            + gone.stream().map(Gone::describe).collect(Collectors.joining())
+                            + (outcome.getHasMoreLosses() ? "\n  and more" : ""));
+        }
+        warnings.forEach(terminal()::note);
+        terminal()
+                .answer(
+                        new RecoveredFrom(
+                                reply.getVersion(),
+                                reply.getNextVersion(),
+                                reply.getVotersList(),
+                                outcome.getUsedBackup(),
+                                gone,
+                                warnings),
+                        () -> describe(reply));
+    }
+
+    private static String describe(RecoverReply reply) {
+        return """
+                The catalog is recovered, with %s. The last version that it kept is %d.
+                The next will be %d. See 'trixel status' for what the federation survives now.\
+                """.formatted(
+                        HumanFormat.count(reply.getVotersCount(), "voter"), reply.getVersion(), reply.getNextVersion());
     }
 }

@@ -1,5 +1,6 @@
 package org.trixel.catalog.state.commands;
 
+import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.DeadSpaceIndex;
 import org.trixel.catalog.state.tables.StateTransition;
@@ -28,6 +29,7 @@ final class BatchRemoval {
                     .pendingWrites()
                     .remove(HintedCopyCommands.keyOf(handoffNode.getNode(), batch.getSerial(), number));
         }
+        BackupHolds.holdBatch(transition, batch);
         transition.released().add(ModelWire.decode(batch.getId()).ingest());
     }
 }

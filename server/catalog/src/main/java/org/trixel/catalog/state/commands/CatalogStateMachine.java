@@ -12,6 +12,7 @@ import org.trixel.catalog.state.limits.FormatGate;
 import org.trixel.catalog.state.limits.ProposalCodec;
 import org.trixel.catalog.state.limits.UnknownEntry;
 import org.trixel.catalog.state.queries.StateView;
+import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.tables.RefusalTable;
 import org.trixel.catalog.state.tables.StateTransition;
@@ -126,6 +127,14 @@ public final class CatalogStateMachine {
             case BEGIN_WIDENING -> datasets.beginWidening(command.getBeginWidening());
             case FINISH_WIDENING -> datasets.finishWidening(command.getFinishWidening());
             case DROP -> datasets.drop(command.getDrop());
+            case RESTORE -> datasets.restore(command.getRestore());
+            case NOTE_BACKUP ->
+                command.getNoteBackup().hasTaken()
+                        ? RequestIds.once(
+                                transition,
+                                command.getNoteBackup().getTaken(),
+                                () -> BackupHolds.apply(transition, command.getNoteBackup()))
+                        : BackupHolds.apply(transition, command.getNoteBackup());
             case COMMIT -> CommitCommands.commit(transition, datasets, command.getCommit());
             case STAGE_PAGE -> new PageCommands(transition, datasets).stage(command.getStagePage());
             case COMMIT_PAGES -> new PageCommands(transition, datasets).commit(command.getCommitPages(), before);

@@ -2,7 +2,9 @@ package org.trixel.catalog.state.commands;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,6 +19,7 @@ import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Command;
+import org.trixel.catalog.v1.DropRecord;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
@@ -27,7 +30,7 @@ import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DatasetProto;
 
 /**
- * Applies the commands that create and drop datasets, and that widen their halos. A widening takes two entries: the
+ * Applies the commands that create, drop and restore datasets, and that widen their halos. A widening takes two entries: the
  * first makes later ingests store the wider halo, and the second lets jobs rely on it, once the older batches have
  * their halo supplements. An instance serves one entry.
  */
@@ -75,7 +78,46 @@ final class DatasetCommands {
         new WriteConflicts(transition, dataset, drop.getSeenVersion()).checkWholeDataset();
         transition.setChangedDataset(dataset.name());
         transition.pendingWrites().remove(CatalogTable.DATASETS.key.and(dataset.name()));
-        return DropTable.add(transition, dataset, stored(dataset.name()), drop.getRequest());
+        return DropTable.add(transition, dataset, stored(dataset.name()), drop);
+    }
+
+    /** Undoes a drop, in a version of its own. The versions in between stay without the dataset. */
+    long restore(Command.Restore restore) {
+        StoreReader store = transition.store();
+        String name = restore.getName();
+        Optional<Long> earlier = DropTable.ofRequest(store, name, restore.getRequest());
+        if (earlier.isPresent()) {
+            return earlier.get();
+        }
+        if (known.containsKey(name)) {
+            throw new TrixelException(
+                    ErrorCode.DATASET_EXISTS,
+                    "A dataset '%s' exists. To restore an earlier one of that name, drop it first.",
+                    name);
+        }
+        if (DropTable.firstVersionOf(store, name, DropTable.nextGeneration(store, name)) > restore.getSeenVersion()) {
+            throw new TrixelException(
+                    ErrorCode.WRITE_CONFLICT, "A dataset '%s' was dropped meanwhile. Try again.", name);
+        }
+        List<DropRecord> drops = DropTable.undoable(store, name);
+        DropRecord drop = drops.reversed().stream()
+                .filter(each -> restore.getDroppedIn() == 0 || each.getVersion() == restore.getDroppedIn())
+                .findFirst()
+                .orElseThrow(() -> drops.isEmpty()
+                        ? new TrixelException(
+                                ErrorCode.UNKNOWN_DATASET,
+                                "No dropped dataset '%s' is kept. One is kept only as long as its versions; see 'trixel retention'.",
+                                name)
+                        : new TrixelException(
+                                ErrorCode.UNKNOWN_DATASET,
+                                "No dataset '%s' that is kept was dropped in version %d. Give one of %s.",
+                                name,
+                                restore.getDroppedIn(),
+                                Lists.transform(drops, DropRecord::getVersion)));
+        return put(Command.Create.newBuilder()
+                .setRequest(restore.getRequest())
+                .setDataset(DropTable.undo(transition, drop, restore.getRequest()))
+                .build());
     }
 
     /**

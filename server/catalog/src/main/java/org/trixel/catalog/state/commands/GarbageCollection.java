@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
@@ -69,6 +70,7 @@ final class GarbageCollection {
         more |= VersionHorizon.advance(transition, readable);
         removeHidden();
         drops.forEach(this::clearAway);
+        more |= BackupHolds.endLapsed(transition);
         return more || rowsLeft == 0 ? 1 : 0;
     }
 
@@ -86,7 +88,7 @@ final class GarbageCollection {
             return;
         }
         DropRecord drop = DropTable.of(store, id).orElseThrow();
-        if (!drop.getIsCondemned() && isRead(id)) {
+        if (!drop.getIsCondemned() && (DropTable.isRestorable(transition.head(), drop) || isRead(id))) {
             return;
         }
         DropRecord.Builder after = drop.toBuilder().setIsCondemned(true);

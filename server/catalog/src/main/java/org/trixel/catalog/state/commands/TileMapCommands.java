@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
+import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.state.tables.TileMapTable;
@@ -116,7 +117,11 @@ record TileMapCommands(StateTransition transition) {
             moved.forEach((slot, holders) -> {
                 transition.pendingWrites().remove(CatalogTable.MOVES.key.and(slot));
                 transition.pendingWrites().put(CatalogTable.HOLDERS.key.and(slot), TileMapTable.encode(slot, holders));
+                before.holdersOfSlot(slot).stream()
+                        .filter(former -> !holders.contains(former))
+                        .forEach(former -> BackupHolds.holdSlot(transition, former, slot));
             });
+            split.forEach(each -> BackupHolds.holdTile(transition, each.tile()));
             split.forEach(this::put);
             transition.setMap(before.withHolders(moved)
                     .withMoves(Map.of(), moved.keySet())

@@ -48,6 +48,10 @@ final class WriteConflicts {
         this.transition = transition;
         this.dataset = dataset;
         this.seenVersion = seenVersion;
+        // It may have been meant for another dataset of this name, or been refused while this one was dropped.
+        if (DropTable.wasRestoredAfter(transition, dataset.id(), seenVersion)) {
+            throw conflict();
+        }
     }
 
     /** Every delete leaves a tombstone, since even one that removed nothing must outlast an older ingest. */

@@ -95,7 +95,7 @@ public final class DatasetCheck {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "The federation would have %,d datasets whose grids and variables take %d MiB on every node; the limits"
-                            + " are %,d and %d MiB. Drop some, which makes room once the jobs that read them have expired.",
+                            + " are %,d and %d MiB. Drop some with --purge, which makes room once their jobs have expired.",
                     kept.size() + 1,
                     Math.ceilDiv(bytes, 1 << 20),
                     MAX_DATASETS,

@@ -120,6 +120,12 @@ public enum CatalogTable {
     SAVES(96),
     /** Dataset, job id → the version that its result was saved as. */
     SAVE_IDS(97),
+    /** A batch, a node's former slot or a split tile → {@code HoldRecord}. See {@link BackupHolds}. */
+    HOLDS(33),
+    /** The clock of its backup, that key → {@code HoldRecord}. */
+    HOLD_AGES(34),
+    /** Dataset → {@code RestorationRecord}, if a drop of it was undone. */
+    RESTORATIONS(35),
     /**
      * Index → {@code Entry}, for the latest. From here on, tables are no part of the state, and differ between nodes.
      */

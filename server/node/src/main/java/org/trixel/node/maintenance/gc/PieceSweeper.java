@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.MapDifference;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.state.BackupRegistry;
 import org.trixel.catalog.state.IngestRegistry;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.IngestState;
@@ -41,6 +42,8 @@ import org.trixel.node.data.PieceRemovalGuard;
  *   <li>halo supplements of a halo that has since been widened further, or whose widening was cancelled.
  * </ul>
  *
+ * <p>It spares those that a recent backup names.
+ *
  * <p>It checks every ingest on the disk after start-up and when this node's slots change. Otherwise it checks only the
  * ingests that change, or that lie around a split. It reports the open ones to {@link LeaseMonitor}.
  *
@@ -58,6 +61,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private final Member self;
     private final CatalogView catalog;
     private final IngestRegistry ingestRegistry;
+    private final BackupRegistry backups;
     private final PieceStore store;
     private final PieceRemovalGuard removals;
     private final LeaseMonitor leaseMonitor;
@@ -68,6 +72,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private Map<DatasetId, Halos> halos = Map.of();
     private TileMap map;
     private boolean hasCaughtUp;
+    private long placesReleased;
 
     /** The hinted copies for whose sake pieces were kept. */
     private final Set<WatchedHintedCopy> hintedCopies = ConcurrentHashMap.newKeySet();
@@ -94,10 +99,12 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
             CatalogView catalog,
             BooleanSupplier isReady,
             IngestRegistry ingestRegistry,
+            BackupRegistry backups,
             PieceStore store,
             PieceRemovalGuard removals,
             LeaseMonitor leaseMonitor) {
         this.isReady = isReady;
+        this.backups = backups;
         this.removals = removals;
         this.map = catalog.tileMap();
         this.self = self;
@@ -131,6 +138,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     void sweep() {
         noteMap();
         noteHalos();
+        noteBackups();
         Stream<UUID> ingests = allAreDue.getAndSet(false) ? allIngests() : List.copyOf(due).stream();
         List<PieceKey> unwanted = new ArrayList<>();
         try {
@@ -191,6 +199,14 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
         map = now;
     }
 
+    private void noteBackups() {
+        long now = backups.placesReleased();
+        if (now != placesReleased) {
+            allAreDue.set(true);
+        }
+        placesReleased = now;
+    }
+
     private void noteHalos() {
         Map<DatasetId, Halos> now = currentHalos();
         if (differFromNoted(now)) {
@@ -219,7 +235,12 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
             return Stream.empty();
         }
         return store.keysOf(ingest)
-                .filter(state instanceof IngestState.Committed committed ? surplusOf(committed) : _ -> true);
+                .filter(
+                        state instanceof IngestState.Committed committed
+                                ? surplusOf(committed)
+                                        .and(backups.heldAt(self, map, committed)
+                                                .negate())
+                                : _ -> true);
     }
 
     private Predicate<PieceKey> surplusOf(IngestState.Committed ingest) {

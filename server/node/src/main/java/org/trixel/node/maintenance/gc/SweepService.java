@@ -52,7 +52,14 @@ public final class SweepService implements AutoCloseable {
         this.sweepAfter = sweepAfter;
         LeaseMonitor leaseMonitor = new LeaseMonitor(catalog.ingests(), catalog::sync, sweepAfter);
         PieceSweeper sweeper = new PieceSweeper(
-                network.self(), catalog.view(), catalog::isReady, catalog.ingests(), store, removals, leaseMonitor);
+                network.self(),
+                catalog.view(),
+                catalog::isReady,
+                catalog.ingests(),
+                catalog.backups(),
+                store,
+                removals,
+                leaseMonitor);
         store.listen(sweeper);
         catalog.ingests().listen(sweeper);
         HintedHandoff hintedHandoff = new HintedHandoff(network, catalog.view(), catalog.ingests());

@@ -156,6 +156,7 @@ final class OneNode implements AutoCloseable {
                 replica.view(),
                 () -> isReady,
                 ingestRegistry,
+                replica.backups((command, _) -> write(command.toBuilder())),
                 store,
                 new PieceRemovalGuard(replica.view()),
                 leaseMonitor);
