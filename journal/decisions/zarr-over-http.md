@@ -26,6 +26,9 @@ We left it so: the port is for slices, and a whole result has a quicker path.
 
 A request first waits for its chunks, holding no memory, and only then takes a turn at the memory for replies. 1,440 requests from 600 threads all got the right bytes.
 While one user had 900 requests unread, `/healthz` took 6 ms, and that user's next request was refused at once.
+On three sites of three, we killed, froze and wiped the serving node's two neighbours while new jobs were read. All 1,440 chunks had the right bytes, and the slowest took 4.1 s.
+
+The cache was first keyed by the job's id. But clients draw ids, and an expired one may be used again, so a new job could have been given the old one's chunks. The key is now a digest of the job's record.
 
 ## Results by trixel
 

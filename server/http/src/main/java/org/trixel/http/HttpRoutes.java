@@ -52,7 +52,7 @@ final class HttpRoutes implements Consumer<HttpCall> {
         this.node = node;
         this.addresses = addresses;
         this.metrics = metrics;
-        results = new ZarrResults(node.heap());
+        results = new ZarrResults(node.heap(), node.catalog()::job);
         memory = new ReplyMemory(node.heap());
         consoleCalls = new ConsoleCalls(node.calls(), memory);
     }

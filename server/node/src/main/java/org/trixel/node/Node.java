@@ -137,12 +137,13 @@ public final class Node implements AutoCloseable {
                 heap,
                 catalog.service()));
         NodeMetrics metrics = new NodeMetrics(self, catalog, dir, store, watchdog);
-        access = new NodeAccess(config, routes, authenticator, server.inProcess(), heap, metrics::unreadiness, sink -> {
-            metrics.report(sink);
-            services.report(sink);
-            wanScheduler.report(sink);
-            server.report(sink);
-        });
+        access = new NodeAccess(
+                config, catalog.view(), routes, authenticator, server.inProcess(), heap, metrics::unreadiness, sink -> {
+                    metrics.report(sink);
+                    services.report(sink);
+                    wanScheduler.report(sink);
+                    server.report(sink);
+                });
         LOG.info("Node {} of {} listens on {}:{}", self, self.site(), config.listen(), self.port());
     }
 

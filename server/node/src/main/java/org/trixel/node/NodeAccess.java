@@ -3,6 +3,7 @@ package org.trixel.node;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.trixel.catalog.view.CatalogView;
 import org.trixel.node.auth.Authenticator;
 import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.rpc.RpcRoutes;
@@ -15,6 +16,7 @@ import org.trixel.node.scheduler.memory.ParentBudget;
  */
 public record NodeAccess(
         NodeConfig config,
+        CatalogView catalog,
         RpcRoutes routes,
         Authenticator authenticator,
         InProcessCalls calls,

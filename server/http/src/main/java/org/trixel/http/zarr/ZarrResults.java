@@ -1,19 +1,25 @@
 package org.trixel.http.zarr;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.protocol.v1.BlockProto;
 import org.trixel.protocol.v1.ChunkSet;
 import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.LayoutProto;
 import org.trixel.protocol.v1.ResultFrame;
 
@@ -33,18 +39,20 @@ public final class ZarrResults {
     private static final Pattern CHUNK_KEY = Pattern.compile("([^/]+)/([-\\d][-\\d./]*)");
     private static final int BYTES_A_BLOCK = 256;
 
-    private record ChunkKey(JobId job, int index) {}
+    private record ChunkKey(HashCode job, int index) {}
 
     /** The node's {@code Fetch}, for one caller. */
     public interface Fetcher {
         void fetch(FetchRequest request, Consumer<ResultFrame> frames);
     }
 
-    private final SharedLoads<JobId, ZarrGroup> groups;
+    private final Function<JobId, Optional<JobRecord>> records;
+    private final SharedLoads<HashCode, ZarrGroup> groups;
     private final SharedLoads<ChunkKey, List<BlockProto>> chunks;
     private final ParentBudget.Child arriving;
 
-    public ZarrResults(ParentBudget heap) {
+    public ZarrResults(ParentBudget heap, Function<JobId, Optional<JobRecord>> records) {
+        this.records = records;
         groups = new SharedLoads<>(heap.heapBytes() / 32, ZarrGroup::heapBytes);
         chunks = new SharedLoads<>(
                 heap.heapBytes() / 16,
@@ -59,7 +67,6 @@ public final class ZarrResults {
      */
     public Supplier<Optional<byte[]>> prepare(JobId job, String key, Fetcher fetcher) {
         Read read = new Read(job, fetcher);
-        read.checkAccess();
         Matcher chunk = CHUNK_KEY.matcher(key);
         if (!chunk.matches()) {
             var _ = read.group();
@@ -75,26 +82,29 @@ public final class ZarrResults {
         return BYTES_A_BLOCK + block.getSerializedSize() + Long.BYTES * block.getTrixelsCount();
     }
 
-    /** One request's calls. */
+    /** One request's calls, of which the first checks that its caller may fetch the job. */
     private final class Read {
         private final JobId job;
         private final Fetcher fetcher;
 
+        /** Names the job in the caches. Its id would not do, since another job may take that once it has expired. */
+        private final HashCode digest;
+
         Read(JobId job, Fetcher fetcher) {
             this.job = job;
             this.fetcher = fetcher;
-        }
-
-        void checkAccess() {
             fetcher.fetch(request().setOnly(ChunkSet.getDefaultInstance()).build(), _ -> {});
+            JobRecord confirmed = records.apply(job)
+                    .orElseThrow(() -> new TrixelException(ErrorCode.UNKNOWN_JOB, "Job '%s' has expired.", job));
+            digest = Hashing.sha256().hashBytes(confirmed.toByteArray());
         }
 
         ZarrGroup group() {
-            return groups.get(job, this::fetchGroup);
+            return groups.get(digest, this::fetchGroup);
         }
 
         void blocksOf(int chunk, Consumer<BlockProto> blocks) {
-            chunks.get(new ChunkKey(job, chunk), () -> fetchChunk(chunk)).forEach(blocks);
+            chunks.get(new ChunkKey(digest, chunk), () -> fetchChunk(chunk)).forEach(blocks);
         }
 
         private ZarrGroup fetchGroup() {
