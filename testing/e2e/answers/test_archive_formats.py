@@ -184,6 +184,8 @@ def test_a_grid_and_a_track_of_hdf_eos5(mirror, tmp_path):
         file["HDFEOS/SWATHS/IWC/Data Fields/Value"] = X[0].astype("f4")
         for name, values in {"Latitude": X[1], "Longitude": X[2], "Time": 757382410.0 + np.arange(4)}.items():
             file[f"HDFEOS/SWATHS/IWC/Geolocation Fields/{name}"] = values.astype("f8")
+        file.copy("HDFEOS/SWATHS/IWC", "HDFEOS/SWATHS/IWC-APriori")
+        file["HDFEOS/SWATHS/IWC-APriori/Data Fields/Value"][:] = -1
     load(mirror, "mls", tmp_path / "track.he5")
     expect_cells(mirror, "mls.Value", *X, np.datetime64("2017-01-01", "s") + np.arange(4))
 

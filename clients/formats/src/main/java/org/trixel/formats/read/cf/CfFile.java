@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.ChunkCache;
@@ -89,6 +90,15 @@ public final class CfFile {
                 ? VariableSelection.ofAllUsable(directory, finder)
                 : VariableSelection.of(variables, directory, finder);
         List<FileArray> chosen = selection.variables();
+        if (isSample
+                && variables.isEmpty()
+                && chosen.stream()
+                        .anyMatch(array -> directory.named(array.name()).size() > 1)) {
+            // An ingest could not tell them from their namesakes in other groups.
+            draft.settle(
+                    ReadingKey.VARIABLES,
+                    chosen.stream().map(array -> Reading.asItem(array.path())).collect(Collectors.joining(",")));
+        }
 
         var fixed = new FixedPositions(selection.frame(), cache);
         frame = isSample
