@@ -21,3 +21,9 @@ Only the last was built. The others fail a requirement, or cost more by plain ar
 - **Two passes.** The catalog knows neither a granule's number of cells nor a step's exact bounds, and NetCDF-3 needs its shape first. So the client keeps a part's excerpts in a temporary file, which is no larger than the stored data.
 - **Ingesting again.** A dataset's reading names its producer's arrays and packing, and its levels may have come from attributes or GRIB codes. No plain CF file would fit that. So each file has a note of what the dataset knew,
   and the reader goes by the note if the file is as it was written.
+
+## Measured
+
+One node and the command, on 8 busy cores, once each. 121 steps of a 0.25-degree grid (125 million cells, 958 MB of NetCDF)
+took 5.3 s, where their ingest took 6.7 s. With `TRIXEL_HEAP=256m` it took 5.0 s. A year of days on a 5-degree grid has under a million
+cells, and still took 4.2 s. The likely cause is its many small pieces, but it was not profiled.

@@ -37,3 +37,21 @@ the snapshot. The count keeps a delete visible after its tombstone has been coll
 
 A saved dataset records its inputs, and the catalog follows them, through other saved datasets too, each time it is read. Copying their
 readers at the time of the save would have left it open after an input was restricted.
+
+## What random jobs found
+
+- Which axes a result lacks was first inferred from its extents. `degrees: 180` has one row that spans the whole axis, and does
+  have `lat`. The grid now records its axes, for stages too.
+- A result by regions is one cell that covers the globe, so it is in every trixel's halo. With 960 values in that cell, its copies
+  passed the memory that a node gives a band, and a cell cannot be halved. The trixels now take turns. The copies remain: a
+  daily series of one year takes 2.8 MB.
+
+## Measured
+
+One node and the command, on 8 busy cores, once each, with `reuse: false`.
+
+| result | `-o OUT.nc` | `--save` |
+|---|---|---|
+| 366 daily global means | 1.3 s | 1.6 s |
+| 4 monthly maps, 4 million values | 2.0 s | 2.5 s |
+| 31 daily maps, 32 million values | 2.8 s | 3.3 s |
