@@ -124,6 +124,7 @@ def test_a_swath_of_hdf_eos2_has_modis_s_packing_and_leap_seconds(mirror, tmp_pa
     plane, lat, lon = ("along:s", "across:s"), X.astype("f4") / 2, X.T.reshape(3, 4).astype("f4")
     packing = {"scale_factor": 0.01, "add_offset": -15000.0, "_FillValue": 1, "Geolocation_Pointer": "Internal"}
     arrays = {"Latitude": (plane, lat, {}), "Longitude": (plane, lon, {}), "Cloud Top": (plane, X, packing)}
+    arrays["Cloud_Mask"] = (plane, np.int8(-X), {"valid_range": [0, -1]})
     field = group("GROUP", "GeoField", group("OBJECT", "F", 'GeoFieldName="Time"', 'DimList=("along")'))
     path = hdf4(tmp_path / "a.hdf", arrays, StructMetadata_0=structure("Swath", field))
     file = HDF(str(path), HC.WRITE)
@@ -134,6 +135,7 @@ def test_a_swath_of_hdf_eos2_has_modis_s_packing_and_leap_seconds(mirror, tmp_pa
     load(mirror, "modis", path)
     times = np.datetime64("2017-01-01", "s") + np.arange(3)[:, None]
     expect_cells(mirror, "modis.Cloud_Top", (HOLED + 15000) * 0.01, lat, lon, times)
+    expect_cells(mirror, "modis.Cloud_Mask", 256 - X, lat, lon, times)
     path.write_bytes(path.read_bytes()[:-300])
     assert "truncated" in mirror.cluster.call("ingest", "modis", path).failed()
 

@@ -28,6 +28,7 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
     further = file.get("HDFEOS/ADDITIONAL/FILE_ATTRIBUTES")
     attributes = _own(file) | ({} if further is None else _own(further))
     products.restate_packing(arrays, attributes)
+    products.declare_unsigned(arrays)
     return ArrayFile("HDF-EOS5", arrays, attributes | _own(information))
 
 

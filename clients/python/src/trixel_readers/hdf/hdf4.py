@@ -41,6 +41,7 @@ def read(path: Path, resources: ExitStack) -> ArrayFile:
             arrays += structure.place(grid, arrays, owner_count)
         arrays += products.place_trmm_grid(arrays, attributes)
     products.restate_packing(arrays, attributes)
+    products.declare_unsigned(arrays)
     return ArrayFile("HDF4", arrays, attributes)
 
 

@@ -27,6 +27,13 @@ def restate_packing(arrays: list[Array], of_file: Mapping[str, Any]) -> None:
             array.attributes["orig_scale_factor"] = scale
 
 
+def declare_unsigned(arrays: list[Array]) -> None:
+    """MODIS stores its flags as signed bytes, with the range 0 to 255, which then reads as 0 to -1."""
+    for array in arrays:
+        if array.dtype == np.int8 and np.array_equal(array.attributes.get("valid_range", ()), [0, -1]):
+            array.attributes |= {"_Unsigned": "true", "valid_range": np.array([0, -1], np.int8)}
+
+
 def place_trmm_grid(arrays: list[Array], of_file: Mapping[str, Any]) -> list[Array]:
     """Returns the axes that the attribute GridHeader describes, and declares the arrays' marks for missing values."""
     header = dict(re.findall(r"(\w+)=([^;]*);", text(of_file.get("GridHeader", ""))))
