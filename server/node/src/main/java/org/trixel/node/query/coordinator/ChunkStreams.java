@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.OneAtATime;
@@ -83,6 +85,10 @@ record ChunkStreams(
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         try (var _ = leases.begin(plan.id())) {
             if (request.getPart() == FetchRequest.Part.STRIPE) {
+                if (!stripesPay(plan)) {
+                    // Jobs that begin together each find the site idle. The client's last call gets these chunks.
+                    throw new TrixelException(ErrorCode.OVERLOADED, "The site has become too busy for stripes to pay.");
+                }
                 queue.runStripe(shareOf(plan), timeout, () -> send(plan, request, traffic, replies));
             } else {
                 queue.run(
@@ -99,7 +105,7 @@ record ChunkStreams(
         if (request.getPart() != FetchRequest.Part.FIRST
                 || catalog.format() < FORMAT_WITH_STRIPES
                 || !pathOf(plan).hasStripes()
-                || !ResultPath.stripesPayAmong(siteOffload.largeJobsHere(), plan.estimate())) {
+                || !stripesPay(plan)) {
             return request;
         }
         Optional<StripePlan> stripes =
@@ -114,6 +120,10 @@ record ChunkStreams(
                         .clearIsResumed()
                         .build())
                 .orElse(request);
+    }
+
+    private boolean stripesPay(JobPlan plan) {
+        return ResultPath.stripesPayAmong(rivalsOf(plan), plan.estimate());
     }
 
     private void send(JobPlan plan, FetchRequest request, JobTrafficCounter traffic, Consumer<ResultFrame> replies) {
@@ -168,9 +178,12 @@ record ChunkStreams(
     }
 
     /** A small job overtakes the large ones, so for it the site is never busy. */
+    private int rivalsOf(JobPlan plan) {
+        return shareOf(plan).isSmall() ? 0 : siteOffload.largeJobsHere();
+    }
+
     private IntSupplier windowFor(JobPlan plan, int calls) {
-        boolean isSmall = shareOf(plan).isSmall();
-        return () -> ChunkWindow.sizeFor(siteCores(), isSmall ? 0 : siteOffload.largeJobsHere(), calls);
+        return () -> ChunkWindow.sizeFor(siteCores(), rivalsOf(plan), calls);
     }
 
     private ResultPath pathOf(JobPlan plan) {

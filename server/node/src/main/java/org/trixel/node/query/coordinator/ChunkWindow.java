@@ -8,10 +8,9 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 /**
  * A congestion window for one call's chunks. A lone job needs many under way to fill its site. If every job of a busy
  * site kept as many, a thousand scans would wait at each of its slower nodes, and each would cost memory, threads and a
- * message every second. So the jobs divide among them what fills the site. One thread enters, and any may leave.
+ * message every second. So the jobs divide among them one chunk for each core. One thread enters, and any may leave.
  */
 final class ChunkWindow {
-    private static final int CHUNKS_A_CORE = 3;
 
     /** One is scanned while the other is sent. */
     private static final int MIN_CHUNKS = 2;
@@ -30,7 +29,7 @@ final class ChunkWindow {
     static int sizeFor(int siteCores, int largeJobs, int calls) {
         return largeJobs < SiteOffload.BUSY
                 ? Integer.MAX_VALUE
-                : Math.ceilDiv(Math.max(MIN_CHUNKS, Math.ceilDiv(CHUNKS_A_CORE * siteCores, largeJobs)), calls);
+                : Math.ceilDiv(Math.max(MIN_CHUNKS, Math.ceilDiv(siteCores, largeJobs)), calls);
     }
 
     void enter() {
