@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
@@ -35,6 +36,7 @@ public final class CpuScheduler implements AutoCloseable {
     /** If nothing has moved for this long, those that run may be waiting for something that a paused slice holds. */
     private static final Duration STANDSTILL = Duration.ofSeconds(2);
 
+    private static final Duration MAX_ANTICIPATION = Duration.ofMillis(4);
     private static final int MAX_JUST_ENDED = 3;
 
     private static final Comparator<Slice> NEXT = Comparator.comparing(slice -> slice.claim, FairShareQueue.NEXT);
@@ -56,6 +58,7 @@ public final class CpuScheduler implements AutoCloseable {
 
     private final FairShareQueue fairShareQueue = new FairShareQueue();
     private final LargeJobCensus census = new LargeJobCensus();
+    private final Semaphore smallArrivals = new Semaphore(0);
     private final List<Slice> waiting = new ArrayList<>();
     private int running;
     private long movedAt;
@@ -135,8 +138,23 @@ public final class CpuScheduler implements AutoCloseable {
 
     /** Likewise. Of one job's slices, those of the lowest rank get a core first. The usual rank is 0. */
     public <T> T compute(JobShare share, long rank, Callable<T> work) {
+        return compute(share, rank, /* isFollowed= */ false, work);
+    }
+
+    /**
+     * Likewise.
+     *
+     * @param isFollowed whether its caller will be back with another slice in moments. A small job's core is then kept
+     *     for that, as in anticipatory scheduling, or a large job would get a turn between each two of its tiles.
+     */
+    public <T> T compute(JobShare share, long rank, boolean isFollowed, Callable<T> work) {
         FutureTask<T> task = new FutureTask<>(work);
-        Slice slice = enqueue(share, rank, task);
+        Slice slice = enqueue(share, rank, () -> {
+            task.run();
+            if (isFollowed && share.isSmall() && task.state() == Future.State.SUCCESS && wouldLeaveSmallJobs()) {
+                awaitSmallSlice();
+            }
+        });
         try {
             return InterruptibleWaits.join(task);
         } finally {
@@ -150,12 +168,27 @@ public final class CpuScheduler implements AutoCloseable {
         compute(share, Executors.callable(work));
     }
 
+    private synchronized boolean wouldLeaveSmallJobs() {
+        smallArrivals.drainPermits();
+        return !waiting.isEmpty() && waiting.stream().noneMatch(slice -> slice.claim.share.isSmall());
+    }
+
+    private void awaitSmallSlice() {
+        try {
+            var _ = InterruptibleWaits.tryAcquire(smallArrivals, MAX_ANTICIPATION);
+        } catch (TrixelException _) {
+            // The node is stopping.
+        }
+    }
+
     private synchronized Slice enqueue(JobShare share, long rank, Runnable work) {
         if (threads.isShutdown()) {
             throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "This node is stopping.");
         }
         if (share.workClass == WorkClass.LARGE) {
             census.note(share, nanoClock.getAsLong());
+        } else if (share.isSmall() && smallArrivals.availablePermits() < cores) {
+            smallArrivals.release();
         }
         Slice slice = new Slice(fairShareQueue.claim(share), rank, work);
         waiting.add(slice);

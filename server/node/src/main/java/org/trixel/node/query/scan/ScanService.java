@@ -311,6 +311,7 @@ public final class ScanService {
                     Optional<Optional<Partial>> scanned = loader.attempt(() -> cpu.compute(
                             share,
                             rank(),
+                            loadsAlone && !queue.isEmpty(),
                             () -> account.call(() -> YieldPoint.alsoDuring(() -> add(tile, work), preemption::check))));
                     traffic.countRead(loader.bytesRead() + work.summaryBytesRead());
                     if (scanned.isPresent()) {
