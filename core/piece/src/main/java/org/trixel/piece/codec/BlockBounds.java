@@ -38,6 +38,14 @@ public record BlockBounds(float least, float greatest, boolean mayHaveMissing, b
                 mayHaveZero || other.mayHaveZero);
     }
 
+    public BlockBounds intersection(BlockBounds other) {
+        return new BlockBounds(
+                Math.max(least, other.least),
+                Math.min(greatest, other.greatest),
+                mayHaveMissing && other.mayHaveMissing,
+                mayHaveZero && other.mayHaveZero);
+    }
+
     public boolean covers(BlockBounds other) {
         return least <= other.least
                 && greatest >= other.greatest
