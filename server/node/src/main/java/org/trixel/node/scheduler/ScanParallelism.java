@@ -32,6 +32,10 @@ public final class ScanParallelism {
      */
     public void run(JobShare share, int tiles, Runnable lane) {
         int maxLanes = Math.clamp(tiles, 1, cores);
+        if (maxLanes == 1) {
+            runOnThisThread(share, lane);
+            return;
+        }
         if (share.isSmall()) {
             TaskGroup.forEach(Collections.nCopies(maxLanes, lane), Runnable::run);
             return;
@@ -51,6 +55,16 @@ public final class ScanParallelism {
     /** Whether large jobs have so many lanes that some will read while others compute, though none reads ahead. */
     public synchronized boolean isCrowded() {
         return ofLargeJobs.size() > 2 * cores;
+    }
+
+    private void runOnThisThread(JobShare share, Runnable lane) {
+        if (share.isSmall()) {
+            lane.run();
+        } else {
+            Request request = new Request(share.user(), 1);
+            enter(request);
+            runThenLeave(request, lane);
+        }
     }
 
     private void runThenLeave(Request request, Runnable lane) {
