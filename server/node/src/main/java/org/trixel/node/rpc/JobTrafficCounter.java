@@ -175,8 +175,13 @@ public final class JobTrafficCounter {
 
     /** A call that answered for less than it was asked may have sent more after its last reply. */
     public void countRetry() {
-        account.get().add(Usage.newBuilder().setRetriedTasks(1).build());
+        countOvertaken();
         noteGap();
+    }
+
+    /** A call that lost to a hedged request has either sent all its rows, or is broken off, which names its callee. So it needs no tally. */
+    public void countOvertaken() {
+        account.get().add(Usage.newBuilder().setRetriedTasks(1).build());
     }
 
     /** Of this node's pieces. They are told with the next reply. */

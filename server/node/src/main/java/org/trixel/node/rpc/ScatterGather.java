@@ -75,6 +75,7 @@ public final class ScatterGather<T> {
     private final Task<T> task;
     private final IdleTimeout idleTimeout;
     private final Runnable onRetry;
+    private Runnable onOvertaken;
     private final BlockingQueue<Attempt> endings = new LinkedBlockingQueue<>();
     private final Object accepting = new Object();
     private final Set<Attempt> running = new LinkedHashSet<>();
@@ -104,11 +105,18 @@ public final class ScatterGather<T> {
         this.task = task;
         this.idleTimeout = idleTimeout;
         this.onRetry = onRetry;
+        this.onOvertaken = onRetry;
     }
 
     /** Sends a hedged request to a second node for each straggler's items. The loser's task is interrupted. */
     public ScatterGather<T> hedgedBy(StragglerDetector stragglerDetector) {
         this.stragglerDetector = stragglerDetector;
+        return this;
+    }
+
+    /** Runs this, and not {@code onRetry}, for a first try that had no fault but to lose to a hedged request. */
+    public ScatterGather<T> whenOvertaken(Runnable onOvertaken) {
+        this.onOvertaken = onOvertaken;
         return this;
     }
 
@@ -157,7 +165,7 @@ public final class ScatterGather<T> {
                 retryIfDue(taskGroup);
             }
             checkNothingHalfUsed();
-            running.stream().filter(attempt -> !attempt.isHedge).forEach(_ -> onRetry.run());
+            running.stream().filter(attempt -> !attempt.isHedge).forEach(_ -> onOvertaken.run());
             return stranded.stream().map(item -> item.value).toList();
         }
     }
@@ -232,7 +240,8 @@ public final class ScatterGather<T> {
         }
         // A first try that gives up is retried too, even if a hedge has its items already.
         if (!left.isEmpty() || (!ended.isHedge && ended.accepted < ended.items.size())) {
-            onRetry.run();
+            boolean didAll = ended.failure == null && ended.offered.cardinality() == ended.items.size();
+            (didAll ? onOvertaken : onRetry).run();
         }
         if (ended.failure != null) {
             retryDelay = new IdleTimeout(Duration.ZERO);

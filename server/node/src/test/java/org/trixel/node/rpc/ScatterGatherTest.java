@@ -39,6 +39,7 @@ class ScatterGatherTest {
     private final FakeNetwork network = new FakeNetwork();
     private final List<Integer> used = new CopyOnWriteArrayList<>();
     private final Set<Member> asked = ConcurrentHashMap.newKeySet();
+    private final List<String> counted = new CopyOnWriteArrayList<>();
     private boolean isSpread;
 
     private List<Integer> run(Duration patience, ScatterGather.Task<Integer> task) {
@@ -62,7 +63,8 @@ class ScatterGatherTest {
             asked.add(node);
             task.ask(node, items, answers);
         };
-        return new ScatterGather<>(network, replicas, recorded, new IdleTimeout(patience), () -> {})
+        return new ScatterGather<>(network, replicas, recorded, new IdleTimeout(patience), () -> counted.add("retried"))
+                .whenOvertaken(() -> counted.add("overtaken"))
                 .hedgedBy(new StragglerDetector(Duration.ofMinutes(1)))
                 .spreadIf(isSpread)
                 .dividedBy(partsOf)
@@ -88,6 +90,17 @@ class ScatterGatherTest {
         List<Integer> left = run(Duration.ofSeconds(1), (_, _, _) -> InterruptibleWaits.sleep(Duration.ofDays(1)));
 
         assertThat(left).containsExactlyInAnyOrderElementsOf(ITEMS);
+    }
+
+    @Test
+    @Timeout(60)
+    void aStragglerThatLosesToAHedgeIsToldFromOneThatFails() {
+        run(Duration.ZERO, (node, items, answers) -> {
+            InterruptibleWaits.sleep(Duration.ofDays(node.equals(A1) ? 1 : 0));
+            answer(items, items.size(), answers);
+        });
+        run(Duration.ZERO, (node, items, answers) -> answer(items, node.equals(A1) ? 3 : items.size(), answers));
+        assertThat(counted).containsExactly("overtaken", "retried");
     }
 
     @Test

@@ -121,6 +121,7 @@ final class TileScans {
                 });
         Duration lateAfter = Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND);
         return new ScatterGather<>(node.network(), replicas, task, new IdleTimeout(timeout), traffic::countRetry)
+                .whenOvertaken(traffic::countOvertaken)
                 .hedgedBy(new StragglerDetector(lateAfter, node.cpu()::isOverloaded));
     }
 
