@@ -22,7 +22,7 @@ public final class BoundsFilter {
     /** Wider bounds pass too, which spares most patches the arithmetic. A race only loses a narrower one. */
     private @Nullable BlockBounds narrowestPassed;
 
-    private BoundsFilter(@Nullable Expression where, int join) {
+    BoundsFilter(@Nullable Expression where, int join) {
         this.layers = where == null ? new int[0] : layersRead(where, join);
         this.where = layers.length == 0 ? null : where;
         this.join = join;
@@ -49,13 +49,17 @@ public final class BoundsFilter {
     }
 
     public boolean rulesOut(Patch patch) {
+        return rulesOutWithin(patch::bounds);
+    }
+
+    boolean rulesOutWithin(IntFunction<BlockBounds> boundsOfLayer) {
         if (where == null) {
             return false;
         }
         if (layers.length > 1) {
-            return !mayPass(where, patch::bounds);
+            return !mayPass(where, boundsOfLayer);
         }
-        BlockBounds bounds = patch.bounds(layers[0]);
+        BlockBounds bounds = boundsOfLayer.apply(layers[0]);
         BlockBounds known = narrowestPassed;
         if (known != null && bounds.covers(known)) {
             return false;

@@ -60,6 +60,22 @@ class ValueRangeTest {
                 .isTrue();
     }
 
+    @Test
+    void aFilterRulesOutTheSameWhateverItHasSeenBefore() {
+        Random random = RandomSearch.random();
+        BinaryOperator[] comparisons = {BinaryOperator.LESS, BinaryOperator.EQUAL, BinaryOperator.GREATER};
+        for (int trial = 0; trial < RandomSearch.tries(500); trial++) {
+            Expression condition = compare(RAIN, comparisons[random.nextInt(3)], number(random));
+            BoundsFilter used = new BoundsFilter(condition, Expression.Value.DRIVER);
+            for (int patch = 0; patch < 20; patch++) {
+                BlockBounds bounds = boundsOf(number(random)).span(boundsOf(number(random)));
+                assertThat(used.rulesOutWithin(_ -> bounds))
+                        .as("%s within %s", condition, bounds)
+                        .isEqualTo(new BoundsFilter(condition, Expression.Value.DRIVER).rulesOutWithin(_ -> bounds));
+            }
+        }
+    }
+
     private static boolean mayHold(Expression condition) {
         BlockBounds rain = new BlockBounds(0.1f, 50, false, true);
         return ValueRange.of(condition, value -> value.equals(RAIN) ? ValueRange.of(rain) : ValueRange.UNKNOWN)

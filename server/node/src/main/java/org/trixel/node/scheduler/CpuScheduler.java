@@ -45,6 +45,7 @@ public final class CpuScheduler implements AutoCloseable {
 
     private final int cores;
     private final LongSupplier nanoClock;
+    private final Duration maxAnticipation;
     private final JobShare maintenance = new JobShare("", WorkClass.MAINTENANCE);
     private final JobShare ingests = new JobShare("", WorkClass.INGEST);
 
@@ -69,6 +70,11 @@ public final class CpuScheduler implements AutoCloseable {
     }
 
     CpuScheduler(int cores, LongSupplier nanoClock) {
+        this(cores, nanoClock, MAX_ANTICIPATION);
+    }
+
+    CpuScheduler(int cores, LongSupplier nanoClock, Duration maxAnticipation) {
+        this.maxAnticipation = maxAnticipation;
         this.cores = cores;
         this.nanoClock = nanoClock;
     }
@@ -175,7 +181,7 @@ public final class CpuScheduler implements AutoCloseable {
 
     private void awaitSmallSlice() {
         try {
-            var _ = InterruptibleWaits.tryAcquire(smallArrivals, MAX_ANTICIPATION);
+            var _ = InterruptibleWaits.tryAcquire(smallArrivals, maxAnticipation);
         } catch (TrixelException _) {
             // The node is stopping.
         }

@@ -21,7 +21,7 @@ class CpuSchedulerTest {
     /** Keeps the one core busy with large jobs, and counts their slices while the work runs. */
     private static long largeSlicesDuring(Consumer<CpuScheduler> work) {
         AtomicLong slices = new AtomicLong();
-        try (CpuScheduler cpu = new CpuScheduler(1);
+        try (CpuScheduler cpu = new CpuScheduler(1, System::nanoTime, Duration.ofMillis(200));
                 TaskGroup jobs = new TaskGroup(Integer.MAX_VALUE)) {
             for (int job = 0; job < 50; job++) {
                 JobShare share = new JobShare("user" + job, LARGE);
@@ -41,6 +41,19 @@ class CpuSchedulerTest {
             work.accept(cpu);
             return slices.get() - before;
         }
+    }
+
+    @Test
+    void aSmallJobKeepsItsCoreBetweenTiles() {
+        JobShare small = new JobShare("user", 1);
+        long slices = largeSlicesDuring(cpu -> {
+            for (int tile = 0; tile < 40; tile++) {
+                var _ = cpu.compute(small, 0, /* isFollowed= */ true, () -> true);
+            }
+            // The core comes free though no tile has followed.
+            cpu.run(new JobShare("other", LARGE), () -> {});
+        });
+        assertThat(slices).isLessThan(39);
     }
 
     @Test
