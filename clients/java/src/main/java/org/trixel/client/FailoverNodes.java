@@ -134,11 +134,17 @@ final class FailoverNodes implements AutoCloseable {
      * after the timeout, unless the last was lost to a node that died, froze or was cut off. None begins after its grace.
      */
     void withFailover(ProgressDeadline deadline, Consumer<NodeTry> attempt) {
+        withFailover(deadline, Optional.empty(), attempt);
+    }
+
+    /** @param preferred HOST:PORT of a node for the first try, in place of the pool's own choice */
+    void withFailover(ProgressDeadline deadline, Optional<String> preferred, Consumer<NodeTry> attempt) {
         boolean isOwed = true;
         Set<Integer> outdated = new HashSet<>();
         int refusals = 0;
         for (boolean isFirstTry = true; ; isFirstTry = false) {
-            Optional<Failure> failure = tryOnce(deadline, attempt, isOwed, isFirstTry, outdated);
+            Optional<Failure> failure =
+                    tryOnce(deadline, isFirstTry ? preferred : Optional.empty(), attempt, isOwed, isFirstTry, outdated);
             if (failure.isEmpty()) {
                 budget.succeeded();
                 return;
@@ -179,6 +185,7 @@ final class FailoverNodes implements AutoCloseable {
      */
     private Optional<Failure> tryOnce(
             ProgressDeadline deadline,
+            Optional<String> preferred,
             Consumer<NodeTry> attempt,
             boolean isOwed,
             boolean isFirstTry,
@@ -186,7 +193,7 @@ final class FailoverNodes implements AutoCloseable {
         Stopwatch tried = new Stopwatch();
         NodePool.Choice node;
         try {
-            node = pool.choose(deadline::check);
+            node = preferred.flatMap(pool::chooseAt).orElseGet(() -> pool.choose(deadline::check));
         } catch (TrixelException e) {
             if (!Remedy.of(e.code()).isFailover()) {
                 throw e;

@@ -20,6 +20,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -117,6 +118,10 @@ final class NodePool implements AutoCloseable {
                 ErrorCode.BAD_ARGUMENT, "'%s' in TRIXEL_URL is not of the form https://HOST:PORT.", text);
     }
 
+    String addressOf(int node) {
+        return urls.get(node).getAuthority();
+    }
+
     int size() {
         return urls.size();
     }
@@ -180,6 +185,24 @@ final class NodePool implements AutoCloseable {
         }
     }
 
+    /** For one request: the node at HOST:PORT, if it is listed, is sound, and answers promptly. */
+    Optional<Choice> chooseAt(String address) {
+        List<Integer> places = IntStream.range(0, urls.size())
+                .filter(place -> address.equals(addressOf(place)))
+                .boxed()
+                .toList();
+        return promptAnswersOf(places).filter(Choice::isSound).findAny();
+    }
+
+    private Stream<Choice> promptAnswersOf(List<Integer> places) {
+        Queue<Choice> answers = new ConcurrentLinkedQueue<>();
+        TaskGroup.tryEach(places, LocalHealth.stretch(MIN_HEDGE_DELAY, stretch()), place -> {
+            NodeConnection connection = connection(place);
+            answers.add(new Choice(place, connection, InterruptibleWaits.join(connection.ping())));
+        });
+        return answers.stream();
+    }
+
     private Choice settleAt(Choice node) {
         chosen = node;
         first = node.node();
@@ -216,12 +239,7 @@ final class NodePool implements AutoCloseable {
                 .limit(ALTERNATIVES_ASKED)
                 .toList();
         Collections.rotate(places, -ALTERNATIVES_ASKED);
-        Queue<Choice> answers = new ConcurrentLinkedQueue<>();
-        TaskGroup.tryEach(asked, LocalHealth.stretch(MIN_HEDGE_DELAY, stretch()), place -> {
-            NodeConnection connection = connection(place);
-            answers.add(new Choice(place, connection, InterruptibleWaits.join(connection.ping())));
-        });
-        return answers.stream()
+        return promptAnswersOf(asked)
                 .filter(other -> other.isSound()
                         && other.pong().getSite().equals(node.pong().getSite()))
                 .min(Comparator.comparingInt(other -> other.pong().getClientConnections()));

@@ -117,6 +117,10 @@ final class NodeTry implements AutoCloseable {
         return node.connection().open(method, () -> {});
     }
 
+    boolean isAt(String address) {
+        return address.equals(pool.addressOf(node.node()));
+    }
+
     boolean wasCutOff() {
         return wasCutOff;
     }

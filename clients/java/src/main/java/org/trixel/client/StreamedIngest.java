@@ -3,6 +3,7 @@ package org.trixel.client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.trixel.ingest.slab.SlabEncoder;
@@ -28,6 +29,9 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     /** A node with a heap of 2 GiB reserves as much for more as for an unknown number. */
     private static final long MAX_CELLS_COUNTED = 32_000_000;
 
+    /** Fewer are cut sooner than a client can connect to another node. */
+    private static final long MIN_CELLS_FOR_HOME = 1 << 16;
+
     private final FailoverNodes nodes;
     private final Duration timeout;
     private final String user;
@@ -35,6 +39,10 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     private final Namesakes namesakes;
     private final PartLimits limits;
     private final ProgressDeadline deadline;
+
+    /** The node that is best for the dataset, until it has been tried. */
+    private Optional<String> home = Optional.empty();
+
     private boolean hasSentCells;
     private IngestReply.Accepted accepted = IngestReply.Accepted.getDefaultInstance();
 
@@ -61,6 +69,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     @Override
     public IngestReport run(DatasetList description, Runnable checkpoint) {
         Dataset dataset = IngestAttempts.datasetOf(description);
+        home = Optional.of(description.getIngestNode()).filter(address -> !address.isEmpty());
         Consumer<DuplexCall<IngestRequest, IngestReply>> sendAll = call -> {
             for (int file = 0; file < files.size(); file++) {
                 checkpoint.run();
@@ -95,6 +104,7 @@ final class StreamedIngest implements IngestAttempts.Attempt {
     /** A small ingest declares its size, so that it need not wait for others to end. */
     private IngestReport streamAtOneNode(
             Dataset dataset, long cells, Consumer<DuplexCall<IngestRequest, IngestReply>> sendFiles) {
+        home = home.filter(_ -> cells >= MIN_CELLS_FOR_HOME);
         if (cells <= MAX_CELLS_COUNTED) {
             try {
                 return stream(start(dataset, Math.max(1, cells)), sendFiles);
@@ -113,7 +123,9 @@ final class StreamedIngest implements IngestAttempts.Attempt {
         List<IngestReply.Committed> outcomes = new ArrayList<>();
         // The dataset has just been described, or the last attempt answered, and opening files is no waiting.
         deadline.progressed();
-        nodes.withFailover(deadline, node -> {
+        nodes.withFailover(deadline, home, node -> {
+            start.setWillNotWait(home.filter(node::isAt).isPresent());
+            home = Optional.empty();
             if (hasSentCells && node.lackedCatalog()) {
                 // It would take all the cells again, only to wait as the last one did.
                 throw NodeTry.noCatalog();

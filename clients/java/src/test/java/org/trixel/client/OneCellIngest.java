@@ -46,11 +46,15 @@ final class OneCellIngest {
     }
 
     static IngestReport run(int files, TrixelClient client) {
+        return run(files, 1, client);
+    }
+
+    static IngestReport run(int files, int cells, TrixelClient client) {
         CellSource file = ArraySource.ofPoints(
                 SCHEMA,
                 List.of(new IngestUnit.Granule("g")),
-                new CellPositions(new int[1], new int[1], new long[1]),
-                List.of(List.of(new LayerValues.Doubles(new double[1], Packing.NONE))));
+                new CellPositions(new int[cells], new int[cells], new long[cells]),
+                List.of(List.of(new LayerValues.Doubles(new double[cells], Packing.NONE))));
         return client.ingest("track", Collections.nCopies(files, _ -> file), ProgressListener.NONE);
     }
 

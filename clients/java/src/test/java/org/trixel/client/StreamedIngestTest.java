@@ -13,6 +13,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.IngestRequest;
 import org.trixel.protocol.v1.Pong;
@@ -31,6 +32,40 @@ class StreamedIngestTest {
     @Test
     void soDoMany() {
         assertThat(cellsDeclaredFor(1000, ErrorCode.BAD_FILE)).containsExactly(1000L);
+    }
+
+    @Test
+    void aSizeableIngestTriesItsDatasetsNodeWithoutWaitingAndThenItsOwn() {
+        assertThat(nodesTried(100_000, "home:1")).containsExactly("home at once", "own");
+    }
+
+    @Test
+    void butNotIfItIsTinyOrThatNodeIsUnlistedOrSilent() {
+        assertThat(nodesTried(100, "home:1")).containsExactly("own");
+        assertThat(nodesTried(100_000, "unlisted:1")).containsExactly("own");
+        assertThat(nodesTried(100_000, "frozen:1")).containsExactly("own");
+    }
+
+    private static List<String> nodesTried(int cells, String home) {
+        Dataset track = new Dataset("track", OneCellIngest.SCHEMA, Halo.NONE, Map.of());
+        List<String> tried = new CopyOnWriteArrayList<>();
+        Dialer dialer = (host, _) -> new ScriptedChannel(request -> switch (request) {
+            case DescribeRequest _ ->
+                OneCellIngest.describe(track).toBuilder().setIngestNode(home).build();
+            case IngestRequest ingest -> {
+                tried.add(host + (ingest.getStart().getWillNotWait() ? " at once" : ""));
+                throw new TrixelException(host.equals("own") ? ErrorCode.BAD_FILE : ErrorCode.OVERLOADED, "Refused");
+            }
+            default ->
+                host.equals("frozen")
+                        ? ScriptedChannel.NEVER
+                        : Pong.newBuilder().setReady(true).build();
+        });
+        try (TrixelClient client =
+                new TrixelClient(List.of("own:1", "frozen:1", "home:1"), dialer, Duration.ofMinutes(1))) {
+            assertThatThrownBy(() -> OneCellIngest.run(1, cells, client)).hasMessage("Refused");
+        }
+        return tried;
     }
 
     /** By each start of an ingest of so many files of one cell, at a node that refuses them all. */

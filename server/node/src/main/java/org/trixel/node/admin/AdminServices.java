@@ -4,8 +4,10 @@ import static org.trixel.node.auth.AccessRole.CLIENT;
 import static org.trixel.node.auth.AccessRole.OPERATOR;
 import static org.trixel.node.auth.AccessRole.PEER;
 
+import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
@@ -14,6 +16,7 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.federation.Member;
 import org.trixel.node.data.DataServices;
+import org.trixel.node.ingest.IngestNodes;
 import org.trixel.node.maintenance.MaintenanceServices;
 import org.trixel.node.maintenance.rebalance.CompletenessCollector;
 import org.trixel.node.rpc.PeerNetwork;
@@ -117,8 +120,14 @@ public final class AdminServices {
     }
 
     private DatasetList describeDatasets(DescribeRequest request) {
+        Optional<Member> home = request.getDataset().isEmpty()
+                ? Optional.empty()
+                : new IngestNodes(network, catalog.view()).homeOf(request.getDataset());
         return data.datasets()
                 .describe(request)
+                .setIngestNode(home.map(node ->
+                                HostAndPort.fromParts(node.host(), node.port()).toString())
+                        .orElse(""))
                 .setTileLevel(catalog.view().federation().tiling().level())
                 .setBucketMillis(catalog.view().federation().tiling().bucketMillis())
                 .setRenewalMillis(maintenance.leaseRenewalPeriod().toMillis())

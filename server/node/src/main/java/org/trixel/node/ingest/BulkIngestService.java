@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.trixel.catalog.Catalog;
@@ -36,9 +37,6 @@ import org.trixel.protocol.v1.PartsRequest;
 final class BulkIngestService {
     /** Nodes that keep starting could void the count of copies for ever. */
     private static final int MAX_COUNTS = 4;
-
-    /** Voters are no lanes at a site that has this many times as many nodes. */
-    private static final int SPARE_VOTERS_FROM = 4;
 
     private static final Duration PAUSE_BEFORE_RECOUNT = Duration.ofSeconds(1);
 
@@ -75,13 +73,7 @@ final class BulkIngestService {
                     new ArrayList<>(federation.membersAt(network.self().site()));
             int spacing = Math.max(1, nodes.size() / 4);
             Collections.rotate(nodes, -nodes.indexOf(network.self()) - spacing * listings.getAndIncrement());
-            nodes.removeIf(
-                    node -> !node.equals(network.self()) && (network.isSuspect(node) || !federation.isActive(node)));
-            // A voter that is busy cutting would slow every write to the catalog.
-            List<Member> voters = catalog.view().voters();
-            if (nodes.stream().filter(voters::contains).count() * SPARE_VOTERS_FROM <= nodes.size()) {
-                nodes.removeAll(voters);
-            }
+            nodes.retainAll(Set.copyOf(new IngestNodes(network, catalog.view()).able()));
             for (int round = 0; round < lanesPerNode; round++) {
                 nodes.forEach(
                         node -> lanes.addLanesBuilder().setHost(node.host()).setPort(node.port()));

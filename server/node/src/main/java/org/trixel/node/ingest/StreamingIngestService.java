@@ -222,7 +222,10 @@ final class StreamingIngestService {
                 IngestMemoryPlan.of(dataset, start.getMaxCells(), (int) halo.copies(), memory.maxBytes());
         try (IngestMemory.Reservation reservation = pages.isPresent()
                         ? memory.reserveForPart(start.getUser(), memoryPlan.bytes(), calls.maxWait())
-                        : memory.reserve(start.getUser(), memoryPlan.bytes(), calls.maxWait());
+                        : memory.reserve(
+                                start.getUser(),
+                                memoryPlan.bytes(),
+                                start.getWillNotWait() ? Duration.ZERO : calls.maxWait());
                 IngestPipeline pipeline = newPipeline(dataset, memoryPlan, calls, pages)) {
             calls.stages().ended("memory");
             call.reply(IngestReply.newBuilder()
