@@ -12,8 +12,12 @@ import org.apache.ratis.server.storage.RaftStorage;
  * must not make the log grow for ever. For the thread that applies entries.
  */
 final class LogPurger {
+    /** After a start Ratis replays all since the checkpoint, at up to a millisecond each, before a leader takes writes. */
+    private static final int MAX_ENTRIES_REPLAYED = 500;
+
     private final LogRetention retention;
     private final RaftStorage storage;
+    private long entriesSinceCheckpoint;
     private long entriesSincePurge;
     private long bytesSincePurge;
 
@@ -26,16 +30,24 @@ final class LogPurger {
     }
 
     void countEntry(long bytes) {
+        entriesSinceCheckpoint++;
         entriesSincePurge++;
         bytesSincePurge += bytes;
     }
 
-    boolean needsCheckpoint() {
+    /** True once for each checkpoint that is due. */
+    boolean takeCheckpointTurn() {
+        boolean isTurn = entriesSinceCheckpoint >= MAX_ENTRIES_REPLAYED || hasSurplus();
+        entriesSinceCheckpoint = isTurn ? 0 : entriesSinceCheckpoint;
+        return isTurn;
+    }
+
+    private boolean hasSurplus() {
         return entriesSincePurge >= retention.entries() || bytesSincePurge >= retention.bytes();
     }
 
     boolean isDue() {
-        return isJustStarted || needsCheckpoint();
+        return isJustStarted || hasSurplus();
     }
 
     /** @param checkpoint the index up to which the replica is durable */

@@ -5,7 +5,7 @@ import org.trixel.catalog.state.RecentEntries;
 /**
  * How much of the log a node keeps. A node that is further behind than that copies a peer's whole state instead.
  *
- * @param entries how many entries lie between two checkpoints, and how many are kept at least, unless they take more
+ * @param entries how many entries lie between two purges, and how many are kept at least, unless they take more
  *     than {@link #bytes}. A write makes two entries, since Ratis also logs that it has committed.
  * @param segmentBytes the size of the log's files, which are purged whole
  */

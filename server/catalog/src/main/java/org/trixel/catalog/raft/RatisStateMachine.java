@@ -194,15 +194,14 @@ final class RatisStateMachine extends BaseStateMachine {
     private void purgeIfDue(long entryBytes) {
         LogPurger counted = requireNonNull(purger);
         counted.countEntry(entryBytes);
-        Optional<RaftLog> log = counted.isDue() ? log() : Optional.empty();
-        if (log.isEmpty()) {
-            return;
-        }
         try {
-            if (counted.needsCheckpoint()) {
+            if (counted.takeCheckpointTurn() && log().isPresent()) {
                 takeSnapshot();
             }
-            counted.purge(log.get(), checkpoint.index());
+            Optional<RaftLog> log = counted.isDue() ? log() : Optional.empty();
+            if (log.isPresent()) {
+                counted.purge(log.get(), checkpoint.index());
+            }
         } catch (IOException e) {
             LOG.warn("Could not purge the catalog's log: {}", e.getMessage());
         }
