@@ -276,6 +276,10 @@ public final class MembershipManager implements AutoCloseable {
             Thread.sleep(peers.isInCrowd() ? CROWD_PAUSE : Duration.ZERO);
             return;
         }
+        if (!shouldStart && peers.isStartingInCrowd() && !writer.knowsLeader()) {
+            // The learner polls one voter meanwhile.
+            return;
+        }
         joining.ended("waiting");
         Map<Member, Description> answers = askPeers(shouldStart);
         joining.ended("asking peers");

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -35,6 +36,7 @@ import org.trixel.catalog.v1.Standing;
 import org.trixel.catalog.v1.SurveyRequest;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.LocalHealth;
 
 /**
@@ -52,9 +54,19 @@ public final class CatalogPeerClient {
     private static final int SAMPLE_SIZE = 3;
     private static final int MAX_ASKED_IN_TURN = 7;
 
+    /** As many as one site has. */
+    private static final int MAX_ASKED_AT_A_RESTART = 5;
+
     /** With no more members than this, a voter can afford a handshake with each. */
     private static final int MAX_UNCROWDED = 2 * InitialVoters.MAX_SEATS;
 
+    /** Voters that start together need some seconds of their cores for an election. A crowd leaves them those. */
+    private static final Duration START_UP = Duration.ofSeconds(30);
+
+    private static final int MISSES_BEFORE_ASKING_ALL = 5;
+
+    private final AtomicInteger misses = new AtomicInteger();
+    private final IdleTimeout startUp = new IdleTimeout(START_UP);
     private final StrangerBackoff strangers = new StrangerBackoff();
     private final CatalogNodeContext node;
     private final Function<Member, Channel> channels;
@@ -99,6 +111,19 @@ public final class CatalogPeerClient {
                 && !node.voters().contains(node.self());
     }
 
+    /** Whether it is in a crowd, and has only just restarted or heard of the bootstrap, as all other nodes may have. */
+    public boolean isStartingInCrowd() {
+        if (node.identity().bootstrap().isEmpty()) {
+            startUp.progressed();
+            return false;
+        }
+        return !startUp.isOver() && isInCrowd() && !isRegistered();
+    }
+
+    private boolean isRegistered() {
+        return node.replica().isRegistered(node.identity().registration());
+    }
+
     /**
      * Asks the {@link #contacts}. A node in a crowd first asks voters until three have answered, and no more if those
      * are of one catalog, and one has what it needs. Fewer would not do, since a removed node may still answer.
@@ -107,6 +132,9 @@ public final class CatalogPeerClient {
             BiPredicate<Member, Description> enough, Predicate<Description> isNeeded) throws InterruptedException {
         if (isInCrowd()) {
             Map<Member, Description> answers = describeAFewVoters();
+            if (answers.size() < SAMPLE_SIZE && !takeTurnToAskAll()) {
+                return Map.of();
+            }
             if (answers.size() >= SAMPLE_SIZE
                     && answers.values().stream()
                                     .map(Description::getBootstrapId)
@@ -120,11 +148,17 @@ public final class CatalogPeerClient {
         return describe(contacts(), enough);
     }
 
+    /** Voters that are late may have too many handshakes already. */
+    private boolean takeTurnToAskAll() {
+        return isRegistered() || (!isStartingInCrowd() && misses.incrementAndGet() % MISSES_BEFORE_ASKING_ALL == 0);
+    }
+
     /** One more at each try. A voter may be late because of handshakes, and asking all would add to those. */
     private Map<Member, Description> describeAFewVoters() throws InterruptedException {
         List<Member> voters = voterChoice("").all();
         Map<Member, Description> answers = new LinkedHashMap<>();
-        for (int count = SAMPLE_SIZE; count <= MAX_ASKED_IN_TURN && answers.size() < SAMPLE_SIZE; count++) {
+        int most = isStartingInCrowd() ? MAX_ASKED_AT_A_RESTART : MAX_ASKED_IN_TURN;
+        for (int count = SAMPLE_SIZE; count <= most && answers.size() < SAMPLE_SIZE; count++) {
             answers.putAll(describe(voters.stream()
                     .limit(count)
                     .filter(voter -> !answers.containsKey(voter))
@@ -283,7 +317,7 @@ public final class CatalogPeerClient {
                     arrivals.add(Optional.ofNullable(answer).map(_ -> Map.entry(member, spelledOut(answer)))));
         });
         // A node that has just started may have an old list of revocations, and a removed node may answer first.
-        boolean hearsAll = !node.replica().isRegistered(node.identity().registration());
+        boolean hearsAll = !isRegistered();
         Map<Member, Description> answers = new LinkedHashMap<>();
         for (int left = calls.size(); left > 0; left--) {
             Map.Entry<Member, Description> arrival = arrivals.take().orElse(null);

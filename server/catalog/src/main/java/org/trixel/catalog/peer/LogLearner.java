@@ -23,6 +23,7 @@ import org.trixel.protocol.rpc.IdleTimeout;
 public final class LogLearner {
     private static final Logger LOG = LoggerFactory.getLogger(LogLearner.class);
     private static final Duration PAUSE = Duration.ofMillis(250);
+    private static final Duration CROWD_PAUSE = Duration.ofSeconds(1);
     /** A node gives an election this long before it looks elsewhere. */
     private static final Duration ELECTION = Duration.ofSeconds(2);
     /** A voter that Raft has fed nothing for this long asks its leader whether there really is nothing. */
@@ -90,7 +91,7 @@ public final class LogLearner {
             }
         }
         heard = null;
-        Thread.sleep(PAUSE);
+        Thread.sleep(peers.isStartingInCrowd() ? CROWD_PAUSE : PAUSE);
     }
 
     /** A voter can hear its leader and yet fail to take entries. Its node must not fall behind for that. */
@@ -128,7 +129,7 @@ public final class LogLearner {
             foundNoSource |= standby.isPresent();
         }
         failed = Optional.empty();
-        if (foundNoSource && !peers.sampleHasNews(this::isUseful)) {
+        if ((foundNoSource || peers.isStartingInCrowd()) && !peers.sampleHasNews(this::isUseful)) {
             return standby;
         }
         Map<Member, Description> answers = peers.describeContacts(
