@@ -57,6 +57,14 @@ public final class CpuScheduler implements AutoCloseable {
             .daemon()
             .factory());
 
+    /** Someone waits for a small job, so it competes with those as an equal. */
+    @SuppressWarnings("ThreadPriorityCheck") // Likewise.
+    private final ExecutorService threadsOfSmallJobs = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .name("cpu-small-", 0)
+            .priority(Thread.NORM_PRIORITY)
+            .daemon()
+            .factory());
+
     private final FairShareQueue fairShareQueue = new FairShareQueue();
     private final LargeJobCensus census = new LargeJobCensus();
     private final Semaphore smallArrivals = new Semaphore(0);
@@ -209,8 +217,12 @@ public final class CpuScheduler implements AutoCloseable {
     private void fillCore() {
         Slice fresh = passCore();
         if (fresh != null) {
-            threads.execute(() -> work(fresh));
+            start(fresh);
         }
+    }
+
+    private void start(Slice fresh) {
+        (fresh.claim.share.isSmall() ? threadsOfSmallJobs : threads).execute(() -> work(fresh));
     }
 
     /** Gives a free core to the slice whose turn it is. Returns that slice if it has no thread yet. */
@@ -238,7 +250,12 @@ public final class CpuScheduler implements AutoCloseable {
             slice.settle();
             slice.leaveCore();
         }
-        return passCore();
+        Slice fresh = passCore();
+        if (fresh != null && fresh.claim.share.isSmall() != slice.claim.share.isSmall()) {
+            start(fresh);
+            return null;
+        }
+        return fresh;
     }
 
     /** Its fields are guarded by the {@link CpuScheduler}, but its own thread may read them while it has a core. */
@@ -331,5 +348,6 @@ public final class CpuScheduler implements AutoCloseable {
     @Override
     public synchronized void close() {
         threads.shutdownNow();
+        threadsOfSmallJobs.shutdownNow();
     }
 }
