@@ -67,6 +67,7 @@ class SimulationTest {
         "partial across sites",
         "halo supplement across sites",
         "raw within a site",
+        "pages read within a site",
         "worst loss",
         "handoff node for a long step",
         "split in space",

@@ -192,6 +192,20 @@ public final class TileMap {
         return place.tile().equals(tile) && keepsSlot(node, place.slot()) && !isSplit(tile);
     }
 
+    /**
+     * Whether every node of a site keeps a batch's piece of a tile. A join takes its partners from its own site. So where
+     * there are over three sites, a placed tile lies on every node of those that have none of its holders.
+     *
+     * @param isPlaced as {@link TimelessPlacement} has decided for the batch
+     */
+    public boolean isOnEveryNodeAt(String site, Tile tile, boolean isPlaced) {
+        return tile.isTimeless() && !(isPlaced && isAt(site, slotOf(tile)));
+    }
+
+    private boolean isAt(String site, int slot) {
+        return holdersOfSlot(slot).stream().anyMatch(holder -> holder.site().equals(site));
+    }
+
     /** A tile's leaves, and the children of those whose split is pending. */
     public Stream<Tile> leavesNowAndNext(Tile tile) {
         TileSplit split = splits.of(tile);
@@ -208,7 +222,7 @@ public final class TileMap {
         List<Member> others = new ArrayList<>(federation.membersAt(site));
         List<Member> candidates = new ArrayList<>(holdersOfSlot(slot));
         candidates.removeIf(holder -> !holder.site().equals(site));
-        // Timeless tiles lie on every node, draining or not.
+        // A timeless tile may lie on every node, draining or not.
         others.removeIf(other -> candidates.contains(other) || !(federation.isActive(other) || tile.isTimeless()));
         Collections.rotate(others, slot);
         candidates.addAll(others);
@@ -225,6 +239,7 @@ public final class TileMap {
                         || moves.containsKey(slot)
                         || other.moves.containsKey(slot))
                 .anyMatch(slot -> keepsSlot(node, slot) != other.keepsSlot(node, slot)
+                        || isAt(node.site(), slot) != other.isAt(node.site(), slot)
                         || holdersOfSlot(slot).contains(node)
                                 != other.holdersOfSlot(slot).contains(node));
         List<Tile> tiles = Stream.concat(splits.notIn(other.splits), other.splits.notIn(splits))

@@ -89,7 +89,7 @@ public record TileSplit(Tile tile, int levels, int parts, List<Integer> slots, b
 
     private static int childCount(Tile tile, int levels, int parts) {
         if (tile.isTimeless()) {
-            throw refusal("Timeless tiles lie on every node, and are not split.");
+            throw refusal("Timeless tiles are not split.");
         }
         if (levels < 0 || levels > FINEST_LEVEL - tile.trixel().level()) {
             throw refusal("Tiles go no finer than level %d; this one is of level %d."

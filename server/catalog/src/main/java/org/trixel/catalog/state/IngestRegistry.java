@@ -131,7 +131,12 @@ public final class IngestRegistry {
         return record(ingest.serial(), batch).map(record -> DatasetId.parse(record.getDataset()));
     }
 
-    /** The tiles of a committed batch of which a node keeps hinted copies. Timeless ones are left out. */
+    /** As {@code StoredBatch.isPlaced}. */
+    public boolean isPlaced(IngestState.Committed ingest, int batch) {
+        return record(ingest.serial(), batch).filter(BatchRecord::getIsPlaced).isPresent();
+    }
+
+    /** The tiles of a committed batch of which a node keeps hinted copies. Timeless ones are left out unless it is placed. */
     public List<Tile> hintedTiles(Member node, IngestState.Committed ingest, int batch) {
         return store.get(HintedCopyCommands.keyOf(node.name(), ingest.serial(), batch), TileSetProto.parser())
                 .map(TileSetWire::decode)

@@ -52,6 +52,9 @@ public interface StoredBatch {
 
     int unitCount();
 
+    /** Whether its timeless tiles, if it has any, lie on their holders and not on every node. */
+    boolean isPlaced();
+
     /** The units that a version, which the view must have reached, or any later one holds. Ascending. */
     List<Integer> unitsNeededFrom(long version);
 

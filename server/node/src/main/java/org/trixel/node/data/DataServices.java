@@ -14,12 +14,13 @@ import org.trixel.node.scheduler.memory.PieceTaskRunner;
 import org.trixel.protocol.v1.PeersGrpc;
 
 /**
- * Builds the node's access to stored data, which queries, ingests and maintenance share, and registers the one RPC that
- * it answers: a peer's request for halo cells.
+ * Builds the node's access to stored data, which queries, ingests and maintenance share, and registers the RPCs by which
+ * peers read halo cells and pages of pieces.
  */
 public record DataServices(
         PieceStore store,
         LocalPieces pieces,
+        SitePieces sitePieces,
         DatasetLookup datasets,
         HaloExchange haloExchange,
         PieceTaskRunner pieceTasks) {
@@ -29,10 +30,17 @@ public record DataServices(
         LocalPieces pieces = new LocalPieces(store);
         DatasetLookup datasets = new DatasetLookup(catalog);
         HaloExchange haloExchange = new HaloExchange(network, catalog.view(), datasets, pieces, pieceTasks);
-        return new DataServices(store, pieces, datasets, haloExchange, pieceTasks);
+        return new DataServices(
+                store,
+                pieces,
+                new SitePieces(network, catalog.view(), store, heap.heapBytes()),
+                datasets,
+                haloExchange,
+                pieceTasks);
     }
 
     public void route(RpcRoutes routes) {
+        routes.stream(PeersGrpc.getReadPagesMethod(), PEER, forPeers(sitePieces::serve));
         routes.stream(PeersGrpc.getExtractMethod(), PEER, forPeers(haloExchange::extract))
                 .limitedAs(RequestClass.MAINTENANCE);
     }

@@ -13,9 +13,12 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.placement.TimelessPlacement;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -87,16 +90,25 @@ final class ParcelReplicator {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         Duration stallTimeout = Comparators.max(timeout, Duration.ofMillis(request.getStallTimeoutMillis()));
         ParcelReceipts receipts = new ParcelReceipts(catalog);
+        Supplier<Dataset> dataset =
+                () -> datasets.requireById(DatasetId.parse(request.getCut().getDataset()), timeout);
+        boolean isPlaced = request.getParcel().getPiecesList().stream()
+                        .anyMatch(piece -> tileOf(piece).isTimeless())
+                && TimelessPlacement.appliesTo(dataset.get().schema(), catalog.format());
         new LeafParcels(catalog.tileMap(), work, request)
                 .forEach(
-                        () -> datasets.requireById(
-                                DatasetId.parse(request.getCut().getDataset()), timeout),
-                        parcel -> replicate(parcel, receipts, timeout, stallTimeout, request.getIsPatient()));
+                        dataset,
+                        parcel -> replicate(parcel, isPlaced, receipts, timeout, stallTimeout, request.getIsPatient()));
         return receipts.receipts();
     }
 
     private void replicate(
-            Parcel parcel, ParcelReceipts receipts, Duration timeout, Duration stallTimeout, boolean isPatient) {
+            Parcel parcel,
+            boolean isPlaced,
+            ParcelReceipts receipts,
+            Duration timeout,
+            Duration stallTimeout,
+            boolean isPatient) {
         IdleTimeout idleTimeout = new IdleTimeout(timeout);
         StoreLimit storeLimit = new StoreLimit(stallTimeout);
         // Another node may reach the holders that this one cannot, and the client needs time left to try it.
@@ -118,7 +130,7 @@ final class ParcelReplicator {
                     site -> relay(
                                     site,
                                     turn,
-                                    limits.addTo(request(parcel, pieces, site, failing, receipts)
+                                    limits.addTo(request(parcel, isPlaced, pieces, site, failing, receipts)
                                             .setIsPatient(isPatient)),
                                     receipts,
                                     idleTimeout)
@@ -163,11 +175,16 @@ final class ParcelReplicator {
     }
 
     private RelayRequest.Builder request(
-            Parcel parcel, List<TilePiece> pieces, String site, Set<String> failing, ParcelReceipts receipts) {
+            Parcel parcel,
+            boolean isPlaced,
+            List<TilePiece> pieces,
+            String site,
+            Set<String> failing,
+            ParcelReceipts receipts) {
         RelayRequest.Builder request =
                 RelayRequest.newBuilder().setParcel(parcel.toBuilder().clearPieces());
         for (TilePiece piece : pieces) {
-            int wanted = wantedAt(site, tileOf(piece), failing);
+            int wanted = wantedAt(site, tileOf(piece), isPlaced, failing);
             if (receipts.of(tileOf(piece)).stream()
                             .filter(node -> node.site().equals(site))
                             .count()
@@ -178,10 +195,9 @@ final class ParcelReplicator {
         return request;
     }
 
-    private int wantedAt(String site, Tile tile, Set<String> failing) {
+    private int wantedAt(String site, Tile tile, boolean isPlaced, Set<String> failing) {
         int nodes = catalog.federation().membersAt(site).size();
-        if (tile.isTimeless()) {
-            // Any tile may be joined with it.
+        if (catalog.tileMap().isOnEveryNodeAt(site, tile, isPlaced)) {
             return nodes;
         }
         List<Member> holders = catalog.tileMap().holders(tile);

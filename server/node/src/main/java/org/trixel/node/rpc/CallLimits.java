@@ -24,6 +24,7 @@ final class CallLimits {
     /** A job's merges, scans and summaries are not here: they queue behind other jobs, and have the job's timeout. */
     static final Map<MethodDescriptor<?, ?>, Duration> LIMITS = Map.ofEntries(
             entry(PeersGrpc.getCopyMethod(), Duration.ofSeconds(20)),
+            entry(PeersGrpc.getReadPagesMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getProveCompletenessMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getReportLoadMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getShareCrashesMethod(), Duration.ofSeconds(20)),

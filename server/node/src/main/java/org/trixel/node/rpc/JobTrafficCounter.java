@@ -269,6 +269,7 @@ public final class JobTrafficCounter {
         int raw = frame.getPartial().getRawBytes();
         Traffic.Builder traffic = switch (frame.getContentCase()) {
             case PARTIAL -> Traffic.newBuilder().setRaw(raw).setPartial(bytes - raw);
+            case PAGES -> Traffic.newBuilder().setRaw(bytes);
             case HALO -> Traffic.newBuilder().setHalo(bytes);
             case BLOCK -> Traffic.newBuilder().setResult(bytes);
             case TOO_MANY_GROUPS, DONE, PROGRESS, CONTENT_NOT_SET ->

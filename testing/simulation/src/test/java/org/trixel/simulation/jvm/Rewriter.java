@@ -58,6 +58,7 @@ final class Rewriter {
             "java/nio/file/Files.getFileStore",
             "org/trixel/client/BulkIngest.bytesOfLane",
             "org/trixel/catalog/state/commands/Installation.workOfEntry",
+            "org/trixel/catalog/placement/TimelessPlacement.maxValuesOnEveryNode",
             "org/trixel/job/group/Grouping.groupsPerChunk",
             "org/trixel/compute/ChunkMerge.bands",
             "org/trixel/node/query/coordinator/ResultPath.gainsFor",

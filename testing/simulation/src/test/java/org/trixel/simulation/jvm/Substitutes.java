@@ -94,6 +94,10 @@ public final class Substitutes {
         return 8;
     }
 
+    public static long maxValuesOnEveryNode() {
+        return Host.current().world().knobs().placesMasks() ? 0 : Long.MAX_VALUE;
+    }
+
     public static int groupsPerChunk(Grouping grouping) {
         return Math.min(
                 grouping.groupsPerChunk(), Host.current().world().knobs().groupsPerChunk());

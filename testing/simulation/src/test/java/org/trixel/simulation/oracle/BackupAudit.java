@@ -58,7 +58,7 @@ public final class BackupAudit {
         return copies.batches()
                 .flatMap(copies::parts)
                 .flatMap(part -> cluster.members().stream()
-                        .filter(machine -> copies.isHolder(machine, part.leaf())
+                        .filter(machine -> copies.isHolder(machine, part.batch(), part.leaf())
                                 && machine.disk().isIntact(part.key()))
                         .map(machine -> new Copy(machine, part.key())))
                 .toList();

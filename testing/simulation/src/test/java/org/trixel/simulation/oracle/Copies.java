@@ -48,8 +48,17 @@ record Copies(Cluster cluster) {
                 .map(leaf -> new Part(batch, leaf));
     }
 
-    boolean isHolder(Machine machine, Tile tile) {
-        return tile.isTimeless()
+    /** At a site without a holder of a timeless tile, every node keeps it. */
+    boolean keeps(Machine machine, StoredBatch batch, Tile tile) {
+        return isHolder(machine, batch, tile)
+                || (tile.isTimeless()
+                        && catalog().tileMap().holders(tile).stream()
+                                .noneMatch(holder ->
+                                        holder.site().equals(machine.member().site())));
+    }
+
+    boolean isHolder(Machine machine, StoredBatch batch, Tile tile) {
+        return tile.isTimeless() && !batch.isPlaced()
                 ? catalog().federation().members().contains(machine.member())
                 : catalog().tileMap().holds(machine.member(), tile);
     }
@@ -77,7 +86,7 @@ record Copies(Cluster cluster) {
     /** Counts only copies that may not be swept: a holder's, and a hinted copy of the leaf or of a tile around it. */
     void checkRule(String moment, Part part, BiPredicate<Machine, PieceKey> has) {
         List<Member> copies = cluster.members().stream()
-                .filter(machine -> (isHolder(machine, part.leaf()) && has.test(machine, part.key()))
+                .filter(machine -> (isHolder(machine, part.batch(), part.leaf()) && has.test(machine, part.key()))
                         || hintedTilesAt(machine, part.batch()).stream()
                                 .anyMatch(hinted -> hinted.contains(part.leaf())
                                         && has.test(

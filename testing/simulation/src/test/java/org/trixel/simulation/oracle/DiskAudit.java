@@ -141,8 +141,8 @@ public final class DiskAudit {
                 .forEach(part -> copies.checkRule(
                         "handoff",
                         part,
-                        (machine, key) ->
-                                copies.isHolder(machine, key.tile()) && copies.hasUnlessUnnoticed(machine, key)));
+                        (machine, key) -> copies.isHolder(machine, part.batch(), key.tile())
+                                && copies.hasUnlessUnnoticed(machine, key)));
     }
 
     /**
@@ -153,7 +153,7 @@ public final class DiskAudit {
         List<Part> proven = new ArrayList<>();
         for (Part part : batches.stream().flatMap(copies::parts).toList()) {
             Tile leaf = part.leaf();
-            if (leaf.isTimeless()
+            if ((leaf.isTimeless() && !part.batch().isPlaced())
                     || (map.isLeaf(leaf) && catalog.tileMap().holders(leaf).containsAll(map.holders(leaf)))) {
                 continue;
             }
@@ -173,7 +173,7 @@ public final class DiskAudit {
         BitSet incomplete = BitSet.valueOf(proof.getIncompleteSlots().toByteArray());
         for (Part part : proven) {
             world.check(
-                    !copies.isHolder(machine, part.leaf())
+                    !copies.isHolder(machine, part.batch(), part.leaf())
                             || incomplete.get(catalog.tileMap().slotOf(part.leaf()))
                             || copies.hasUnlessLost(machine, part.key()),
                     "False proof: %s lacks %s",
@@ -217,12 +217,16 @@ public final class DiskAudit {
         return cluster.members().stream()
                 .flatMap(machine -> Stream.concat(
                         wanted.stream()
-                                .filter(key -> copies.isHolder(machine, key.tile())
-                                        && !machine.disk().isIntact(key))
+                                .filter(key ->
+                                        keeps(machine, key) && !machine.disk().isIntact(key))
                                 .map(key -> machine.member() + " lacks " + key),
                         machine.disk().keys().stream()
-                                .filter(key -> !live.contains(key.batch()) || !copies.isHolder(machine, key.tile()))
+                                .filter(key -> !live.contains(key.batch()) || !keeps(machine, key))
                                 .map(key -> machine.member() + " still has " + key)))
                 .findFirst();
+    }
+
+    private boolean keeps(Machine machine, PieceKey key) {
+        return copies.keeps(machine, requireNonNull(committed.get(key.batch())), key.tile());
     }
 }

@@ -11,6 +11,7 @@ import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CopiedPieces;
+import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.SplitSettingsProto;
 import org.trixel.simulation.machine.CatalogLog;
 import org.trixel.simulation.machine.Cluster;
@@ -74,6 +75,12 @@ final class Scenario {
         disks = new DiskAudit(cluster);
         versions = new VersionAudit(cluster, history, promises);
         cluster.sockets().tap(new Wiretap(world));
+        cluster.sockets().tap((from, to, _, message) -> {
+            if (message instanceof JobFrame frame && frame.hasPages()) {
+                world.check(from.site().equals(to.site()), "Pages of a piece crossed from %s to %s", from, to);
+                world.count("pages read within a site");
+            }
+        });
         cluster.sockets().tap((from, to, _, message) -> history.overhear(from, to, message));
         log.onEntry(new MapTally(world, log.view())::note);
         log.onEntry(entry -> {

@@ -20,4 +20,9 @@ public record Knobs(
                 dice.chance(0.3) ? dice.millis(500, 3000) : Duration.ZERO,
                 dice.chance(0.4));
     }
+
+    /** Whether the timeless mask counts as large. It takes no draw of its own. */
+    public boolean placesMasks() {
+        return cores > 1;
+    }
 }

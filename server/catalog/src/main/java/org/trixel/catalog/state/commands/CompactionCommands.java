@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.trixel.catalog.placement.TimelessPlacement;
 import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateTransition;
@@ -52,6 +53,8 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
         BatchRecord compacted = union.toRecord()
                 .setId(ModelWire.encode(new BatchId(id, 0)))
                 .setSerial(transition.head().getIndex())
+                .setIsPlaced(TimelessPlacement.appliesTo(
+                        dataset.schema(), transition.head().getFormat()))
                 .addAllHandoffNodes(new ReceiptCheck(transition).check(union.footprint(), compact.getReceiptsList()))
                 .build();
         CommitCommands.replace(transition, dataset, sources, compacted);

@@ -34,13 +34,13 @@ public record HintedCopyCommands(StateTransition transition) {
     }
 
     /**
-     * Lists a batch's hinted copies by node. Every node keeps timeless tiles for good, so those are not listed. A batch
-     * of long steps has both kinds.
+     * Lists a batch's hinted copies by node. Unless it is placed, every node keeps its timeless tiles for good, so those
+     * are not listed.
      */
     void index(BatchRecordOrBuilder batch) {
         for (BatchRecord.HandoffNode handoffNode : batch.getHandoffNodesList()) {
             List<Tile> hinted = transition.tiles().decode(handoffNode.getTiles()).stream()
-                    .filter(tile -> !tile.isTimeless())
+                    .filter(tile -> batch.getIsPlaced() || !tile.isTimeless())
                     .toList();
             if (!hinted.isEmpty()) {
                 transition
@@ -129,7 +129,7 @@ public record HintedCopyCommands(StateTransition transition) {
         for (BatchRecord.HandoffNode handoffNode : before.getHandoffNodesList()) {
             if (handoffNode.getNode().equals(node)) {
                 transition.tiles().decode(handoffNode.getTiles()).stream()
-                        .filter(Tile::isTimeless)
+                        .filter(tile -> tile.isTimeless() && !before.getIsPlaced())
                         .forEach(held::add);
             } else {
                 after.addHandoffNodes(handoffNode);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.trixel.catalog.placement.TimelessPlacement;
 import org.trixel.catalog.state.limits.MeteredTiles;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.v1.BatchRecord;
@@ -77,6 +78,7 @@ final class ManifestCheck {
                     .setId(ModelWire.encode(new BatchId(ingest, records.size())))
                     .setDataset(dataset.id().toString())
                     .setHalo(manifest.getHalo())
+                    .setIsPlaced(TimelessPlacement.appliesTo(dataset.schema(), head.getFormat()))
                     .setFootprint(tiles.encode(footprint))
                     .addAllHandoffNodes(
                             isChecked

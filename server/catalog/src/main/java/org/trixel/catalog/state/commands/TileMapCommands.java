@@ -138,7 +138,7 @@ record TileMapCommands(StateTransition transition) {
         List<Tile> leaves = transition.tiles().leaves(before, transition.tiles().decode(batch.getFootprint()));
         transition.budget().chargeSteps((long) STEPS_A_CHILD * leaves.size());
         leaves.stream()
-                .filter(leaf -> !leaf.isTimeless())
+                .filter(leaf -> batch.getIsPlaced() || !leaf.isTimeless())
                 .forEach(leaf -> before.holders(leaf).stream()
                         .filter(holder -> !transition.map().holds(holder, leaf))
                         .forEach(holder -> hintedCopies

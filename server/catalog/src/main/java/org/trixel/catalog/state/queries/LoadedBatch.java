@@ -52,6 +52,7 @@ public final class LoadedBatch implements StoredBatch {
     private final TileRuns footprint;
     private volatile HintedCopies hintedCopies;
     private final long largestPiece;
+    private final boolean isPlaced;
     private final int[] units;
     /** For each unit, the version that added it. Empty unless compaction made the batch. */
     private final long[] addedAt;
@@ -74,6 +75,7 @@ public final class LoadedBatch implements StoredBatch {
         this.hintedCopies = hintedCopiesOf(record, mapIndex);
         this.units = Ints.toArray(record.getUnitsList());
         this.largestPiece = record.getLargestPiece();
+        this.isPlaced = record.getIsPlaced();
         this.addedAt = record.getOriginsList().stream()
                 .mapToLong(BatchRecord.Origin::getVersion)
                 .toArray();
@@ -123,6 +125,11 @@ public final class LoadedBatch implements StoredBatch {
     @Override
     public long largestPiece() {
         return largestPiece;
+    }
+
+    @Override
+    public boolean isPlaced() {
+        return isPlaced;
     }
 
     @Override

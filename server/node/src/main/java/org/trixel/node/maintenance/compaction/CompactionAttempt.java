@@ -93,8 +93,11 @@ final class CompactionAttempt {
     private Map<Member, List<Tile>> shares() {
         TileMap map = catalog.view().tileMap();
         Map<Member, List<Tile>> shares = new LinkedHashMap<>();
+        boolean arePlaced = batches.stream().anyMatch(StoredBatch::isPlaced);
         for (Tile leaf : leaves(map)) {
-            List<Member> builders = (leaf.isTimeless() ? map.federation().members() : map.holders(leaf))
+            List<Member> builders = (leaf.isTimeless() && !arePlaced
+                            ? map.federation().members()
+                            : map.holders(leaf))
                     .stream().filter(node -> !network.isSuspect(node)).toList();
             if (!catalog.view().copyRule().isMet(builders)) {
                 throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "Too few holders of %s are up.", leaf);

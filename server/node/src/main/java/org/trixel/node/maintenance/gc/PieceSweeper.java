@@ -246,6 +246,7 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
     private Predicate<PieceKey> surplusOf(IngestState.Committed ingest) {
         Map<BatchId, Optional<DatasetId>> datasets = new HashMap<>();
         Map<BatchId, Set<Tile>> hinted = new HashMap<>();
+        Map<Integer, Boolean> placed = new HashMap<>();
         return key -> {
             // Keys come batch by batch, and an ingest may have hinted copies of millions of tiles.
             if (!datasets.containsKey(key.batch())) {
@@ -257,7 +258,11 @@ final class PieceSweeper implements PieceStore.Listener, IngestRegistry.Listener
             if (dataset.isEmpty()) {
                 return true;
             }
-            boolean isKept = !hasCaughtUp || key.tile().isTimeless() || map.keeps(self, key.tile());
+            boolean isPlaced = key.tile().isTimeless()
+                    && placed.computeIfAbsent(key.batch().number(), batch -> ingestRegistry.isPlaced(ingest, batch));
+            boolean isKept = !hasCaughtUp
+                    || map.isOnEveryNodeAt(self.site(), key.tile(), isPlaced)
+                    || map.keeps(self, key.tile());
             if (!key.supplement().equals(Halo.NONE)) {
                 Halos current = halos.get(dataset.get());
                 return !isKept || (hasCaughtUp && current != null && !current.need(key.supplement()));

@@ -27,7 +27,7 @@ import org.trixel.piece.cut.HaloSupplements;
 /**
  * The desired state for repair: works out from the catalog and the tile map which pieces and halo supplements this node
  * should have. For each batch, those are the ones whose tiles the node holds, or will hold after a pending split or
- * move, and those of timeless tiles, which every node keeps. They are computed on demand as streams, since there may be
+ * move, and those of timeless tiles that every node keeps. They are computed on demand as streams, since there may be
  * many millions. Thread-safe.
  *
  * <p>Batches are walked in order of their <em>serial</em>, which is the index of the catalog's log entry that added it.
@@ -154,7 +154,8 @@ final class ExpectedPieces {
             Stream<Tile> baseTiles, Dataset dataset, StoredBatch batch, Halo supplement) {
         OwnLeaves own = ownLeaves(maps.get());
         return baseTiles
-                .<OwnLeaves.Leaf>mapMulti((base, leaves) -> own.within(base).forEach(leaves))
+                .<OwnLeaves.Leaf>mapMulti(
+                        (base, leaves) -> own.within(base, batch).forEach(leaves))
                 .map(leaf -> new ExpectedPiece(
                         dataset,
                         batch,

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 
@@ -34,7 +35,10 @@ final class OwnLeaves {
         return map == other;
     }
 
-    List<Leaf> within(Tile base) {
+    List<Leaf> within(Tile base, StoredBatch batch) {
+        if (map.isOnEveryNodeAt(self.site(), base, batch.isPlaced())) {
+            return List.of(new Leaf(base, map.slotOf(base), false));
+        }
         List<Leaf> known = cache.get(base);
         if (known != null) {
             return known;
@@ -50,8 +54,8 @@ final class OwnLeaves {
 
     private List<Leaf> find(Tile base) {
         return map.leavesNowAndNext(base)
-                .filter(tile -> tile.isTimeless() || map.keeps(self, tile))
-                .map(tile -> new Leaf(tile, map.slotOf(tile), !tile.isTimeless() && !map.holds(self, tile)))
+                .filter(tile -> map.keeps(self, tile))
+                .map(tile -> new Leaf(tile, map.slotOf(tile), !map.holds(self, tile)))
                 .toList();
     }
 }

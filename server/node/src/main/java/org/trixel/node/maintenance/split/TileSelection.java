@@ -12,7 +12,7 @@ import org.trixel.protocol.v1.TileSelectionProto;
 
 /**
  * The filter of {@code trixel map} and of load reports: selects the tiles that overlap a trixel, if one is given, and a
- * range of time. It never selects timeless tiles, which lie on every node and are not split.
+ * range of time. It never selects timeless tiles, which are not split.
  */
 record TileSelection(Optional<Trixel> place, TimeRange times) {
 

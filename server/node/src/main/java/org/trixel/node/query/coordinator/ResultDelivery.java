@@ -79,7 +79,7 @@ final class ResultDelivery {
                     sendProgress();
                 }
             }
-            case PARTIAL, HALO, TOO_MANY_GROUPS, CONTENT_NOT_SET ->
+            case PARTIAL, HALO, PAGES, TOO_MANY_GROUPS, CONTENT_NOT_SET ->
                 throw new IllegalStateException("A merger sent " + frame.getContentCase());
         }
     }

@@ -1,6 +1,7 @@
 package org.trixel.node.query.plan;
 
 import java.util.OptionalInt;
+import org.trixel.catalog.placement.TimelessPlacement;
 import org.trixel.job.group.TimeGroups;
 import org.trixel.job.join.Match;
 import org.trixel.model.time.TimeRange;
@@ -30,10 +31,10 @@ public final class OneSitePolicy {
                 || hasThinPartials(plan);
     }
 
-    /** Of the joins by a trixel that is larger than a base tile. Every node has all of a timeless partner. */
+    /** Of the joins by a trixel that is larger than a base tile. Every node has all of a small timeless partner. */
     public static OptionalInt coarsestLevel(JobPlan plan) {
         return plan.job().joins().stream()
-                .filter(join -> !join.dataset().schema().isTimeless()
+                .filter(join -> !TimelessPlacement.isSmall(join.dataset().schema())
                         && plan.planOf(join.dataset()).isEmpty())
                 .mapToInt(join -> join.match() instanceof Match.InTrixel match ? match.level() : Integer.MAX_VALUE)
                 .filter(level -> level < plan.tiling().level())

@@ -51,6 +51,7 @@ public final class HolderRole {
                 catalog.view(),
                 plans,
                 data.pieces(),
+                data.sitePieces(),
                 data.haloExchange(),
                 summaries,
                 new StageLoader(stagePages, new OwnedCells(memory.cacheBytes() / 2), cpu),

@@ -46,6 +46,7 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
 import org.trixel.node.data.HaloExchange;
 import org.trixel.node.data.LocalPieces;
+import org.trixel.node.data.SitePieces;
 import org.trixel.node.maintenance.split.ScanLoadTracker;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
@@ -96,6 +97,7 @@ public final class ScanService {
     private final CatalogView catalog;
     private final JobPlanner plans;
     private final LocalPieces pieces;
+    private final SitePieces sitePieces;
     private final HaloExchange supplements;
     private final TrixelSummaryService trixelSummaryService;
     private final StageLoader stageLoader;
@@ -113,6 +115,7 @@ public final class ScanService {
             CatalogView catalog,
             JobPlanner plans,
             LocalPieces pieces,
+            SitePieces sitePieces,
             HaloExchange supplements,
             TrixelSummaryService trixelSummaryService,
             StageLoader stageLoader,
@@ -125,6 +128,7 @@ public final class ScanService {
         this.catalog = catalog;
         this.plans = plans;
         this.pieces = pieces;
+        this.sitePieces = sitePieces;
         this.supplements = supplements;
         this.trixelSummaryService = trixelSummaryService;
         this.stageLoader = stageLoader;
@@ -210,9 +214,13 @@ public final class ScanService {
             reuse = loadsAlone && !isProbe ? reuseService.forScan(plan, chunk) : Optional.empty();
             readAhead = new TileReadAhead(
                     chunk,
-                    item -> new TileInputLoader(plan, tiles.get(item), pieces),
+                    item -> loaderOf(tiles.get(item)),
                     item -> reuse.isPresent() && reuse.get().mayServe(tiles.get(item)),
                     () -> share.isSmall() || !scanParallelism.isCrowded());
+        }
+
+        private TileInputLoader loaderOf(Tile tile) {
+            return new TileInputLoader(plan, tile, pieces).alsoFrom(new SiteReads(sitePieces, traffic));
         }
 
         /**
@@ -300,7 +308,7 @@ public final class ScanService {
 
             private void scanTile(int item) {
                 Tile tile = tiles.get(item);
-                TileInputLoader loader = new TileInputLoader(plan, tile, pieces);
+                TileInputLoader loader = loaderOf(tile);
                 loader.attempt(() -> inTurn(() -> fetched(item, loader))).ifPresent(first -> {
                     covered.add(item);
                     if (isProbe) {
@@ -453,8 +461,7 @@ public final class ScanService {
                 return loader.within(join, dataset, chunk.times(), wanted -> {
                     Iterator<HaloExchange.Target> upcoming = Iterators.transform(
                             tilesAhead(),
-                            item -> new TileInputLoader(plan, tiles.get(item), pieces)
-                                    .supplementsToFetch(join, dataset, chunk.times()));
+                            item -> loaderOf(tiles.get(item)).supplementsToFetch(join, dataset, chunk.times()));
                     return prefetches
                             .computeIfAbsent(join.alias(), _ -> newPrefetch(join, dataset))
                             .take(wanted, upcoming)

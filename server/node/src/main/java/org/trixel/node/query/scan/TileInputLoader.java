@@ -81,6 +81,7 @@ final class TileInputLoader {
     private final Map<Join, Dataset> joinsLoaded = new LinkedHashMap<>();
 
     private boolean hasLoadedDriver;
+    private Optional<SiteReads> site = Optional.empty();
     private final MemoryAccount account = MemoryAccount.current();
 
     private record Wanted(Predicate<IngestUnit> units, Box places, BiPredicate<StoredBatch, Tile> pieces) {}
@@ -100,6 +101,12 @@ final class TileInputLoader {
         this.tile = tile;
         this.timeless = Tile.timeless(plan.tiling().baseOf(tile).trixel());
         this.pieces = pieces;
+    }
+
+    /** Lets it read the pieces of placed timeless tiles that this node lacks. */
+    TileInputLoader alsoFrom(SiteReads others) {
+        site = Optional.of(others);
+        return this;
     }
 
     /** The driver's patches that the tile owns, of those that may have cells of a chunk. */
@@ -296,8 +303,8 @@ final class TileInputLoader {
     }
 
     /**
-     * Starts to fetch its blocks, of the datasets that another tile's loader has read. It waits for the headers, and asks no
-     * other node for anything.
+     * Starts to fetch its blocks, of the datasets that another tile's loader has read. It waits for the headers, and gathers
+     * no halo.
      */
     void prefetchBlocksLike(TileInputLoader other, Chunk chunk) {
         if (other.hasLoadedDriver) {
@@ -362,6 +369,7 @@ final class TileInputLoader {
             if (e.code() == ErrorCode.CORRUPT_DATA) {
                 // Finds the corrupt piece, so that it is copied again.
                 opened.forEach(pieces::verify);
+                site.ifPresent(SiteReads::doubtAll);
             } else if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
                 throw e;
             }
@@ -379,8 +387,8 @@ final class TileInputLoader {
     }
 
     /**
-     * Every node has all timeless tiles, so a join that reaches past the halo reads the neighbours and needs no halo
-     * supplement.
+     * Every node can read all timeless tiles, so a join that reaches past the halo reads the neighbours and needs no
+     * halo supplement.
      */
     private Stream<Patch> longSteps(Join join, StoredBatch batch, TimeRange times) {
         Wanted wanted = new Wanted(served(join, timeless, times), placesOf(join), plan.piecesNeeded(join, times));
@@ -414,7 +422,11 @@ final class TileInputLoader {
             return Stream.empty();
         }
         try {
-            Piece piece = open(new PieceKey(batch.id(), home), dataset, wanted);
+            PieceKey key = new PieceKey(batch.id(), home);
+            Piece piece = home.isTimeless() && batch.isPlaced() && site.isPresent() && !pieces.has(key)
+                    ? Piece.openWithin(site.get().open(batch, home), dataset, wanted.places())
+                            .readBy(reads)
+                    : open(key, dataset, wanted);
             return visible(
                     PieceSplitter.lazily(home, piece, dataset, batch.halo(), plan.tiling()), dataset, batch, wanted)
                     .stream();

@@ -26,7 +26,7 @@ class ScanListMemoryTest {
         try (CpuScheduler cpu = new CpuScheduler(1);
                 var _ = lists.hold(MORE_THAN_FIT)) {
             ScanService scanService =
-                    new ScanService(null, null, null, null, null, null, null, null, cpu, null, null, lists);
+                    new ScanService(null, null, null, null, null, null, null, null, null, cpu, null, null, lists);
 
             assertThatThrownBy(() -> scanService.scan(null, request, _ -> {}))
                     .isInstanceOfSatisfying(

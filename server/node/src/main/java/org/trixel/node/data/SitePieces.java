@@ -1,0 +1,161 @@
+package org.trixel.node.data;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.trixel.catalog.view.CatalogView;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.disk.PieceStore;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.piece.Piece;
+import org.trixel.piece.PieceBytes;
+import org.trixel.protocol.ModelWire;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.v1.GiveReceiptsRequest;
+import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.PagesRequest;
+import org.trixel.protocol.v1.PeersGrpc;
+import org.trixel.protocol.v1.PiecePages;
+
+/**
+ * Remote reads, for joins with placed timeless tiles: a scan reads such a piece from a node of its own site, a few pages at
+ * a time, through a cache. So only the layers and places that it needs move, and no cell crosses a link. It is both ends of
+ * the {@code ReadPages} call. Thread-safe.
+ */
+public final class SitePieces {
+    private static final Logger LOG = LoggerFactory.getLogger(SitePieces.class);
+    private static final int HEAP_SHARE = 32;
+    private static final int BYTES_A_CACHED_PAGE = 200;
+    private static final int MAX_COPIES_KNOWN = 8192;
+
+    /** Holders build compacted pieces themselves, so two copies of a key need not have the same bytes. */
+    private record Copy(PieceKey key, int length, long headHash) {}
+
+    private record Page(Copy copy, int number) {}
+
+    private final PeerNetwork network;
+    private final CatalogView catalog;
+    private final PieceStore store;
+    private final Cache<Page, ByteString> pages;
+    private final Cache<PieceKey, Copy> copies = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(MAX_COPIES_KNOWN)
+            .build();
+
+    public SitePieces(PeerNetwork network, CatalogView catalog, PieceStore store, long heapBytes) {
+        this.network = network;
+        this.catalog = catalog;
+        this.store = store;
+        pages = CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumWeight(heapBytes / HEAP_SHARE)
+                .weigher((Page _, ByteString page) -> page.size() + BYTES_A_CACHED_PAGE)
+                .build();
+    }
+
+    /** Both this and its reads fail with {@link ErrorCode#DATA_UNAVAILABLE} if no node of this site gives the piece. */
+    public PieceBytes open(StoredBatch batch, Tile tile, JobTrafficCounter traffic) {
+        PieceKey key = new PieceKey(batch.id(), tile);
+        Copy known = copies.getIfPresent(key);
+        Copy copy = known != null ? known : copyOf(key, ask(batch, key, List.of(0), _ -> true, traffic));
+        return new PagedBytes(
+                copy.length(),
+                number -> Optional.ofNullable(pages.getIfPresent(new Page(copy, number))),
+                numbers -> ask(batch, key, numbers, copy::equals, traffic).getPagesList());
+    }
+
+    /** For a piece that may be corrupt. Has its sources verify it, after which one that has a bad copy withholds and repairs it. */
+    public void doubt(StoredBatch batch, Tile tile) {
+        PieceKey key = new PieceKey(batch.id(), tile);
+        GiveReceiptsRequest.Builder request = GiveReceiptsRequest.newBuilder().setVerify(true);
+        request.addBatchesBuilder().setId(ModelWire.encode(batch.id())).setTiles(TileSetWire.encode(List.of(tile)));
+        var _ = network.askAll(sources(batch, tile), PeersGrpc.getGiveReceiptsMethod(), request.build());
+        copies.invalidate(key);
+        pages.asMap().keySet().removeIf(page -> page.copy().key().equals(key));
+    }
+
+    private PiecePages ask(
+            StoredBatch batch, PieceKey key, List<Integer> numbers, Predicate<Copy> suits, JobTrafficCounter traffic) {
+        PagesRequest request = PagesRequest.newBuilder()
+                .setJob(traffic.job())
+                .setKey(ModelWire.encode(key))
+                .addAllPages(numbers)
+                .build();
+        for (Member source : sources(batch, key.tile())) {
+            Optional<PiecePages> reply = ask(source, request, traffic).filter(its -> suits.test(copyOf(key, its)));
+            if (reply.isPresent()) {
+                Copy copy = copyOf(key, reply.get());
+                Streams.forEachPair(
+                        numbers.stream(),
+                        reply.get().getPagesList().stream(),
+                        (number, page) -> pages.put(new Page(copy, number), page));
+                copies.put(key, copy);
+                return reply.get();
+            }
+        }
+        copies.invalidate(key);
+        throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "No node of this site has %s.", key);
+    }
+
+    private Optional<PiecePages> ask(Member source, PagesRequest request, JobTrafficCounter traffic) {
+        List<PiecePages> replies = new ArrayList<>();
+        try {
+            traffic.ask(source, PeersGrpc.getReadPagesMethod(), request, frame -> replies.add(frame.getPages()));
+        } catch (TrixelException e) {
+            TrixelException.throwIfInterrupted();
+            LOG.debug("Node {} gave no pages: {}", source, e.getMessage());
+        }
+        return replies.stream().findFirst();
+    }
+
+    /** Half of a site's nodes prefer each of its two holders. */
+    private List<Member> sources(StoredBatch batch, Tile tile) {
+        List<Member> holders = new ArrayList<>(catalog.tileMap().holders(tile));
+        holders.removeIf(node -> !network.isAtThisSite(node));
+        Collections.rotate(holders, network.self().name().hashCode());
+        return Stream.concat(holders.stream(), batch.handoffNodes(tile).stream().filter(network::isAtThisSite))
+                .filter(node -> !node.equals(network.self()) && !network.isSuspect(node))
+                .distinct()
+                .toList();
+    }
+
+    private static Copy copyOf(PieceKey key, PiecePages reply) {
+        return new Copy(key, reply.getLength(), reply.getHeadHash());
+    }
+
+    /** Serves {@code ReadPages}. It waits for no core, since the caller may hold one. The caller checks the checksums. */
+    void serve(Member caller, PagesRequest request, Consumer<JobFrame> replies) {
+        checkArgument(request.getPagesCount() <= PagedBytes.MAX_PAGES_AT_ONCE, "Too many pages");
+        PieceKey key = ModelWire.decode(request.getKey());
+        store.open(key).filter(_ -> store.has(key)).ifPresent(piece -> {
+            PiecePages.Builder reply = PiecePages.newBuilder()
+                    .setLength(piece.length())
+                    .setHeadHash(Hashing.farmHashFingerprint64()
+                            .hashBytes(piece.read(0, Math.min(piece.length(), Piece.HEAD_BYTES)))
+                            .asLong());
+            request.getPagesList().forEach(number -> reply.addPages(PagedBytes.pageOf(piece, number)));
+            new JobTrafficCounter(network, request.getJob())
+                    .replyingTo(caller, replies)
+                    .accept(JobFrame.newBuilder().setPages(reply));
+        });
+    }
+}

@@ -1,0 +1,33 @@
+package org.trixel.node.query.scan;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.trixel.catalog.view.StoredBatch;
+import org.trixel.model.tile.Tile;
+import org.trixel.node.data.SitePieces;
+import org.trixel.node.rpc.JobTrafficCounter;
+import org.trixel.piece.PieceBytes;
+
+/** What the scan of one tile reads from other nodes of its site. Not thread-safe. */
+final class SiteReads {
+    private record Opened(StoredBatch batch, Tile tile) {}
+
+    private final SitePieces pieces;
+    private final JobTrafficCounter traffic;
+    private final List<Opened> opened = new ArrayList<>();
+
+    SiteReads(SitePieces pieces, JobTrafficCounter traffic) {
+        this.pieces = pieces;
+        this.traffic = traffic;
+    }
+
+    PieceBytes open(StoredBatch batch, Tile tile) {
+        opened.add(new Opened(batch, tile));
+        return pieces.open(batch, tile, traffic);
+    }
+
+    /** After the scan has met corruption. */
+    void doubtAll() {
+        opened.forEach(piece -> pieces.doubt(piece.batch(), piece.tile()));
+    }
+}
