@@ -103,7 +103,8 @@ class DatasetCheckTest {
             IntStream.range(0, 5).forEach(create);
             assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> create.accept(5));
 
-            log.append(Command.newBuilder().setDrop(Command.Drop.newBuilder().setName("fine0")));
+            log.append(Command.newBuilder()
+                    .setDrop(Command.Drop.newBuilder().setName("fine0").setPurge(true)));
             assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> create.accept(5));
             log.append(Command.newBuilder().setCollect(Command.CollectGarbage.getDefaultInstance()));
             create.accept(5);
