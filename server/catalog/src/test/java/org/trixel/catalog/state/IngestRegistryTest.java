@@ -157,12 +157,14 @@ class IngestRegistryTest {
         IngestRegistry.HintedCopy hintedCopy =
                 new IngestRegistry.HintedCopy(log.view.index(), new BatchId(ingest, 0), List.of(TILE));
         assertThat(ingestRegistry.hintedTiles(handoffNode, new IngestState.Committed(hintedCopy.serial()), 0))
-                .containsExactly(TILE);
+                .containsExactly(timeless, TILE);
 
         ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
         StoredBatch batch =
                 log.view.ingestsAfter(0, 1).getFirst().batches().iterator().next();
-        assertThat(hintedCopies()).isEmpty();
+        assertThat(hintedCopies())
+                .flatExtracting(IngestRegistry.HintedCopy::tiles)
+                .containsExactly(timeless);
         assertThat(batch.handoffNodes(TILE)).isEmpty();
         assertThat(batch.handoffNodes(timeless)).containsExactly(handoffNode);
     }

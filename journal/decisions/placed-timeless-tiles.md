@@ -1,0 +1,35 @@
+# Placing monthly and large timeless data
+
+## The problem
+
+Timeless tiles lay whole on every node, so that any tile could be joined with them locally. [Long steps](long-bounds.md) have their second copy there too.
+On 180 nodes that is 180 copies of a mask and 186 of a monthly field, and more nodes never thin them out.
+
+## Options
+
+| option | |
+|---|---|
+| Send a join's scan to the partner's holders | Not built. The driver is the larger, and would move instead. |
+| Fetch the partner's whole piece for each scan | Not built. A piece has every layer and up to 16 MiB, so a small job would fetch far more than it reads. |
+| Have the holder cut out the cells, as halo exchange does | Not built. It takes a turn on the holder's core for each tile, and gives every layer. |
+| **Read pages of the piece from a holder at the same site** | The reader of pieces is unchanged, and asks only for the headers and blocks that it needs. The holder only reads its disk. |
+
+Pages have 16 KiB, a call brings up to 64, and a node caches them in a 32nd of its heap. Holders build compacted pieces themselves, so each reply names its copy by
+its length and a hash of its head, and a scan never mixes pages of two copies. A scan that meets a bad checksum has the holders verify the piece.
+
+## Who decides
+
+The first plan marked a dataset when it was created. Marking each batch at its commit is simpler, and also helps datasets from before.
+A writer that has not heard of the new format only makes extra copies, which become hinted copies and are handed off.
+Batches from before stay on every node: the copies that handoff nodes took of them were never listed, so sweeping those could break the copy rule.
+
+## Over three sites
+
+A slot lies at three sites, and raw cells may not cross. A driver at A, B and C and a partner at A, B and D could not be joined after the loss of A and two nodes of B.
+So every node of a site without a holder keeps the tile, as before. With four sites each node then has a quarter of such data. Two holders at every site would be better, but need another table of slots.
+
+## What is left
+
+- Timeless tiles are not split. There are 128 at the default level, so a site of 60 nodes has about four on each, but one of 333 has none on a quarter of its nodes.
+  A split needs `SplitIndex` to take them, and a scan to read the leaves around its trixel and keep each halo cell once.
+- A timeless dataset is still one unit, from one file. Many files need a grid that is their union, and a unit for each rectangle.
