@@ -2,6 +2,10 @@ package org.trixel.client;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +20,7 @@ import org.trixel.protocol.v1.Stripe;
 
 /**
  * The further calls by which one try at a download fetches a large result from many nodes at once. They only save time.
- * A stripe whose node fails, stalls or cannot be reached from here just ends, and the download's last call asks for its
+ * A stripe whose node fails, stalls, lags far behind the others or cannot be reached from here just ends, and the download's last call asks for its
  * chunks. Only the owning thread may call this class.
  */
 final class ResultStripes implements AutoCloseable {
@@ -26,6 +30,11 @@ final class ResultStripes implements AutoCloseable {
     /** Longer than it takes a stripe's node to pass over frozen holders. */
     private static final Duration MAX_PATIENCE = Duration.ofSeconds(10);
 
+    /** About as long as the last call takes to compute a stripe's chunks anew. */
+    private static final Duration MIN_LAG = Duration.ofSeconds(3);
+
+    private static final int STRIPES_A_LAGGARD = 8;
+
     private final FailoverNodes nodes;
     private final Duration patience;
     private final TaskGroup threads = new TaskGroup(Integer.MAX_VALUE);
@@ -33,6 +42,8 @@ final class ResultStripes implements AutoCloseable {
     /** The first failure that is the client's own, as when its disk is full. */
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
+    private final BlockingQueue<Stripe> ended = new LinkedBlockingQueue<>();
+    private final Stopwatch age = new Stopwatch();
     private volatile boolean isClosed;
     private int count;
 
@@ -53,6 +64,8 @@ final class ResultStripes implements AutoCloseable {
             } catch (RuntimeException _) {
                 // Its address may even lead to another federation from here, so no error of its is final.
                 onLoss.run();
+            } finally {
+                ended.add(stripe);
             }
         });
     }
@@ -89,9 +102,23 @@ final class ResultStripes implements AutoCloseable {
 
     /** Waits for the stripes to end, and returns whether there were any. */
     boolean await() {
+        awaitAllButLaggards(count, ended, age, MIN_LAG);
+        isClosed = true;
         threads.awaitAll();
         check();
         return count > 0;
+    }
+
+    /** The last eighth get a quarter more time than the rest took. */
+    static void awaitAllButLaggards(int count, BlockingQueue<?> ended, Stopwatch age, Duration minLag) {
+        int left = count;
+        for (; left > count / STRIPES_A_LAGGARD; left--) {
+            var _ = InterruptibleWaits.take(ended);
+        }
+        IdleTimeout grace = new IdleTimeout(Comparators.max(minLag, age.elapsed().dividedBy(4)));
+        while (left > 0 && InterruptibleWaits.poll(ended, grace.left()) != null) {
+            left--;
+        }
     }
 
     /** Asks the stripes to end. To interrupt one that is writing would close the result's file. */

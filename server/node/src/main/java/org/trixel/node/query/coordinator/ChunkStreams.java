@@ -55,7 +55,7 @@ record ChunkStreams(
                 .build();
         ChunkDispatcher dispatcher = dispatcherOf(
                         plan,
-                        /* isResumed= */ false,
+                        placement(plan, /* isResumed= */ false),
                         () -> Optional.of(() -> {}),
                         new JobTrafficCounter(network, plan.record().getId()))
                 .limitedTo(windowFor(plan, 1));
@@ -142,7 +142,7 @@ record ChunkStreams(
                 .build();
         boolean isStripe = request.getPart() == FetchRequest.Part.STRIPE;
         long relayBytes = Math.min(plan.estimate().resultBytes(), MAX_RELAY_BYTES);
-        dispatcherOf(plan, request.getIsResumed(), () -> relays.tryHold(new Object(), relayBytes), traffic)
+        dispatcherOf(plan, placementOf(plan, request, chunks), () -> relays.tryHold(new Object(), relayBytes), traffic)
                 .asStripeIf(isStripe)
                 .limitedTo(windowFor(plan, isStripe ? StripePlan.MAX_STRIPES : 1))
                 .mergeAll(chunks, template, chunk -> {
@@ -163,10 +163,9 @@ record ChunkStreams(
 
     private ChunkDispatcher dispatcherOf(
             JobPlan plan,
-            boolean isResumed,
+            MergerPlacement placement,
             Supplier<Optional<MemoryPool.Hold>> relayMemory,
             JobTrafficCounter traffic) {
-        MergerPlacement placement = placement(plan, isResumed);
         // Chunks that are kept at another site would cross twice.
         List<String> otherSites = catalog.federation().sites().stream()
                 .filter(site -> !site.equals(network.self().site())
@@ -194,6 +193,14 @@ record ChunkStreams(
         int siteNodes = Math.max(
                 1, catalog.federation().membersAt(network.self().site()).size());
         return siteNodes * Runtime.getRuntime().availableProcessors();
+    }
+
+    private MergerPlacement placementOf(JobPlan plan, FetchRequest request, ChunkSelection chunks) {
+        MergerPlacement usual = placement(plan, request.getIsResumed());
+        // The owners of a submitted job's chunks have kept them.
+        return request.getPart() == FetchRequest.Part.LAST && !plan.record().getDetached()
+                ? usual.forLeftovers(chunks.missing().findFirst().orElse(0))
+                : usual;
     }
 
     private MergerPlacement placement(JobPlan plan, boolean isResumed) {

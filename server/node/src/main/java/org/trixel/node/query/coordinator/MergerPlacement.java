@@ -77,6 +77,16 @@ record MergerPlacement(
                 () -> mayOffload ? offload.mergerFor(plan.estimate()) : Optional.empty());
     }
 
+    /**
+     * For the chunks that stripes have left. They belong to the few owners that failed or lagged, and leaving one owner
+     * out deals them to all the others.
+     */
+    MergerPlacement forLeftovers(int firstChunk) {
+        List<Member> others = new ArrayList<>(owners);
+        others.remove(firstChunk % owners.size());
+        return others.isEmpty() ? this : new MergerPlacement(self, others, wholeSites, quieterMerger);
+    }
+
     /** @param remote a node at another site whose turn it is, if any. Only finished blocks may cross for it. */
     List<Candidates> forChunk(int chunk, Optional<Member> remote) {
         List<Candidates> list = list(chunk, remote.isPresent() ? Optional.empty() : quieterMerger.get());
