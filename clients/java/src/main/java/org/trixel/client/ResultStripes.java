@@ -4,14 +4,14 @@ import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import org.trixel.protocol.rpc.InterruptibleWaits;
-import org.trixel.protocol.rpc.Stopwatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.FetchRequest;
@@ -115,7 +115,8 @@ final class ResultStripes implements AutoCloseable {
         for (; left > count / STRIPES_A_LAGGARD; left--) {
             var _ = InterruptibleWaits.take(ended);
         }
-        IdleTimeout grace = new IdleTimeout(Comparators.max(minLag, age.elapsed().dividedBy(4)));
+        IdleTimeout grace =
+                new IdleTimeout(Comparators.max(minLag, age.elapsed().dividedBy(4)));
         while (left > 0 && InterruptibleWaits.poll(ended, grace.left()) != null) {
             left--;
         }

@@ -9,12 +9,10 @@ import java.util.Optional;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.federation.Member;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.SparedVoters;
 
 /** Which nodes of this site should cut ingests. Only advice to clients, since any node can. Thread-safe. */
 public record IngestNodes(PeerNetwork network, CatalogView catalog) {
-    /** Voters are spared at a site that has this many times as many nodes. */
-    private static final int SPARE_VOTERS_FROM = 4;
-
     /** At a smaller site, each node soon has every dataset's work behind it. */
     private static final int MIN_NODES_FOR_HOMES = 10;
 
@@ -24,11 +22,7 @@ public record IngestNodes(PeerNetwork network, CatalogView catalog) {
                 new ArrayList<>(catalog.federation().membersAt(network.self().site()));
         nodes.removeIf(node -> !node.equals(network.self())
                 && (network.isSuspect(node) || !catalog.federation().isActive(node)));
-        // A voter that is busy cutting would slow every write to the catalog.
-        List<Member> voters = catalog.voters();
-        if (nodes.stream().filter(voters::contains).count() * SPARE_VOTERS_FROM <= nodes.size()) {
-            nodes.removeAll(voters);
-        }
+        nodes.removeAll(SparedVoters.among(nodes, catalog));
         return nodes;
     }
 

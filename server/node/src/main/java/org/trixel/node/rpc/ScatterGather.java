@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -92,6 +93,7 @@ public final class ScatterGather<T> {
     private @Nullable StragglerDetector stragglerDetector;
     private ToIntFunction<T> keyOf = _ -> 0;
     private boolean isSpread;
+    private List<Member> spared = List.of();
     private OutstandingRequests outstandingRequests = new OutstandingRequests();
     private Function<T, List<T>> partsOf = List::of;
     /** Why using an answer failed. That ends everything: asking again for it could count a part of it twice. */
@@ -117,6 +119,12 @@ public final class ScatterGather<T> {
     /** Runs this, and not {@code onRetry}, for a first try that had no fault but to lose to a hedged request. */
     public ScatterGather<T> whenOvertaken(Runnable onOvertaken) {
         this.onOvertaken = onOvertaken;
+        return this;
+    }
+
+    /** Asks these nodes only for items that no other holder as near can be asked for. */
+    public ScatterGather<T> sparing(List<Member> spared) {
+        this.spared = spared;
         return this;
     }
 
@@ -296,7 +304,7 @@ public final class ScatterGather<T> {
             outstandingRequests
                     .choose(
                             keyOf.applyAsInt(item.value),
-                            candidates(item, allowed),
+                            withoutSpared(candidates(item, allowed)),
                             node -> shares.getOrDefault(node, List.of()).size())
                     .ifPresent(node ->
                             shares.computeIfAbsent(node, _ -> new ArrayList<>()).add(item));
@@ -309,6 +317,12 @@ public final class ScatterGather<T> {
             }
             taskGroup.start(() -> attempt.run(taskGroup));
         });
+    }
+
+    private List<Member> withoutSpared(List<Member> holders) {
+        return Collections.disjoint(spared, holders) || spared.containsAll(holders)
+                ? holders
+                : holders.stream().filter(holder -> !spared.contains(holder)).toList();
     }
 
     private List<Member> candidates(Item item, Predicate<Member> allowed) {

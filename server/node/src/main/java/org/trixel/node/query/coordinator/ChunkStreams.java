@@ -204,7 +204,7 @@ record ChunkStreams(
     }
 
     private MergerPlacement placement(JobPlan plan, boolean isResumed) {
-        return MergerPlacement.of(plan, isResumed, network.self(), catalog.federation(), limits, siteOffload);
+        return MergerPlacement.of(plan, isResumed, network.self(), catalog, limits, siteOffload);
     }
 
     static JobShare shareOf(JobPlan plan) {

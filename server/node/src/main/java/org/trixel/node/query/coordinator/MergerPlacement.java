@@ -9,10 +9,12 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.OneSitePolicy;
+import org.trixel.node.rpc.SparedVoters;
 import org.trixel.protocol.v1.MergeRequest;
 
 /**
@@ -52,12 +54,8 @@ record MergerPlacement(
 
     /** @param isResumed whether an earlier coordinator has failed, which was most likely the job's home */
     static MergerPlacement of(
-            JobPlan plan,
-            boolean isResumed,
-            Member self,
-            Federation federation,
-            JobLimits limits,
-            SiteOffload offload) {
+            JobPlan plan, boolean isResumed, Member self, CatalogView catalog, JobLimits limits, SiteOffload offload) {
+        Federation federation = catalog.federation();
         boolean isCached = plan.record().getDetached();
         Member home = federation.member(plan.record().getHome());
         boolean isHomeNear = home.site().equals(self.site());
@@ -66,7 +64,11 @@ record MergerPlacement(
                 ? isHomeNear || plan.estimate().resultBytes() < limits.crossSiteBytes() / 2
                 : isHomeNear && !isResumed;
         Member first = fromHome && !federation.hasLeft(home) ? home : self;
-        List<Member> site = federation.membersAt(first.site());
+        // Seats move, and the owners of kept chunks must not.
+        List<Member> spared = isCached ? List.of() : SparedVoters.at(first.site(), catalog);
+        List<Member> site = federation.membersAt(first.site()).stream()
+                .filter(node -> node.equals(first) || !spared.contains(node))
+                .toList();
         // A small job would lose more on the link than it gains.
         boolean mayOffload = !isCached && !plan.share(plan.estimate().cells()).isSmall();
         return new MergerPlacement(

@@ -22,6 +22,7 @@ import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.ReplicaLocator;
 import org.trixel.node.rpc.ScatterGather;
+import org.trixel.node.rpc.SparedVoters;
 import org.trixel.node.rpc.StragglerDetector;
 import org.trixel.node.rpc.TileReplicaLocator;
 import org.trixel.protocol.ModelWire;
@@ -63,8 +64,11 @@ final class TileScans {
                 .setQuantileQuery(UnsafeByteOperations.unsafeWrap(quantileQuery))
                 .build();
         return asking(template, carries, replicas(account), order.timeout(), use)
-                .balancedBy(
-                        order.share().isSmall() ? node.smallJobRequests() : node.largeJobRequests(), Tile::hashCode);
+                .balancedBy(order.share().isSmall() ? node.smallJobRequests() : node.largeJobRequests(), Tile::hashCode)
+                .sparing(
+                        order.share().isSmall()
+                                ? SparedVoters.at(node.network().self().site(), node.catalog())
+                                : List.of());
     }
 
     /** Prepares to ask, for so long, until some node can scan each tile. */
