@@ -65,6 +65,19 @@ final class ValidCommands {
                     .put("discard pages", ValidCommands::discardPages)
                     .put("create", ValidCommands::create)
                     .put("drop", ValidCommands::drop)
+                    .put("restore", ValidCommands::restore)
+                    .put(
+                            "begin a backup",
+                            (it, command) -> command.getNoteBackupBuilder().setBegun(it.newId()))
+                    .put(
+                            "release backups",
+                            (it, command) -> command.getNoteBackupBuilder().setReleaseSeen(it.view.index()))
+                    .put(
+                            "healing",
+                            (it, command) -> command.getConfigureHealingBuilder()
+                                    .setEnabled(true)
+                                    .setReplaceAfterMillis(1)
+                                    .setLogIndex(it.view.index()))
                     .put("begin widening", (it, command) -> command.setBeginWidening(it.widen()))
                     .put("finish widening", (it, command) -> command.setFinishWidening(it.widen()))
                     .put("confirm", ValidCommands::confirm)
@@ -240,6 +253,16 @@ final class ValidCommands {
         Command create = next("create");
         replicas.apply(create.toBuilder());
         command.setDrop(dropOf(create.getCreate().getDataset().getName()));
+    }
+
+    private void restore(Command.Builder command) {
+        Command.Builder drop = Command.newBuilder();
+        drop(drop);
+        var _ = replicas.apply(drop);
+        command.getRestoreBuilder()
+                .setRequest(newId())
+                .setName(drop.getDrop().getName())
+                .setSeenVersion(view.version());
     }
 
     private Command.Drop.Builder dropOf(String name) {
