@@ -47,6 +47,11 @@ public final class NodeConnection implements AutoCloseable {
     /** A ping that has waited for this long is seldom answered. */
     private static final Duration SILENT_AFTER = Duration.ofSeconds(1);
 
+    /** A large network forgets the way to a peer in this time, and may take seconds to find it again. */
+    private static final Duration PATH_LASTS = Duration.ofSeconds(30);
+
+    private static final Duration PING_DEADLINE_ON_NEW_PATH = PING_DEADLINE.multipliedBy(3);
+
     private final String node;
     private final Dialer.CloseableChannel calls;
     /** Pings have their own socket, so that they do not queue behind megabytes on a slow link. */
@@ -57,6 +62,8 @@ public final class NodeConnection implements AutoCloseable {
     private final LocalHealth health;
 
     private volatile long lastHeardNanos = System.nanoTime() - PING_DEADLINE.toNanos();
+    private volatile boolean hasBeenHeard;
+    private volatile boolean mayNeedNewPath;
     private @Nullable CompletableFuture<Pong> ping;
     private long pingedNanos;
     private volatile double calleesStretch = 1;
@@ -73,6 +80,11 @@ public final class NodeConnection implements AutoCloseable {
         this.onSuspicion = onSuspicion;
         calls = dialer.dial(host, port);
         pings = dialer.dial(host, port);
+    }
+
+    /** Gives a ping longer whenever the node has not been heard lately. It counts as silent just as soon. */
+    public void allowForSlowPaths() {
+        mayNeedNewPath = true;
     }
 
     /** For services that bring their own deadlines. */
@@ -203,6 +215,9 @@ public final class NodeConnection implements AutoCloseable {
         // The more nodes would be blamed at once, the less likely it is their fault. Hedges do not wait for this.
         Duration deadline =
                 Comparators.max(stretch(PING_DEADLINE), PING_DEADLINE.multipliedBy(health.lateNeighbours()));
+        if (mayNeedNewPath && (!hasBeenHeard || System.nanoTime() - lastHeardNanos > PATH_LASTS.toNanos())) {
+            deadline = Comparators.max(deadline, PING_DEADLINE_ON_NEW_PATH);
+        }
         if (silence.compareTo(deadline) >= 0 || waited.compareTo(MAX_PING_WAIT) >= 0) {
             throw RpcFailures.unreachable(node, "a ping has waited for %d ms".formatted(waited.toMillis()));
         }
@@ -266,6 +281,7 @@ public final class NodeConnection implements AutoCloseable {
         @Override
         public void onMessage(R message) {
             lastHeardNanos = System.nanoTime();
+            hasBeenHeard = true;
             events.add(new Reply<>(message));
         }
 

@@ -43,6 +43,10 @@ import org.trixel.protocol.v1.PeersGrpc;
 public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private static final int FORMAT_WITH_FORWARDING = 7;
     private static final int MAX_GATEWAYS_TRIED = 3;
+
+    /** Among more machines, tunnels and tables of neighbours are often set up only on demand. */
+    private static final int MAX_NODES_WITH_QUICK_PATHS = 256;
+
     private static final Duration FORWARDED_PING_LIMIT = Duration.ofSeconds(10);
 
     /** If so many pings are late at once, this node may be congested. */
@@ -348,9 +352,16 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     }
 
     private NodeConnection connection(Member member) {
-        return connections.computeIfAbsent(
-                member,
-                _ -> new NodeConnection(member.name(), member.host(), member.port(), dialer, () -> pingIsLate(member)));
+        return connections.computeIfAbsent(member, this::connect);
+    }
+
+    private NodeConnection connect(Member member) {
+        NodeConnection connection =
+                new NodeConnection(member.name(), member.host(), member.port(), dialer, () -> pingIsLate(member));
+        if (members.get().members().size() > MAX_NODES_WITH_QUICK_PATHS) {
+            connection.allowForSlowPaths();
+        }
+        return connection;
     }
 
     /** The pings of this site's sample show whether the fault is this node's own. */

@@ -76,15 +76,31 @@ class CongestionTest {
         }
     }
 
+    @Test
+    void inALargeFederationAFirstContactMayTakeSeconds() {
+        List<Member> many = IntStream.range(0, 300)
+                .mapToObj(node -> new Member("n" + node, "a", "n" + node, 1, 2))
+                .toList();
+        try (GrpcNetwork network = networkThatDelays(many, "n7"::equals, Duration.ofSeconds(5))) {
+            store(network, many.get(7));
+
+            assertThat(many).noneMatch(network::isSuspect);
+        }
+    }
+
     private static void store(GrpcNetwork network, Member node) {
         var _ = network.call(node, PeersGrpc.getStoreMethod(), Parcel.getDefaultInstance());
     }
 
     private GrpcNetwork networkThatDelays(Predicate<String> isLate) {
+        return networkThatDelays(NODES, isLate, DELAY);
+    }
+
+    private GrpcNetwork networkThatDelays(List<Member> nodes, Predicate<String> isLate, Duration delay) {
         Dialer dialer = new Dialer() {
             @Override
             public CloseableChannel dial(String host, int port) {
-                return new SlowChannel(isLate.test(host) ? DELAY : Duration.ZERO);
+                return new SlowChannel(isLate.test(host) ? delay : Duration.ZERO);
             }
 
             @Override
@@ -92,7 +108,7 @@ class CongestionTest {
                 return health;
             }
         };
-        return new GrpcNetwork(new Federation(NODES, Tiling.DEFAULT), NODES.getFirst(), dialer, new RpcRoutes(), 1e9);
+        return new GrpcNetwork(new Federation(nodes, Tiling.DEFAULT), nodes.getFirst(), dialer, new RpcRoutes(), 1e9);
     }
 
     /** Answers each call with an empty message. */

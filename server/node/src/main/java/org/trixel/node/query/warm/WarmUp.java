@@ -12,6 +12,7 @@ import org.trixel.node.scheduler.memory.MemoryBudget;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
+import org.trixel.protocol.rpc.TaskGroup;
 
 /**
  * Runs the {@link SampleJobs} until the JIT has compiled the scanners, which are dozens of times slower before that. It
@@ -90,10 +91,14 @@ public final class WarmUp implements AutoCloseable {
             while (isBeingLoaded() || bytesSeen < MIN_BYTES_STORED) {
                 InterruptibleWaits.sleep(LULL.dividedBy(5));
             }
+            rehearse();
         } else {
-            avoidThisNode.accept(MAX_AVOIDED);
+            // At a large site the notices take about as long as the warm-up.
+            try (TaskGroup notices = new TaskGroup(1)) {
+                notices.start(() -> avoidThisNode.accept(MAX_AVOIDED));
+                rehearse();
+            }
         }
-        rehearse();
         // Even if it was not avoided, since this opens the connections that its first large job needs.
         avoidThisNode.accept(Duration.ZERO);
     }
