@@ -53,6 +53,6 @@ The last try had a log, which showed that the process had reached its limit of 2
 
 ## What still grows
 
-- Every node registers its disk with an entry of its own at each start, which every node applies.
+- Every node applies every registration, though [they now share entries](restarting-all.md).
 - A site without seats follows the log across the link, once for each of its nodes.
 - A recovery asks every node, as it must.
