@@ -71,7 +71,16 @@ class GridJoinsTest {
                     %s""".formatted(
                             match,
                             arguments(match, random),
-                            pick(random, "1", "1", "p.b > 0", "p.a >= d.a", "not missing(p.b) or d.b > 0", "d.a != 0"),
+                            pick(
+                                    random,
+                                    "1",
+                                    "1",
+                                    "p.b > 0",
+                                    "p.a >= 0",
+                                    "p.b <= 1",
+                                    "p.a >= d.a",
+                                    "not missing(p.b) or d.b > 0",
+                                    "d.a != 0"),
                             pick(random, "degrees: 7, time: day", "trixel: 5", "regions: r.geojson, time: hour"),
                             pick(
                                     random,

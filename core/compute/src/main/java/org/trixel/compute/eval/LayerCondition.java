@@ -141,9 +141,13 @@ public final class LayerCondition {
 
     /** For values that lie by place: writes those of some cells for which the condition is true, from {@code passing[at]} on. */
     public void findPassing(double[] byPlace, long[] cells, long[] passing, int at) {
+        if (threshold != null) {
+            RowLoops.best().selectByThreshold(cells, byPlace, threshold, passing, at);
+            return;
+        }
         System.arraycopy(byPlace, 0, values, 0, values.length);
         program.run(values.length);
-        RowBitmaps.selectTrue(cells, program.output(0), passing, at);
+        RowLoops.best().selectTrue(cells, program.output(0), passing, at);
     }
 
     private void keep(long[] missing, long[] nonZero, long whenNonZero, long[] cells) {

@@ -40,11 +40,6 @@ public final class RowBitmaps {
         return RowLoops.best().select(cells, allowed, at, selected);
     }
 
-    /** Writes those of some cells whose outcomes, by place, are neither zero nor missing, from index {@code at} on. */
-    public static void selectTrue(long[] cells, double[] outcomes, long[] selected, int at) {
-        RowLoops.best().selectTrue(cells, outcomes, selected, at);
-    }
-
     public static void addAll(long[] more, long[] cells) {
         RowLoops.best().addAll(more, cells, 0);
     }

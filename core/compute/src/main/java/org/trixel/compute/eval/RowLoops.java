@@ -45,6 +45,19 @@ class RowLoops {
         return any != 0;
     }
 
+    /** Writes those of some cells whose values, by place, pass a threshold, from index {@code at} on. NaN never does. */
+    void selectByThreshold(long[] cells, double[] values, ThresholdCondition threshold, long[] selected, int at) {
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            long passed = 0;
+            for (long left = cells[row]; left != 0; left &= left - 1) {
+                double value = values[row * GridPatch.COLUMNS + Long.numberOfTrailingZeros(left)];
+                passed |= !Double.isNaN(value) && threshold.holds(value) ? left & -left : 0;
+            }
+            selected[at + row] = passed;
+        }
+    }
+
+    /** Likewise, those whose outcomes are neither zero nor missing. */
     void selectTrue(long[] cells, double[] outcomes, long[] selected, int at) {
         for (int row = 0, from = 0; row < GridPatch.ROWS; row++, from += GridPatch.COLUMNS) {
             selected[at + row] =
@@ -108,9 +121,11 @@ class RowLoops {
         long[] cells = new long[GridPatch.ROWS];
         long[] many = new long[GridPatch.MAX_STEPS * GridPatch.ROWS];
         double[] outcomes = new double[GridPatch.MAX_CELLS];
+        ThresholdCondition[] thresholds = {new ThresholdCondition(1, true), new ThresholdCondition(1, false)};
         return () -> {
             for (int turn = 0; turn < 4; turn++) {
                 cells[0] = turn & 1;
+                loops.selectByThreshold(cells, outcomes, thresholds[turn & 1], many, 0);
                 loops.selectTrue(cells, outcomes, many, 0);
                 loops.keep(cells, cells, loops.isEmpty(cells) ? 0 : -1, 0, loops.intersect(cells, many, cells), cells);
                 loops.addAll(many, cells, 0);

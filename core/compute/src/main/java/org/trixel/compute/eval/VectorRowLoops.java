@@ -51,6 +51,28 @@ final class VectorRowLoops extends RowLoops {
     }
 
     @Override
+    void selectByThreshold(long[] cells, double[] values, ThresholdCondition threshold, long[] selected, int at) {
+        // A value is at least the limit if its negation is below the double after the limit's.
+        LongVector sign = LongVector.broadcast(LONGS, threshold.holdsBelow() ? 0 : Long.MIN_VALUE);
+        double limit = threshold.holdsBelow() ? threshold.limit() : Math.nextUp(-threshold.limit());
+        DoubleVector limits =
+                LongVector.broadcast(LONGS, Double.doubleToRawLongBits(limit)).reinterpretAsDoubles();
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            long passed = 0;
+            for (int lane = 0; lane < GridPatch.COLUMNS; lane += DOUBLES.length()) {
+                passed |= DoubleVector.fromArray(DOUBLES, values, row * GridPatch.COLUMNS + lane)
+                                .reinterpretAsLongs()
+                                .lanewise(XOR, sign)
+                                .reinterpretAsDoubles()
+                                .lt(limits)
+                                .toLong()
+                        << lane;
+            }
+            selected[at + row] = cells[row] & passed;
+        }
+    }
+
+    @Override
     void selectTrue(long[] cells, double[] outcomes, long[] selected, int at) {
         for (int row = 0; row < GridPatch.ROWS; row++) {
             long truths = 0;

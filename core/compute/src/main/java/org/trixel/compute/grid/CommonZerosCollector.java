@@ -15,6 +15,9 @@ import org.trixel.piece.GridPatch;
  * values are zero are only counted, as in a {@link SparseCollector}. The others go to the collector that it wraps.
  */
 final class CommonZerosCollector implements GridCollector {
+    /** After a step without such cells, so many are not examined. */
+    private static final int STEPS_LEFT_ALONE = 7;
+
     private final Expression.Value[] values;
     private final CellClasses.Grain grain;
     private final CellCollector counted;
@@ -23,6 +26,7 @@ final class CommonZerosCollector implements GridCollector {
     private final long[] rest = new long[GridPatch.ROWS];
     private final ClassCounts zeroCounts = new ClassCounts();
     private long[] times = {};
+    private int stepsToLeave;
 
     /** For aggregates that no other collector suits. */
     static GridCollector of(List<ScanState.Target> targets, GroupRouter router) {
@@ -43,13 +47,10 @@ final class CommonZerosCollector implements GridCollector {
 
     @Override
     public void add(GridStep at, long[] kept) {
-        long[] candidates = kept;
-        for (Expression.Value value : values) {
-            if (!at.findZeros(value, candidates, zeros)) {
-                others.add(at, kept);
-                return;
-            }
-            candidates = zeros;
+        if (stepsToLeave > 0 || !findZeros(at, kept)) {
+            stepsToLeave = stepsToLeave > 0 ? stepsToLeave - 1 : STEPS_LEFT_ALONE;
+            others.add(at, kept);
+            return;
         }
         RowBitmaps.subtract(kept, zeros, zeros, rest, 0);
         if (!RowBitmaps.isEmpty(rest)) {
@@ -65,8 +66,18 @@ final class CommonZerosCollector implements GridCollector {
         }
     }
 
+    private boolean findZeros(GridStep at, long[] kept) {
+        for (int i = 0; i < values.length; i++) {
+            if (!at.findZeros(values[i], i == 0 ? kept : zeros, zeros)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     @Override
     public void flush(GridLayout layout) {
+        stepsToLeave = 0;
         others.flush(layout);
         counted.addCounted(layout, grain, zeroCounts, 0, times);
     }

@@ -8,9 +8,11 @@ import org.trixel.piece.GridPatch;
 /** A join's value for each cell of a driving rectangle at one step, which a {@link StencilReducer} writes. */
 public final class PlacedValues {
     final double[] values = new double[GridPatch.MAX_CELLS];
-    final long[] notZero = new long[GridPatch.ROWS];
+    private final long[] notZero = new long[GridPatch.ROWS];
     /** All other rows are zeros. */
     private int rowsWritten;
+
+    private boolean knowsZeros;
 
     public PlacedValues() {
         MemoryAccount.current().add(MemoryUse.FORMULAS, Double.BYTES * GridPatch.MAX_CELLS);
@@ -23,13 +25,18 @@ public final class PlacedValues {
 
     /** The row bitmap of the places whose values are not +0. */
     public long[] notZero() {
+        if (!knowsZeros) {
+            Arrays.fill(notZero, 0);
+            StencilLoops.best().findNotZero(values, rowsWritten, notZero);
+            knowsZeros = true;
+        }
         return notZero;
     }
 
     /** Makes all rows zeros, but for some that are about to be written. */
     void clearAllBut(int rows) {
         fill(values, rowsWritten & ~rows, 0);
-        Arrays.fill(notZero, 0);
+        knowsZeros = false;
         rowsWritten = rows;
     }
 

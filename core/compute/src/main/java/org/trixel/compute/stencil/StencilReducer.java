@@ -59,7 +59,6 @@ public final class StencilReducer {
                 case MAX -> addExtremes(stencil, rows, 1, i, steps.length, out.values);
             }
         }
-        StencilLoops.best().findNotZero(out.values, rows, out.notZero);
     }
 
     private void pauseIfLong(Stencil stencil) {

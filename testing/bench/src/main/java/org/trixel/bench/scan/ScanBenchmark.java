@@ -108,6 +108,11 @@ public final class ScanBenchmark {
                     "offset",
                     new Task("rain", "1", DAILY, "mean(abs(near.rate - rain.rate))")
                             .near("rain, match: offset, rows: 1, columns: 1"))
+            .put(
+                    "moving mean",
+                    new Task("temperature", "1", DAILY, "mean(near.air)")
+                            .near(
+                                    "temperature, match: window, rows: 0, columns: 0, within: 12h, reduce: mean, halo: exchange"))
             .put("nearest", new Task("rain", "near.mask == 0", DAILY, MEAN).near("cloud, match: nearest, km: 30"))
             .put(
                     "radius",
