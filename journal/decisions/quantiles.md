@@ -48,7 +48,27 @@ passes, but each tile is then read by more chunks, the histograms cost more to k
 stayed. Where a round trip dominates, the job is small, has few groups, and gets a large K anyway: 10,000 float64 values in one
 group take one pass within a site, and five from another (`ChunkScanTest`).
 
+## Flat histograms, and groups that lie in one tile
+
+A tuned peer lists each group's values and selects among them, and took a fifth of our processor time. Seconds of the node's, in single runs on a busy machine:
+
+| | rain, 95th percentile, four days | dense median, one day | rain, for each cell |
+|---|---|---|---|
+| The peer | 0.66 | 0.46 | 1.07 |
+| Hash tables that are sorted and rebuilt to coarsen | 3.26 | 2.10 | 7.5 |
+| A table that becomes a plain array once it is full | 2.56 | 2.01 | not timed |
+| Whole groups selected at the scan, with [bands first](bands-first.md) | 2.44, of which compiling was 0.4 | 1.27 | 6.9 |
+
+The array spans the negative keys, zero and the positive keys apart, since anomalies would otherwise leave nearly all its buckets in the gap between the signs.
+It has twice the buckets in two thirds of the memory. An outlier costs it more than it cost the table, which counted only occupied buckets.
+
+A scan knows that a group is whole if its tile has had as many of the group's places as the grid has, and all of its period. It then sends the answer as a histogram of one key,
+so the format did not change, and a merger cannot tell. That helps maps by day. It does nothing for a percentile over years, whose groups span buckets.
+
+We expected the last row to pass half of the peer's speed, and it has [0.2 to 0.4](../measurements/peers.md#neighbourhoods-quantiles-and-many-groups). Listing a value costs 6 ns, and selecting 4.
+By our estimate a fifth of the groups cross a trixel's edge, and those need a second pass over most patches.
+
 ## What is left
 
-Later passes read and decode every tile again, though few values fall in a window. The least and greatest value of each frame
+Later passes read and decode all cells of the open groups again, though few values fall in a window. The least and greatest value of each frame
 would let most be skipped. Two quantiles of one expression keep two equal histograms in the first pass.

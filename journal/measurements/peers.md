@@ -118,3 +118,34 @@ and packed 0.63 against 0.29, of which expanding was half of the scan.
 
 Differences are now written only on request. Without them, in one run on two days at a load of 165 and after 20 s of warming up, dense took 0.094 s against the peer's 0.072 (0.43 processor seconds against 0.38).
 Packed took 0.102 s against 0.108 (0.36 against 0.26). They have not been timed so on a quiet machine, and `difference` and `finer` have not been timed again.
+
+## Neighbourhoods, quantiles and many groups
+
+The peer to beat now also has kernels for windows and offsets (shifted rows), `nearest` and `radius` (maps made untimed), and quantiles (a list for each group, with zeros only counted,
+and a quickselect without branches). Each was written once for speed, and not tuned further.
+
+Four days on 8 cores of an EPYC, three runs of each commit in turn, with `reuse: false`. **Four benchmarks ran side by side on its 32 cores**, without the launcher's training, and each job warmed up for only 5 s.
+So these figures are lower than a quiet machine's: the main job is level with the peer here, and was at 1.3 to 1.5 above. Every answer of Trixel's was exact.
+
+| job | seconds at `673f7d42` | Trixel | the peer | Trixel's speed over the peer's, by medians |
+|---|---|---|---|---|
+| main | 0.129, 0.117, 0.148 | 0.123, 0.140, 0.091 | 0.122, 0.116, 0.108 | 0.94 |
+| nearest |  | 0.131, 0.142, 0.125 | 0.113, 0.094, 0.114 | 0.86 |
+| 196 polygons |  | 0.149, 0.162, 0.149 | 0.109, 0.124, 0.100 | 0.73 |
+| difference |  | 0.325, 0.337, 0.271 | 0.177, 0.146, 0.188 | 0.54 |
+| finer |  | 0.173, 0.184, 0.151 | 0.095, 0.081, 0.081 | 0.47 |
+| each cell | 0.662, 0.794, 0.622 | 0.382, 0.389, 0.361 | 0.163, 0.158, 0.147 | 0.41 |
+| radius |  | 0.778, 0.945, 0.760 | 0.280, 0.241, 0.283 | 0.36 |
+| dense median | 2.188, 2.971, 2.430 | 1.106, 1.042, 0.879 | 0.409, 0.332, 0.363 | 0.35 |
+| window |  | 0.686, 0.641, 0.673 | 0.220, 0.179, 0.190 | 0.28 |
+| hourly | 0.895, 1.009, 0.842 | 0.488, 0.558, 0.447 | 0.148, 0.136, 0.123 | 0.28 |
+| quantile | 1.487, 1.140, 1.029 | 0.604, 0.568, 0.510 | 0.136, 0.148, 0.145 | 0.26 |
+| offset |  | 0.464, 0.483, 0.435 | 0.106, 0.099, 0.098 | 0.21 |
+| dense window |  | 1.088, 1.007, 0.909 | 0.226, 0.188, 0.196 | 0.19 |
+| quantile of each cell | 2.531, 2.564, 2.082 | 1.396, 1.653, 1.437 | 0.275, 0.293, 0.263 | 0.19 |
+| 10,000 polygons | 0.635, 0.960, 0.769 | 0.579, 0.577, 0.477 | 0.096, 0.102, 0.108 | 0.18 |
+
+Nothing was changed for `each cell`. It was a node's first job in the earlier commit's runs and its third in the later one's, so its gain is probably that of a warmer node. `dense median` was first and then second.
+
+A node now keeps the regions files that it last parsed, as the peer keeps its labels. A file's first job still parses it. The rest of the time of 10,000 polygons is
+largely the catalog's: the 5.6 MB are compressed once, expanded twice and stored, on one thread, for every job. A job's record would have to name a stored file by its checksum.
