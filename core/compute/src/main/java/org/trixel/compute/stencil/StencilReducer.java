@@ -15,7 +15,7 @@ import org.trixel.piece.GridPatch;
  */
 public final class StencilReducer {
     /** It reduces each eligible step anew for each driving step, so with more than these the general path is quicker. */
-    public static final int MAX_STEPS = 64;
+    public static final int MAX_STEPS = 25;
 
     private static final int CELLS_PER_PAUSE = 1 << 17;
 
