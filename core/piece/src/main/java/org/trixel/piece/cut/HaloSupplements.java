@@ -99,16 +99,6 @@ public final class HaloSupplements {
                 source, dataset, target, new PatchCutter(dataset.schema(), halo, tiling), HaloSupplements::addWhole);
     }
 
-    /** Returns all the cells that a tile's piece owns, as halo patches. That serves any other tile, since a halo may have cells too many. */
-    public static Optional<byte[]> extractOwned(Piece source, Dataset dataset, Tile own, Tiling tiling) {
-        return extract(
-                source,
-                dataset,
-                own,
-                new PatchCutter(dataset.schema(), Halo.NONE, tiling),
-                (parts, supplement) -> supplement.add(parts.getFirst().slicer().wholeAsHalo(supplement)));
-    }
-
     /**
      * Returns a part of a halo supplement, ready to be read. One that {@link Piece#isUncut} is its source's piece as
      * stored. It then has the cells that {@link #extract} would have given, but each block is cut as it is read. Any

@@ -5,10 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.Sets;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,8 +12,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -74,9 +68,6 @@ public final class HaloExchange {
     /** A long reach in time may draw on millions of pieces, and each takes about a kilobyte while it is asked for. */
     private static final int MAX_SOURCES_AT_ONCE = 2048;
 
-    /** About what it costs to ask for one part of a supplement, and to send it, however few its cells. */
-    private static final int OVERHEAD_BYTES = 1024;
-
     private static final int MAX_OVERSIZED_KEPT = 4096;
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
@@ -93,12 +84,7 @@ public final class HaloExchange {
     /** A tile, and the batches whose halo supplements it needs. */
     public record Target(Tile tile, List<StoredBatch> batches) {}
 
-    /** A tile that is its own target stands for all its cells. */
-    private record Source(StoredBatch batch, Tile tile, Tile target) {
-        PieceKey key() {
-            return new PieceKey(batch.id(), tile);
-        }
-    }
+    private record Source(StoredBatch batch, Tile tile, Tile target) {}
 
     private record Extraction(PieceKey source, Tile target) {}
 
@@ -224,85 +210,37 @@ public final class HaloExchange {
                         .iterator()));
         Function<Source, GatheredSupplements> gatheredFor = source -> requireNonNull(supplements.get(source.target()));
         MemoryAccount account = MemoryAccount.current();
-        BiConsumer<Source, ByteString> parts =
-                (source, part) -> gatheredFor.apply(source).add(source.batch().id(), source.tile(), part, account);
+        ScatterGather.Task<Source> task = (node, items, answers) -> jobTrafficCounter.ask(
+                node, PeersGrpc.getExtractMethod(), request(dataset, halo, items, jobTrafficCounter.job()), frame -> {
+                    for (Answer answer : frame.getHalo().getAnswersList()) {
+                        answers.accept(answer.getItemsList(), () -> {
+                            Source source = items.get(answer.getItems(0));
+                            gatheredFor
+                                    .apply(source)
+                                    .add(source.batch().id(), source.tile(), answer.getContent(), account);
+                        });
+                    }
+                });
         Iterator<Source> needed =
                 Iterators.filter(sources, source -> gatheredFor.apply(source).isComplete());
         Iterators.partition(needed, MAX_SOURCES_AT_ONCE)
-                .forEachRemaining(
-                        page -> askForAll(
-                                        askForShared(page, parts, dataset, jobTrafficCounter),
-                                        parts,
-                                        dataset,
-                                        halo,
-                                        jobTrafficCounter)
-                                .stream()
-                                .filter(missing -> isNeeded.test(missing.batch(), missing.tile()))
-                                .forEach(missing -> gatheredFor.apply(missing).noteMissing(missing.tile())));
+                .forEachRemaining(page -> askForAll(page, task, dataset, halo, jobTrafficCounter).stream()
+                        .filter(missing -> isNeeded.test(missing.batch(), missing.tile()))
+                        .forEach(missing -> gatheredFor.apply(missing).noteMissing(missing.tile())));
         return supplements;
-    }
-
-    /**
-     * For a job, fetches each small piece that several targets draw on only once, and whole. Returns the sources that are still to be
-     * asked for, among them those that no node of this site has given.
-     */
-    private List<Source> askForShared(
-            List<Source> sources, BiConsumer<Source, ByteString> parts, Dataset dataset, JobTrafficCounter traffic) {
-        if (traffic.job().isEmpty() || catalog.format() < 7) {
-            return sources;
-        }
-        ListMultimap<PieceKey, Source> sharers = Multimaps.index(
-                sources.stream()
-                        .filter(source -> !source.tile().contains(source.target())
-                                && source.tile().isTimeless()
-                                        == dataset.schema().isTimeless())
-                        .iterator(),
-                Source::key);
-        List<Source> wholes = Multimaps.asMap(sharers).values().stream()
-                .filter(each -> each.size() > 1
-                        && each.getFirst().batch().largestPiece() <= (long) OVERHEAD_BYTES * each.size())
-                .map(each -> new Source(
-                        each.getFirst().batch(),
-                        each.getFirst().tile(),
-                        each.getFirst().tile()))
-                .filter(whole ->
-                        catalog.tileMap().leaves(whole.tile(), _ -> true).equals(List.of(whole.tile())))
-                .toList();
-        if (wholes.isEmpty()) {
-            return sources;
-        }
-        Set<Source> served = Sets.newIdentityHashSet();
-        BiConsumer<Source, ByteString> share = (whole, part) -> {
-            sharers.get(whole.key()).forEach(source -> parts.accept(source, part));
-            served.addAll(sharers.get(whole.key()));
-        };
-        var _ = extraction(share, dataset, Halo.NONE, traffic).run(wholes);
-        return sources.stream().filter(source -> !served.contains(source)).toList();
-    }
-
-    private ScatterGather<Source> extraction(
-            BiConsumer<Source, ByteString> parts, Dataset dataset, Halo halo, JobTrafficCounter traffic) {
-        ScatterGather.Task<Source> task = (node, items, answers) ->
-                traffic.ask(node, PeersGrpc.getExtractMethod(), request(dataset, halo, items, traffic.job()), frame -> {
-                    for (Answer answer : frame.getHalo().getAnswersList()) {
-                        answers.accept(
-                                answer.getItemsList(),
-                                () -> parts.accept(items.get(answer.getItems(0)), answer.getContent()));
-                    }
-                });
-        TileReplicaLocator<Source> replicas =
-                new TileReplicaLocator<>(catalog, Source::tile, source -> List.of(source.batch()));
-        return new ScatterGather<>(network, replicas, task, new IdleTimeout(Duration.ZERO), traffic::countRetry);
     }
 
     /** Returns the sources that no node has. */
     private List<Source> askForAll(
             List<Source> sources,
-            BiConsumer<Source, ByteString> parts,
+            ScatterGather.Task<Source> task,
             Dataset dataset,
             Halo halo,
-            JobTrafficCounter traffic) {
-        return extraction(parts, dataset, halo, traffic)
+            JobTrafficCounter jobTrafficCounter) {
+        TileReplicaLocator<Source> replicas =
+                new TileReplicaLocator<>(catalog, Source::tile, source -> List.of(source.batch()));
+        return new ScatterGather<>(
+                        network, replicas, task, new IdleTimeout(Duration.ZERO), jobTrafficCounter::countRetry)
                 .dividedBy(source ->
                         catalog
                                 .tileMap()
@@ -324,7 +262,8 @@ public final class HaloExchange {
                 previous = source.target();
                 request.addTargetsBuilder().setTile(ModelWire.encode(previous));
             }
-            request.getTargetsBuilder(request.getTargetsCount() - 1).addSources(ModelWire.encode(source.key()));
+            request.getTargetsBuilder(request.getTargetsCount() - 1)
+                    .addSources(ModelWire.encode(new PieceKey(source.batch().id(), source.tile())));
         }
         return request.build();
     }
@@ -360,9 +299,6 @@ public final class HaloExchange {
     private Optional<byte[]> tryToExtract(
             Extraction item, Dataset dataset, Halo halo, Tiling tiling, boolean mayGiveUncut) {
         try {
-            if (item.target().equals(item.source().tile())) {
-                return mayGiveUncut ? extractOwned(item.source(), dataset, tiling) : Optional.empty();
-            }
             return extractOrLeaveUncut(item, dataset, halo, tiling, mayGiveUncut);
         } catch (TrixelException e) {
             if (e.code() != ErrorCode.IO_FAILURE || Thread.currentThread().isInterrupted()) {
@@ -371,17 +307,6 @@ public final class HaloExchange {
             LOG.warn("Cannot read {} for a halo: {}", item.source(), e.getMessage());
             return Optional.empty();
         }
-    }
-
-    private Optional<byte[]> extractOwned(PieceKey key, Dataset dataset, Tiling tiling) {
-        return pieces.read(
-                key,
-                source -> HaloSupplements.extractOwned(
-                                PieceSplitter.lazily(key.tile(), source, dataset, Halo.NONE, tiling),
-                                dataset,
-                                key.tile(),
-                                tiling)
-                        .orElse(new byte[0]));
     }
 
     /** If an uncut piece would give too large a part, the piece itself may be given instead. */
