@@ -54,3 +54,14 @@ swath's "exchanged" row already stores the narrow halo that the benchmark's own 
   yes, and for cells 90 degrees wide it erred beyond the largest cell's radius, where rims do not look. Again the ingest
   stored a cell that no job could use; it now heeds the radius too.
 - An exchange holds a tile's rim in memory, so one over 64 MiB is refused.
+
+## Sending a small piece once: tried, and taken back
+
+With tiles of level 4 on four nodes, one `offset` over 83 kB of cells exchanges 4.3 MB. It took 3.5 s, and 1.7 to 2.1 s with a stored halo. Nearly all of those bytes are the overhead of a part for each pair of tiles.
+
+We had a scan fetch each small piece once, whole, for all the tiles that it had in hand. That sent 3.2 MB and took 2.6 to 3.3 s. We had expected a tenth of the bytes, but a node's tiles are scattered, so few of them share a neighbour.
+At a site of sixty nodes almost none would. And a cold federation's first job took 20 and 39 s and sent 23 and 40 MB, against 8.6 s and 5.4 MB in the one run before. The machine was busier in those two runs, and we did not find the cause.
+
+The commit is "Fetch a small piece once for all the halos that draw on it". A cell that several tiles need is still sent once for each.
+
+On a grid of 0.1 degrees the cost lies elsewhere. Cutting the parts is 54% of such a job, and 32% is hashing every cell of a source's patch, to verify a slice of its edge.

@@ -33,7 +33,10 @@ Processor seconds of the node for 622 million cells, on a machine with a load of
 The second row's changes were made together, and were not timed apart. In profiles, building a window's stencil fell from about 12% of the dense job to 2%.
 The search for nearest partners fell from 24% of its job to under 1%, once a whole row was settled from its two extreme columns. The sums of runs fell from 39% of `radius` to 24% of a smaller total.
 
-MOVING
+A join over several steps sweeps each of them anew. For a mean within 12 hours of a dense field, which is up to 25 steps, that took 79 ns a cell against the general path's 113.
+So a join with more steps takes the general path, whose cost grows only with their logarithm.
+
+After the comparison with the peer, thresholds on a stencil's values got a loop of their own, and zeros came to be found only when a collector asks. Those steps had been 18% of `radius` in a profile. The gain was not timed.
 
 ## What failed, and wrong guesses
 
