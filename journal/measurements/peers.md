@@ -147,5 +147,6 @@ So these figures are lower than a quiet machine's: the main job is level with th
 
 Nothing was changed for `each cell`. It was a node's first job in the earlier commit's runs and its third in the later one's, so its gain is probably that of a warmer node. `dense median` was first and then second.
 
-A node now keeps the regions files that it last parsed, as the peer keeps its labels. A file's first job still parses it. The rest of the time of 10,000 polygons is
+In these runs a node kept the regions files that it had last parsed. **That cache was taken back**, since it held users' text after their jobs had expired. So for 10,000 polygons the earlier commit's
+figures stand, which are 0.13 of the peer's speed, and 196 polygons may be a little slower than above. The rest of the time of 10,000 polygons is
 largely the catalog's: the 5.6 MB are compressed once, expanded twice and stored, on one thread, for every job. A job's record would have to name a stored file by its checksum.

@@ -1,9 +1,6 @@
 package org.trixel.job.region;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,16 +18,6 @@ import org.trixel.model.error.TrixelException;
  */
 public record RegionFile(List<String> names, RegionIndex index) {
     public static final int MAX_TEXT = 32 << 20;
-
-    private record Text(String geoJson, Optional<String> label) {}
-
-    /** Many jobs group by the same countries or basins.  */
-    private static final Cache<Text, RegionFile> RECENT = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(Runtime.getRuntime().maxMemory() / 64)
-            .<Text, RegionFile>weigher((text, file) ->
-                    Ints.saturatedCast(2L * text.geoJson.length() + file.index.bytesHeld() + 64L * file.names.size()))
-            .build();
 
     /** The features of a file of Points, in microdegrees, with longitudes wrapped. */
     public record Points(List<String> names, int[] latitudes, int[] longitudes) {}
@@ -55,13 +42,7 @@ public record RegionFile(List<String> names, RegionIndex index) {
      * @param label the property that labels the features
      */
     public static RegionFile read(String regions, String fileContent, Optional<String> label) {
-        Text text = new Text(isInline(regions) ? regions : fileContent, label);
-        RegionFile file = RECENT.getIfPresent(text);
-        if (file == null) {
-            file = read(regions, fileContent, label, "polygons", RegionFile::polygons);
-            RECENT.put(text, file);
-        }
-        return file;
+        return read(regions, fileContent, label, "polygons", RegionFile::polygons);
     }
 
     /** As {@link #read}, for a file of only Points. */
