@@ -8,6 +8,7 @@ import threading
 from pathlib import Path
 
 COMMANDS = ("inspect", "dataset", "ingest", "delete", "explain", "run", "status")
+COMMANDS += ("user", "audit", "jobs", "cancel", "versions", "tag")
 
 
 class LastingJvms:

@@ -1,5 +1,7 @@
 """A sound request for each of the clients' calls, for tests that then spoil its fields."""
 
+import secrets
+
 import numpy as np
 import yaml
 
@@ -23,6 +25,14 @@ def dataset():
         rectilinear={"latitudes": [0, 1000], "longitudes": [0, 1000]},
         variables=[{"name": "v", "dimensions": [{"name": "level", "values": [1, 2]}]}],
     )
+
+
+def new_hash():
+    return secrets.token_hex(32)
+
+
+def rights_change(dataset, **change):
+    return client.RightsChange(id=new_id(), dataset=dataset, seen_index=2**62, **change)
 
 
 HOME_TILE = model.TileProto(trixel=pieces.HOME, period=pieces.PERIOD)
@@ -59,6 +69,10 @@ SOUND_REQUESTS = {
     "ShowJob": lambda: client.JobRequest(job=new_id(), **TIMEOUT),
     "CancelJob": lambda: client.JobRequest(job=new_id(), **TIMEOUT),
     "Save": lambda: client.SaveRequest(job=new_id(), dataset="saved", **TIMEOUT),
+    "ChangeUser": lambda: client.UserRequest(change={"name": new_id(), "add": {"token_sha256": new_hash()}}, **TIMEOUT),
+    "ChangeRights": lambda: client.RightsRequest(change=rights_change("spare", restricted=False), **TIMEOUT),
+    "ChangeTag": lambda: client.TagRequest(id=new_id(), name=f"t{new_id()[:8]}", **TIMEOUT),
+    **dict.fromkeys(["ListUsers", "ReadAudit", "ListVersions", "ListTags"], lambda: client.ListRequest(**TIMEOUT)),
     "Fetch": lambda: client.FetchRequest(submission=submission(), **TIMEOUT),
 }
 

@@ -5,7 +5,6 @@ import signal
 import subprocess
 import sys
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -17,6 +16,7 @@ import xarray as xr
 import trixel as tx
 from harness.cluster import PATIENCE_SECONDS, eventually
 from harness.notebook_data import datasets, grid
+from harness.processors import await_idle_nodes
 from harness.protocol import PYTHON_CLIENT
 from trixel.rpc.fetch import Download
 from trixel.rpc.node import Node
@@ -136,27 +136,13 @@ def test_without_a_majority_or_any_node_the_error_is_unavailable(cluster):
             cluster.thaw(*cluster.names())
 
 
-def await_idle_nodes(cluster):
-    def cores_in_use():
-        def ticks():
-            stats = [open(f"/proc/{node['pid']}/stat").read().split() for node in cluster.nodes()]
-            return sum(int(fields[13]) for fields in stats) / os.sysconf("SC_CLK_TCK")
-
-        before = ticks()
-        time.sleep(2)
-        return (ticks() - before) / 2
-
-    eventually(lambda: cores_in_use() < 0.3, "the nodes are idle", seconds=60)
-
-
-def test_a_cancelled_job_stops_and_stays_cancelled_at_every_node(cluster, store, monkeypatch, tmp_path):
+def test_a_cancelled_job_stops_and_stays_cancelled_at_every_node(cluster, store, tmp_path):
     job = store.query(ENDLESS_JOB).submit()
     with ThreadPoolExecutor(1) as pool:
         waiting = pool.submit(job.report)
         assert job.status() == "running"
-        with monkeypatch.context() as other, pytest.raises(tx.Refused, match="another user's"):
-            other.setenv("TRIXEL_USER", "someone else")
-            tx.connect(cluster.env()["TRIXEL_URL"], cluster.env()["TRIXEL_TOKEN"]).job(job.id).cancel()
+        with pytest.raises(tx.Refused, match="another user's"):
+            tx.connect(cluster.env()["TRIXEL_URL"], cluster.json("user", "add", "other")["token"]).job(job.id).cancel()
         job.cancel()
         assert waiting.exception(PATIENCE_SECONDS).code == "JOB_CANCELLED"
     await_idle_nodes(cluster)

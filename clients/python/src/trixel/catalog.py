@@ -1,6 +1,5 @@
 """What the catalog says of datasets, at the newest version or at a snapshot."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
@@ -125,12 +124,16 @@ class Catalog:
         page = self.page(DescribeRequest(dataset=name, wants_coverage=wants_coverage, wants_steps=wants_steps))
         return Description(page.datasets[0])
 
-    def describe_all(self) -> Iterator[Description]:
+    def rows(self) -> dict[str, dict[str, Any]]:
+        """By name, in order. That of a dataset which the user may not read is empty."""
+        rows: dict[str, dict[str, Any]] = {}
         page = DatasetList(has_more=True)
         while page.has_more:
             after = page.datasets[-1].dataset.name if page.datasets else ""
             page = self.page(DescribeRequest(after=after, wants_coverage=True))
-            yield from map(Description, page.datasets)
+            rows |= {name: {} for name in page.unreadable}
+            rows |= {each.name: each.row() for each in map(Description, page.datasets)}
+        return {name: rows[name] for name in sorted(rows)}
 
     def page(self, request: DescribeRequest) -> DatasetList:
         def timed(millis: int) -> DescribeRequest:

@@ -126,7 +126,7 @@ class Job:
         self._is_cancelled = True
 
     def _request(self, millis: int) -> JobRequest:
-        return JobRequest(job=self.id, user=self._federation.user, timeout_millis=millis)
+        return JobRequest(job=self.id, timeout_millis=millis)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Job) and other.id == self.id
@@ -151,13 +151,8 @@ def find(federation: Federation, job_id: str) -> Job:
 
 
 def submitted(federation: Federation) -> list[Job]:
-    def next_page(millis: int) -> ListJobsRequest:
-        return ListJobsRequest(user=federation.user, after=found[-1].job if found else "", timeout_millis=millis)
-
-    found: list[JobList.Entry] = []
-    while page := federation.call("ListJobs", next_page, JobList).jobs:
-        found += page
-    return [Job(federation, each.job, each.snapshot) for each in sorted(found, key=lambda each: each.index)]
+    found = federation.call("ListJobs", lambda ms: ListJobsRequest(timeout_millis=ms), JobList).jobs
+    return [Job(federation, each.job, each.snapshot) for each in reversed(found) if each.detached]
 
 
 def _texts(job: dict[str, Any]) -> tuple[str, str]:

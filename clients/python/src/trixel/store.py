@@ -8,11 +8,11 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 import pandas as pd
 
-from trixel import command, exports, ingest, jobs, times
+from trixel import command, exports, ingest, jobs, rights, times, versions
 from trixel.api.arrays import Dataset
 from trixel.catalog import EDGES, Catalog
 from trixel.errors import NotFound, Refused, bad_argument
@@ -41,18 +41,30 @@ class Store:
         return status.newest_version
 
     def at(self, snapshot: int | str) -> "Store":
-        """A read-only view of a version, given by its number or by a result's `snapshot_id`."""
+        """A read-only view of a version, given by its number, by a result's `snapshot_id` or by a tag."""
+        if re.fullmatch(r"[A-Za-z_]\w*", tag := str(snapshot).strip()):
+            if tag not in (tags := self.tags()):
+                raise Refused("UNKNOWN_SNAPSHOT", f"There is no tag {tag!r}. The store's tags() has those that exist.")
+            snapshot = tags[tag]
         if not re.fullmatch(r"[0-9]{1,18}(@[0-9a-f]+)?", name := str(snapshot).strip().lower()):
-            raise bad_argument(f"{snapshot!r} is neither a version nor a snapshot_id.")
+            raise bad_argument(f"{snapshot!r} is not a version, a snapshot_id or a tag.")
         return Store(replace(self._catalog, snapshot=name))
 
     def without_reuse(self) -> "Store":
         """A view whose jobs say `reuse: false`, and so scan every cell. Their answers are the same."""
         return Store(replace(self._catalog, may_reuse=False))
 
+    def versions(self) -> pd.DataFrame:
+        """The versions that can still be read, newest first: when each was made, by whom, and in which dataset."""
+        return versions.readable(self._catalog.federation)
+
+    def tags(self) -> dict[str, int]:
+        """The version of each tag. An operator adds one with `trixel tag add`."""
+        return versions.tags(self._catalog.federation)
+
     def datasets(self) -> pd.DataFrame:
-        """What each dataset holds: its first and last time, and a box round its cells."""
-        rows = {each.name: each.row() for each in self._catalog.describe_all()}
+        """What each dataset holds: its first and last time, and a box round its cells, unless you may not read it."""
+        rows = self._catalog.rows()
         columns = ["geometry", "variables", "start", "end", *EDGES, "cells"]
         return pd.DataFrame(list(rows.values()), pd.Index(list(rows), name="name"), columns)
 
@@ -69,16 +81,26 @@ class Store:
         `create` makes the dataset first, if there is none of that name. `granule` names a swath that is in memory.
         The options are those of `trixel dataset create` and `trixel ingest`, as in `halo_km=25` or `timeless=True`.
         """
-        if self._catalog.snapshot is not None:
-            raise bad_argument("A view of a snapshot is read-only. Ingest through the store that it was made from.")
-        return ingest.store(self._catalog, name, data, create and name not in self, granule, options)
+        return ingest.store(self._writable(), name, data, create and name not in self, granule, options)
+
+    def grant(self, name: str, user: str, right: Literal["read", "write"]) -> None:
+        """Gives a user a right to one of your datasets, in place of any earlier one."""
+        rights.grant(self._writable().federation, name, user, right)
+
+    def revoke(self, name: str, user: str) -> None:
+        """Takes back what a user was granted to one of your datasets."""
+        rights.revoke(self._writable().federation, name, user)
+
+    def restrict(self, name: str, *, off: bool = False) -> None:
+        """Lets only you, operators and those granted read one of your datasets. With `off`, everyone may again."""
+        rights.set_restricted(self._writable().federation, name, not off)
 
     def job(self, id: str) -> Job:
         """Reattaches to a job that was submitted at most a day ago."""
         return jobs.find(self._catalog.federation, id)
 
     def jobs(self) -> list[Job]:
-        """The jobs that you submitted in the last day, oldest first. You are `TRIXEL_USER`, or else your login."""
+        """The jobs that your token's user submitted in the last day, oldest first."""
         return jobs.submitted(self._catalog.federation)
 
     def export(self, name: str, folder: str | os.PathLike[str], *, time: Any = None, region: Any = None) -> list[Path]:
@@ -91,6 +113,11 @@ class Store:
     def close(self) -> None:
         """Ends the connections, and stops a node that `local` started. A view leaves both to its store."""
         self._on_close()
+
+    def _writable(self) -> Catalog:
+        if self._catalog.snapshot is not None:
+            raise bad_argument("A view of a snapshot is read-only. Use the store that it was made from.")
+        return self._catalog
 
     def __getitem__(self, name: str) -> Dataset:
         if not isinstance(name, str) or not name:
@@ -105,10 +132,13 @@ class Store:
             self[name]
         except NotFound:
             return False
+        except Refused as error:
+            if error.code != "FORBIDDEN":
+                raise
         return True
 
     def __iter__(self) -> Iterator[str]:
-        return (each.name for each in self._catalog.describe_all())
+        return iter(self._catalog.rows())
 
     def __enter__(self) -> Self:
         return self

@@ -28,6 +28,8 @@ import org.trixel.protocol.v1.RestoreRequest;
 
 /** Creates, alters, describes and drops datasets. {@link TrixelClient} documents the calls. */
 final class DatasetClient {
+    private static final String AFTER_ALL_NAMES = "~";
+
     private final FailoverNodes nodes;
     private final Duration timeout;
 
@@ -135,6 +137,11 @@ final class DatasetClient {
             }
             request.setAfter(all.getLast().dataset().name());
         }
+    }
+
+    Map<String, String> unreadable() {
+        // Every page has them, and this one has nothing else.
+        return describe(DescribeRequest.newBuilder().setAfter(AFTER_ALL_NAMES)).getUnreadableMap();
     }
 
     DatasetInfo dataset(String name) {

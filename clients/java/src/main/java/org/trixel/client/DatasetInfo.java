@@ -8,6 +8,7 @@ import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.CoverageProto;
 import org.trixel.protocol.v1.DatasetDescription;
+import org.trixel.protocol.v1.DatasetRights;
 import org.trixel.protocol.v1.MadeBy;
 
 /**
@@ -26,7 +27,8 @@ public record DatasetInfo(
         long cells,
         long bytes,
         CoverageProto coverage,
-        List<MadeBy> madeBy) {
+        List<MadeBy> madeBy,
+        DatasetRights rights) {
     static DatasetInfo of(DatasetDescription message) {
         return new DatasetInfo(
                 DatasetWire.decode(message.getDataset()),
@@ -35,6 +37,7 @@ public record DatasetInfo(
                 message.getCells(),
                 message.getBytes(),
                 message.getCoverage(),
-                message.getMadeByList());
+                message.getMadeByList(),
+                message.getRights());
     }
 }

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.rpc.Dialer;
 import org.trixel.protocol.rpc.EarlierRelease;
@@ -26,6 +27,7 @@ import org.trixel.protocol.rpc.Stopwatch;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.ListRequest;
 import org.trixel.protocol.v1.Pong;
 
 /**
@@ -122,6 +124,39 @@ final class FailoverNodes implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** As {@link #write}, for a change that names the log index which its client has seen. */
+    <Q, R> R writeAtIndex(MethodDescriptor<Q, R> method, WriteRequest<Q> request, Duration timeout) {
+        return untilNoConflict(timeout, () -> {
+            long seen = call(ClientsGrpc.getPingMethod(), _ -> Empty.getDefaultInstance(), timeout)
+                    .getIndex();
+            return call(method, millis -> request.make(millis, seen), timeout);
+        });
+    }
+
+    /** Asks for a list, or for its page that follows a number. */
+    <R> R list(MethodDescriptor<ListRequest, R> method, long after, Duration timeout) {
+        return call(
+                method,
+                millis -> ListRequest.newBuilder()
+                        .setTimeoutMillis(millis)
+                        .setAfter(after)
+                        .build(),
+                timeout);
+    }
+
+    /** Gathers all pages of a list whose items have rising numbers. */
+    <R, T> List<T> listAll(
+            MethodDescriptor<ListRequest, R> method,
+            Function<R, List<T>> items,
+            ToLongFunction<T> number,
+            Duration timeout) {
+        List<T> all = new ArrayList<>();
+        for (long after = 0; all.addAll(items.apply(list(method, after, timeout))); ) {
+            after = number.applyAsLong(all.getLast());
+        }
+        return all;
     }
 
     /** Notes a version that a node has reported, for the {@code seen_version} of later writes. */

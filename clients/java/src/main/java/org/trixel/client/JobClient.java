@@ -2,6 +2,7 @@ package org.trixel.client;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultSink;
@@ -10,6 +11,9 @@ import org.trixel.protocol.rpc.EarlierRelease;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Explanation;
+import org.trixel.protocol.v1.JobList;
+import org.trixel.protocol.v1.JobRequest;
+import org.trixel.protocol.v1.ListJobsRequest;
 import org.trixel.protocol.v1.SubmitRequest;
 import org.trixel.protocol.v1.SubmitRequestOrBuilder;
 
@@ -82,6 +86,27 @@ final class JobClient {
                 timeout,
                 seen -> new ResultDownload(new JobId(confirmed.getJob()), ResultSink.NONE, progress, timeout)
                         .save(nodes, dataset, seen.getAsLong()));
+    }
+
+    List<JobList.Entry> list() {
+        return nodes.call(
+                        ClientsGrpc.getListJobsMethod(),
+                        millis -> ListJobsRequest.newBuilder()
+                                .setWantsStates(true)
+                                .setTimeoutMillis(millis)
+                                .build(),
+                        timeout)
+                .getJobsList();
+    }
+
+    void cancel(JobId job) {
+        nodes.call(
+                ClientsGrpc.getCancelJobMethod(),
+                millis -> JobRequest.newBuilder()
+                        .setJob(job.text())
+                        .setTimeoutMillis(millis)
+                        .build(),
+                timeout);
     }
 
     private SubmitRequest.Builder submission(JobText job, Optional<SnapshotName> snapshot) {

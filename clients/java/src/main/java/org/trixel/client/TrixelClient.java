@@ -24,6 +24,7 @@ import org.trixel.model.time.RetentionPolicy;
 import org.trixel.model.time.TimeRange;
 import org.trixel.protocol.rpc.ClientDialer;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.security.ClientTokens;
 import org.trixel.protocol.security.TlsContexts;
 import org.trixel.protocol.v1.CompactionSettings;
@@ -31,6 +32,7 @@ import org.trixel.protocol.v1.CompactionState;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Explanation;
 import org.trixel.protocol.v1.FederationStatus;
+import org.trixel.protocol.v1.JobList;
 import org.trixel.protocol.v1.RecoverReply;
 import org.trixel.protocol.v1.RetentionStatus;
 
@@ -43,6 +45,7 @@ import org.trixel.protocol.v1.RetentionStatus;
  */
 public final class TrixelClient implements AutoCloseable {
     private final FailoverNodes nodes;
+    private final Optional<AccessToken> token;
     private final Duration timeout;
     private final FederationClient federation;
     private final DatasetClient datasets;
@@ -51,15 +54,21 @@ public final class TrixelClient implements AutoCloseable {
 
     /** @param timeout how long any request may wait without progress */
     public TrixelClient(List<String> urls, ClientTokens tokens, Duration timeout) {
-        this(urls, new ClientDialer(TlsContexts.forClient(tokens)), timeout);
+        this(urls, new ClientDialer(TlsContexts.forClient(tokens)), Optional.of(tokens.token()), timeout);
     }
 
     public TrixelClient(List<String> urls, Dialer dialer, Duration timeout) {
-        this(new FailoverNodes(urls, dialer), timeout, "");
+        this(urls, dialer, Optional.empty(), timeout);
+    }
+
+    /** @param token any of the federation's, from which those of new users take its fingerprint */
+    public TrixelClient(List<String> urls, Dialer dialer, Optional<AccessToken> token, Duration timeout) {
+        this(new FailoverNodes(urls, dialer), token, timeout, "");
         checkArgument(!urls.isEmpty(), "A client needs at least one node");
     }
 
-    private TrixelClient(FailoverNodes nodes, Duration timeout, String user) {
+    private TrixelClient(FailoverNodes nodes, Optional<AccessToken> token, Duration timeout, String user) {
+        this.token = token;
         this.nodes = nodes;
         this.timeout = timeout;
         federation = new FederationClient(nodes, timeout);
@@ -68,9 +77,12 @@ public final class TrixelClient implements AutoCloseable {
         jobs = new JobClient(nodes, timeout, user);
     }
 
-    /** The same connections, for jobs that count against this user's share. Closing either client closes both. */
+    /**
+     * The same connections, for jobs that count against a part of the share of {@code shared}. With a named user's token the
+     * name does nothing. Closing either client closes both.
+     */
     public TrixelClient forUser(String name) {
-        return new TrixelClient(nodes, timeout, name);
+        return new TrixelClient(nodes, token, timeout, name);
     }
 
     /** From {@code TRIXEL_URL} and the {@link ClientTokens}, for {@code TRIXEL_USER} or else whoever is logged in. */
@@ -128,6 +140,14 @@ public final class TrixelClient implements AutoCloseable {
 
     public UpgradeClient upgrade() {
         return new UpgradeClient(nodes, timeout);
+    }
+
+    public AccessClient access() {
+        return new AccessClient(nodes, timeout, token);
+    }
+
+    public VersionsClient versions() {
+        return new VersionsClient(nodes, timeout);
     }
 
     public MembersClient members() {
@@ -198,6 +218,11 @@ public final class TrixelClient implements AutoCloseable {
     /** Describes one dataset, or else all, with the whole of its coverage. That takes the node a walk over its batches. */
     public List<DatasetInfo> survey(Optional<String> dataset, Optional<SnapshotName> snapshot) {
         return datasets.survey(dataset, snapshot);
+    }
+
+    /** The owner of each restricted dataset that this client may not read, by its name. The other lists leave those out. */
+    public Map<String, String> unreadableDatasets() {
+        return datasets.unreadable();
     }
 
     public DatasetInfo dataset(String name) {
@@ -303,6 +328,16 @@ public final class TrixelClient implements AutoCloseable {
     /** Runs a job, and makes its result a dataset, or replaces the steps in its range. No value comes to this client. */
     public SaveReport save(JobText job, Optional<SnapshotName> snapshot, String dataset, ProgressListener progress) {
         return jobs.save(job, snapshot, dataset, progress);
+    }
+
+    /** This user's jobs, or all for an operator, with their states. Newest first. */
+    public List<JobList.Entry> jobs() {
+        return jobs.list();
+    }
+
+    /** Stops a job's work on every node, for good. For its user, or an operator. */
+    public void cancel(JobId job) {
+        jobs.cancel(job);
     }
 
     private static Optional<SnapshotName> named(OptionalLong version) {

@@ -17,6 +17,7 @@ import org.trixel.catalog.state.JobRegistry;
 import org.trixel.catalog.state.MemberWriter;
 import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TileMapWriter;
+import org.trixel.catalog.state.VersionRegistry;
 import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.view.CatalogView;
@@ -120,7 +121,7 @@ public interface Catalog extends AutoCloseable {
     UpgradeStatus finalizeUpgrade(Duration timeout);
 
     /**
-     * The version that a user's name for a snapshot stands for. Refuses a full name from another history
+     * The version that a user's name for a snapshot stands for. Refuses an unknown tag, or a full name from another history
      * ({@code UNKNOWN_SNAPSHOT}). It does not say that the version can still be read.
      */
     long resolveSnapshot(String name, Duration timeout);
@@ -170,6 +171,9 @@ public interface Catalog extends AutoCloseable {
 
     /** Users, their rights to datasets, and the audit. */
     AccessRegistry access();
+
+    /** The versions that can be read, and their tags. */
+    VersionRegistry versions();
 
     /** The settings of compaction, and the write that commits a compacted batch. */
     CompactionRegistry compactions();

@@ -22,6 +22,7 @@ import org.trixel.catalog.state.JobRegistry;
 import org.trixel.catalog.state.MemberWriter;
 import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TileMapWriter;
+import org.trixel.catalog.state.VersionRegistry;
 import org.trixel.catalog.state.limits.FormatGate;
 import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.StateFormat;
@@ -191,6 +192,11 @@ public abstract class LoggedCatalog implements Catalog {
     @Override
     public long resolveSnapshot(String name, Duration timeout) {
         SnapshotName asked = SnapshotName.parse(name);
+        if (asked.isTag()) {
+            // It may have been removed, and its name given to another version.
+            sync(timeout);
+            return versions().tagged(asked.tag());
+        }
         if (asked.isFull()) {
             try {
                 view().checkSnapshotId(asked, List.of());
@@ -267,6 +273,11 @@ public abstract class LoggedCatalog implements Catalog {
     @Override
     public JobRegistry jobs() {
         return replica().jobs(this::write);
+    }
+
+    @Override
+    public VersionRegistry versions() {
+        return replica().versions(this::write);
     }
 
     @Override

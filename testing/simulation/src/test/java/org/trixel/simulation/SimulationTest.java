@@ -18,6 +18,7 @@ import org.trixel.simulation.jvm.SimulatedJvm;
 import org.trixel.simulation.oracle.Partners;
 import org.trixel.simulation.probe.OutsideInputs;
 import org.trixel.simulation.probe.StaticState;
+import org.trixel.simulation.scenario.Accounts;
 import org.trixel.simulation.scenario.Analyses;
 import org.trixel.simulation.scenario.BackupSchedules;
 import org.trixel.simulation.scenario.BulkIngests;
@@ -104,6 +105,7 @@ class SimulationTest {
 
     /** By the property that chooses each for a replay. */
     private static final Map<String, Class<?>> SCRIPTS = Map.ofEntries(
+            Map.entry("accounts", Accounts.class),
             Map.entry("overlaps", Overlaps.class),
             Map.entry("analyses", Analyses.class),
             Map.entry("summaries", Summaries.class),
@@ -324,6 +326,28 @@ class SimulationTest {
                 .first(STRING)
                 .contains("Seed 1 diverges")
                 .containsPattern("Then in one run:\\R.* starts thread 2 <- StaticState.java");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void revocationsCancellationsAndTagsHoldUnderFaults() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, Accounts.class).play(seeds(System.getProperty("seeds", "1-24")), JVMS);
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Daccounts -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains(
+                        "change refused as BAD_TOKEN",
+                        "change refused as FORBIDDEN",
+                        "job refused as BAD_TOKEN",
+                        "job refused as FORBIDDEN",
+                        "fetch refused as JOB_CANCELLED",
+                        "round of the nodes done",
+                        "job behind the horizon",
+                        "batch removed by COMPACT");
     }
 
     @Test

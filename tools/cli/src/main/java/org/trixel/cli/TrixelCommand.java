@@ -11,6 +11,10 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
+import org.trixel.cli.access.AuditCommand;
+import org.trixel.cli.access.TagCommand;
+import org.trixel.cli.access.UserCommand;
+import org.trixel.cli.access.VersionListCommand;
 import org.trixel.cli.command.CommandContext;
 import org.trixel.cli.dataset.DatasetCommand;
 import org.trixel.cli.dataset.DeleteCommand;
@@ -30,7 +34,9 @@ import org.trixel.cli.federation.ResumeCommand;
 import org.trixel.cli.federation.RetentionCommand;
 import org.trixel.cli.federation.StatusCommand;
 import org.trixel.cli.federation.UpgradeCommand;
+import org.trixel.cli.job.CancelCommand;
 import org.trixel.cli.job.ExplainCommand;
+import org.trixel.cli.job.JobListCommand;
 import org.trixel.cli.job.ResultCommand;
 import org.trixel.cli.job.RunCommand;
 import org.trixel.cli.job.SubmitCommand;
@@ -65,8 +71,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "",
             "Environment:",
             "  TRIXEL_URL    Nodes, comma-separated. `cluster env` prints this and the tokens.",
-            "  TRIXEL_USER   Whose share of the federation jobs use (default: your login name).",
-            "  TRIXEL_TOKEN  The federation's token.",
+            "  TRIXEL_USER   Divides the share of the federation's own token (default: your login name).",
+            "  TRIXEL_TOKEN  Your token, or the federation's own.",
             "  TRIXEL_OPERATOR_TOKEN  An operator's, to change members or settings, split or drop.",
             "  TRIXEL_HEAP   This command's heap (default: 1g).",
             "  TRIXEL_LOG    Logs to standard error at this level: warn, info or debug.",
@@ -90,6 +96,8 @@ final class TrixelCommand implements CommandContext {
             RecoverCommand.class,
             CertificateCommand.class,
             UpgradeCommand.class,
+            UserCommand.class,
+            AuditCommand.class,
             RetentionCommand.class,
             CompactionCommand.class,
             MapCommand.class,
@@ -104,6 +112,10 @@ final class TrixelCommand implements CommandContext {
             RunCommand.class,
             SubmitCommand.class,
             ResultCommand.class,
+            JobListCommand.class,
+            CancelCommand.class,
+            VersionListCommand.class,
+            TagCommand.class,
             ExternalCommand.Bench.class,
             VersionCommand.class);
 

@@ -1,6 +1,8 @@
 package org.trixel.cluster;
 
 import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +26,9 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.MemberSettings;
 import org.trixel.node.NodeConfig;
+import org.trixel.protocol.rpc.ClientDialer;
+import org.trixel.protocol.security.NodeCredentials;
+import org.trixel.protocol.security.TlsContexts;
 
 /**
  * A federation on this machine, for {@code trixel cluster}, the demo, the benchmarks and the tests. Each node is a
@@ -190,7 +195,7 @@ public final class LocalCluster {
     }
 
     private void checkCatalogAvailable() {
-        try (TrixelClient client = client(nodes(), CATALOG_TIMEOUT)) {
+        try (TrixelClient client = observer(nodes(), CATALOG_TIMEOUT)) {
             client.datasets();
         }
     }
@@ -280,6 +285,17 @@ public final class LocalCluster {
 
     public TrixelClient client(List<LocalNode> through, Duration timeout) {
         return new TrixelClient(urls(through), folder.tokens(), timeout);
+    }
+
+    /** Watches some nodes with the certificate of the first, since the cluster's own token may have been revoked. */
+    public TrixelClient observer(List<LocalNode> through, Duration timeout) {
+        try {
+            NodeCredentials credentials =
+                    NodeConfig.read(configOf(through.getFirst())).credentials();
+            return new TrixelClient(urls(through), new ClientDialer(TlsContexts.forPeer(credentials)), timeout);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The variables with which a client in another process reaches the cluster. */

@@ -101,7 +101,7 @@ final class StartupMonitor {
     }
 
     private TrixelClient clientOf(LocalNode node) {
-        return cluster.client(List.of(node), START_TIMEOUT);
+        return cluster.observer(List.of(node), START_TIMEOUT);
     }
 
     /** This process reaches all sites, but the node must reach the leader's to catch up. */
@@ -109,7 +109,7 @@ final class StartupMonitor {
         List<LocalNode> reached = running.stream()
                 .filter(other -> !cluster.isCut(node.site(), other.site()))
                 .toList();
-        try (TrixelClient client = cluster.client(reached, ELECTION_TIMEOUT)) {
+        try (TrixelClient client = cluster.observer(reached, ELECTION_TIMEOUT)) {
             FederationStatus status = client.status();
             return status.getCatalogAvailable()
                     && status.getNodesList().stream()

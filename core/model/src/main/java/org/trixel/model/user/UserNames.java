@@ -13,6 +13,9 @@ public final class UserNames {
     /** The user of the federation's own token. */
     public static final String SHARED = "shared";
 
+    /** In the audit, whoever has the key of the certificate authority, and so admits a node without a token. */
+    public static final String AUTHORITY = "(authority)";
+
     private static final int MAX_LENGTH = 128;
     private static final Pattern FORM = Pattern.compile("\\w[\\w.@+-]*");
     private static final String PART_OF_SHARED = SHARED + "/";

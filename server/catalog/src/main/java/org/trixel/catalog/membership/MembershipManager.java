@@ -16,6 +16,7 @@ import org.trixel.catalog.peer.CatalogPeerClient;
 import org.trixel.catalog.peer.CommandWriter;
 import org.trixel.catalog.raft.RaftSettings;
 import org.trixel.catalog.raft.RaftVoter;
+import org.trixel.catalog.state.Authorship;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Description;
 import org.trixel.catalog.v1.Registration;
@@ -344,7 +345,8 @@ public final class MembershipManager implements AutoCloseable {
     private boolean joinMemberRegistry() {
         return node.federation().members().contains(node.self())
                 || attempt(() -> node.replica()
-                        .members(writer::write)
+                        .members((command, timeout) -> writer.write(
+                                Authorship.signed(command, node.replica().view()), timeout))
                         .join(node.self(), node.seedMembers().weight(), writeTimeout()));
     }
 

@@ -23,6 +23,7 @@ import org.trixel.catalog.v1.BulkIngestRecord;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.PageRecord;
 import org.trixel.catalog.view.IngestState;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.TileSetWire;
@@ -173,5 +174,10 @@ public final class BulkIngestRegistry {
     public void advance(UUID ingest, Duration timeout) {
         Command.AdvancePages.Builder advance = Command.AdvancePages.newBuilder().setIngest(ingest.toString());
         log.write(Command.newBuilder().setAdvancePages(advance).build(), timeout);
+    }
+
+    /** Empty unless the ingest has pages. */
+    public Optional<DatasetId> datasetOf(UUID ingest) {
+        return BulkIngestTable.of(store, ingest).map(bulk -> DatasetId.parse(bulk.getDataset()));
     }
 }

@@ -126,8 +126,12 @@ public final class CatalogReplica implements AutoCloseable {
         return new AccessRegistry(store, view, log);
     }
 
+    public VersionRegistry versions(CommandLog log) {
+        return new VersionRegistry(store, view, log);
+    }
+
     public JobRegistry jobs(CommandLog log) {
-        return new JobRegistry(store, log);
+        return new JobRegistry(store, view, log);
     }
 
     public SaveTable saves() {

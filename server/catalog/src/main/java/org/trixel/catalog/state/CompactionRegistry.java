@@ -3,21 +3,28 @@ package org.trixel.catalog.state;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.trixel.catalog.state.queries.IngestPages;
 import org.trixel.catalog.state.queries.LoadedBatch;
 import org.trixel.catalog.state.queries.StateView;
+import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.DeadSpaceIndex;
+import org.trixel.catalog.state.tables.TagTable;
 import org.trixel.catalog.store.KeyValueStore;
+import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CompactionSource;
@@ -68,14 +75,35 @@ public final class CompactionRegistry {
         long mapIndex = view.tileMap().index();
         Set<DatasetId> current = view.datasets().stream().map(Dataset::id).collect(Collectors.toSet());
         List<StoredBatch> batches = new ArrayList<>();
+        NavigableSet<Long> tagged = TagTable.keptVersions(store);
         DeadSpaceIndex.visit(store, view.horizon(), record -> {
-            if (current.contains(DatasetId.parse(record.getDataset()))) {
+            if (current.contains(DatasetId.parse(record.getDataset()))
+                    && DeadSpaceIndex.isWorthRewriting(
+                            record, unitsNeeded(record, view.horizon(), tagged).size())) {
                 batches.add(new LoadedBatch(view, completeThrough, mapIndex, record));
             }
             return batches.size() < limit
                     && batches.stream().mapToLong(StoredBatch::heapBytes).sum() < IngestPages.MAX_PAGE_BYTES;
         });
         return batches;
+    }
+
+    /** The units of a batch that a kept version holds, ascending. Refuses with {@code STALE_INGEST} if the batch has gone. */
+    public List<Integer> unitsNeeded(StoredBatch batch) {
+        // Before the tags are read: one that is added later is not behind this horizon, or its version is tagged
+        // already.
+        long horizon = view.horizon();
+        return store.get(BatchTable.keyOf(batch.serial(), batch.id().number()), BatchRecord.parser())
+                .map(record -> unitsNeeded(record, horizon, TagTable.keptVersions(store)))
+                .orElseThrow(() ->
+                        new TrixelException(ErrorCode.STALE_INGEST, "The batch of entry %d has gone.", batch.serial()));
+    }
+
+    private static List<Integer> unitsNeeded(BatchRecord batch, long horizon, NavigableSet<Long> tagged) {
+        return IntStream.range(0, batch.getUnitsCount())
+                .filter(place -> TagTable.isNeeded(horizon, tagged, batch, place))
+                .mapToObj(batch::getUnits)
+                .toList();
     }
 
     /**

@@ -1,12 +1,18 @@
 package org.trixel.catalog.state;
 
+import com.google.common.collect.MinMaxPriorityQueue;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.JobListing;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.Command;
+import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
 import org.trixel.protocol.v1.JobList;
 
@@ -15,25 +21,36 @@ import org.trixel.protocol.v1.JobList;
  * {@code Catalog} do. Thread-safe.
  */
 public final class JobRegistry {
-    private static final int JOBS_A_PAGE = 1000;
-
     private final KeyValueStore store;
+    private final StateView view;
     private final CommandLog log;
 
-    JobRegistry(KeyValueStore store, CommandLog log) {
+    JobRegistry(KeyValueStore store, StateView view, CommandLog log) {
         this.store = store;
+        this.view = view;
         this.log = log;
     }
 
-    /** The next page of a user's detached jobs, in order of id. The first follows the empty id. */
-    public List<JobList.Entry> submittedBy(String user, String afterId) {
-        StoreKey prefix = CatalogTable.SUBMITTED_JOBS.key.and(user);
-        List<JobList.Entry> page = new ArrayList<>();
-        store.scan(prefix.and(afterId).end(), prefix.end(), (_, row) -> {
-            page.add(KeyValueStore.parse(row, JobList.Entry.parser()));
-            return page.size() < JOBS_A_PAGE;
-        });
-        return page;
+    /** The latest of the detached and the cancelled jobs, of one user or else of all. In no order. */
+    public List<JobList.Entry> listed(Optional<String> user, int limit) {
+        StoreKey prefix = user.map(CatalogTable.LISTED_JOBS.key::and).orElse(CatalogTable.LISTED_JOBS.key);
+        Queue<JobList.Entry> latest = MinMaxPriorityQueue.orderedBy(
+                        Comparator.comparingLong(JobList.Entry::getIndex).reversed())
+                .maximumSize(limit)
+                .create();
+        store.scan(prefix, prefix.end(), (_, row) -> latest.add(KeyValueStore.parse(row, JobList.Entry.parser())));
+        return List.copyOf(latest);
+    }
+
+    /** The members that took those jobs, or the user's others. */
+    public List<Member> homes(Optional<String> user) {
+        return JobListing.homes(store, view.head(), user).stream()
+                .flatMap(name -> view.federation().find(name).stream())
+                .toList();
+    }
+
+    public boolean isKept(JobId job) {
+        return store.firstKey(CatalogTable.JOBS.key.and(job)).isPresent();
     }
 
     /** Does nothing to a job that has been forgotten, or cancelled before. */

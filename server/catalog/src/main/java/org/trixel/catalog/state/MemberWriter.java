@@ -7,11 +7,13 @@ import java.util.function.UnaryOperator;
 import org.trixel.catalog.placement.SeatPlan;
 import org.trixel.catalog.state.commands.MemberCommands;
 import org.trixel.catalog.state.tables.MemberRegistry;
+import org.trixel.catalog.v1.Author;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.ProofSet;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.federation.MemberSettings;
+import org.trixel.model.user.UserNames;
 import org.trixel.protocol.v1.HealingSettings;
 
 /**
@@ -38,7 +40,14 @@ public final class MemberWriter {
     public void join(Member newcomer, double weight, Duration timeout) {
         Command.Join.Builder join =
                 Command.Join.newBuilder().setMember(MemberRegistry.encode(newcomer, new MemberSettings(weight, false)));
-        log.write(Command.newBuilder().setJoin(join).build(), timeout);
+        Author.Builder author = Author.newBuilder()
+                .setUser(UserNames.AUTHORITY)
+                .setTimeMillis(System.currentTimeMillis())
+                .setAction("member join")
+                .setTarget(newcomer.name());
+        var _ = Authorship.as(
+                author.build(),
+                () -> log.write(Command.newBuilder().setJoin(join).build(), timeout));
     }
 
     /**

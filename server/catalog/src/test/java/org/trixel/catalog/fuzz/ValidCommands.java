@@ -21,6 +21,7 @@ import org.trixel.catalog.placement.SplitSettings;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
 import org.trixel.catalog.state.tables.TileMapTable;
+import org.trixel.catalog.v1.Author;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.MemberRecord;
 import org.trixel.catalog.v1.ProofSet;
@@ -33,13 +34,22 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.OwnedTimes;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
+import org.trixel.model.user.UserNames;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.BatchManifest;
 import org.trixel.protocol.v1.IngestManifest;
+import org.trixel.protocol.v1.RightsChange;
+import org.trixel.protocol.v1.UserChange;
 
 /** The seed corpus: a command of each kind that the replicas would accept now. Making one may apply others first. */
 final class ValidCommands {
+    private static final Author OPERATOR = Author.newBuilder()
+            .setUser(UserNames.SHARED)
+            .setIsOperator(true)
+            .setAction("fuzz")
+            .build();
+
     static final ImmutableMap<String, BiConsumer<ValidCommands, Command.Builder>> ALL =
             ImmutableMap.<String, BiConsumer<ValidCommands, Command.Builder>>builder()
                     .put(
@@ -82,6 +92,23 @@ final class ValidCommands {
                     .put("finish widening", (it, command) -> command.setFinishWidening(it.widen()))
                     .put("confirm", ValidCommands::confirm)
                     .put("cancel a job", (it, command) -> command.setCancelJob(it.newId()))
+                    .put(
+                            "add a user",
+                            (it, command) -> command.setChangeUser(it.newUser()).setAuthor(OPERATOR))
+                    .put("revoke a user", ValidCommands::revokeUser)
+                    .put(
+                            "grant",
+                            (it, command) -> command.setAuthor(OPERATOR)
+                                    .getChangeRightsBuilder()
+                                    .setId(it.newId())
+                                    .setDataset(RAIN.name())
+                                    .setSeenIndex(it.view.index())
+                                    .getGrantBuilder()
+                                    .setUser(UserNames.SHARED)
+                                    .setRight(RightsChange.Right.READ))
+                    .put("add a tag", (it, command) -> command.setChangeTag(it.newTag()))
+                    .put("remove a tag", ValidCommands::removeTag)
+                    .put("note", (it, command) -> command.setNote(it.newId()).setAuthor(OPERATOR))
                     .put("retain", ValidCommands::retain)
                     .put("splitting", (_, command) -> command.setSplitting(SplitSettings.DEFAULT.encode()))
                     .put(
@@ -370,5 +397,27 @@ final class ValidCommands {
 
     private String newId() {
         return new UUID(0, drawn++).toString();
+    }
+
+    private UserChange.Builder newUser() {
+        return UserChange.newBuilder()
+                .setName(newId())
+                .setAdd(UserChange.Add.newBuilder().setTokenSha256(newId()).setExpiresAfterMillis(1));
+    }
+
+    private void revokeUser(Command.Builder command) {
+        UserChange.Builder user = newUser();
+        replicas.apply(Command.newBuilder().setChangeUser(user));
+        command.setChangeUser(user.setRevoke(UserChange.Revoke.getDefaultInstance()));
+    }
+
+    private Command.ChangeTag.Builder newTag() {
+        return Command.ChangeTag.newBuilder().setRequest(newId()).setName("tag" + drawn);
+    }
+
+    private void removeTag(Command.Builder command) {
+        Command.ChangeTag.Builder tag = newTag();
+        replicas.apply(Command.newBuilder().setChangeTag(tag));
+        command.setChangeTag(tag.setRequest(newId()).setRemove(true).setSeenIndex(view.index()));
     }
 }

@@ -452,6 +452,92 @@ class GarbageCollectionTest {
         assertRefused(ErrorCode.BAD_ARGUMENT, () -> new CatalogReplica(other, log.federation, 100, () -> {}));
     }
 
+    @Test
+    void aTagKeepsOnlyTheBatchesOfItsVersionAndAJobOutlivesItsRemoval() {
+        keep(HOUR_LONG, HOUR_LONG);
+        log.commit(steps(log.view, 0));
+        long tagged = log.commit(steps(log.view, 0));
+        changeTag("paper", false);
+        long between = log.commit(steps(log.view, 0));
+        long newest = log.commit(steps(log.view, 0));
+
+        pass(Duration.ofHours(3));
+        assertThat(allBatches()).extracting(StoredBatch::version).containsExactly(tagged, newest);
+        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> rainAt(between));
+        assertThat(confirm(pinned("rerun", tagged))).isTrue();
+
+        changeTag("paper", true);
+        pass(HOUR_LONG);
+        assertThat(confirm(pinned("late", tagged))).isFalse();
+        assertThat(rainAt(tagged)).hasSize(1);
+
+        pass(HOUR_LONG);
+        assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> rainAt(tagged));
+        assertThat(allBatches()).extracting(StoredBatch::version).containsExactly(newest);
+        assertThat(rowsOf(CatalogTable.TAGGED_VERSIONS, CatalogTable.TAGGED_BATCHES))
+                .isZero();
+        assertThat(retentionRegistry.isWaiting()).isFalse();
+    }
+
+    @Test
+    void aBatchThatTwoTaggedVersionsHoldOutlivesTheFirstTag() {
+        keep(HOUR_LONG, HOUR_LONG);
+        long first = log.commit(steps(log.view, 0));
+        changeTag("one", false);
+        long second = log.commit(steps(log.view, 1));
+        changeTag("two", false);
+        log.commit(steps(log.view, 0, 1));
+        pass(Duration.ofHours(2));
+
+        changeTag("one", true);
+        pass(Duration.ofHours(2));
+        assertThat(rainAt(second)).extracting(StoredBatch::version).containsExactly(first, second);
+    }
+
+    @Test
+    void aTagPreventsNoDropButAJobAtItsVersionKeepsTheDataset() {
+        keep(HOUR_LONG, Duration.ofDays(1));
+        long tagged = log.commit(steps(log.view, 0));
+        changeTag("paper", false);
+        log.commit(steps(log.view, 0));
+        pass(Duration.ofHours(2));
+        assertThat(confirm(pinned("rerun", tagged))).isTrue();
+
+        retentionRegistry.drop(UUID.randomUUID(), "rain", log.view.version(), WAIT);
+        pass(Duration.ofHours(12));
+        assertThat(rainAt(tagged)).hasSize(1);
+
+        pass(Duration.ofDays(1));
+        assertThat(allBatches()).isEmpty();
+    }
+
+    @Test
+    void compactionKeepsTheUnitsOfATaggedVersionAndDoesNotRewriteThemInVain() {
+        keep(HOUR_LONG, HOUR_LONG);
+        CompactionRegistry compactions = log.replica.compactions((command, _) -> log.append(command.toBuilder()));
+        log.commit(steps(log.view, 0, 1));
+        changeTag("paper", false);
+        log.commit(steps(log.view, 0));
+        pass(Duration.ofHours(2));
+        StoredBatch halfHidden = allBatches().getFirst();
+        assertThat(compactions.unitsNeeded(halfHidden)).containsExactly(0, 1);
+        assertThat(compactions.batchesWithDeadSpace(9)).isEmpty();
+
+        changeTag("paper", true);
+        pass(HOUR_LONG);
+        assertThat(compactions.unitsNeeded(halfHidden)).containsExactly(1);
+        assertThat(compactions.batchesWithDeadSpace(9)).hasSize(1);
+    }
+
+    private void changeTag(String name, boolean remove) {
+        log.append(Command.newBuilder()
+                .setChangeTag(Command.ChangeTag.newBuilder()
+                        .setRequest(UUID.randomUUID().toString())
+                        .setSeenIndex(log.view.index())
+                        .setName(name)
+                        .setRemove(remove)));
+    }
+
     private void keep(Duration versions, Duration jobs) {
         retentionRegistry.setPolicy(
                 new RetentionPolicy(versions, jobs), retentionRegistry.state().changes(), WAIT);

@@ -9,6 +9,7 @@ import static org.trixel.node.rpc.RequestChecks.checkTimeout;
 import org.trixel.protocol.v1.CreateRequest;
 import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.DropRequest;
+import org.trixel.protocol.v1.ListRequest;
 import org.trixel.protocol.v1.MembersRequest;
 import org.trixel.protocol.v1.RecoverRequest;
 import org.trixel.protocol.v1.RestoreRequest;
@@ -60,5 +61,9 @@ final class AdminRequests {
         checkTimeout(request.getTimeoutMillis());
         checkDuration("versions_millis", request.getWanted().getVersionsMillis());
         checkDuration("jobs_millis", request.getWanted().getJobsMillis());
+    }
+
+    static void check(ListRequest request) {
+        checkTimeout(request.getTimeoutMillis());
     }
 }

@@ -3,7 +3,9 @@ package org.trixel.node.admin;
 import static org.trixel.node.auth.AccessRole.CLIENT;
 import static org.trixel.node.auth.AccessRole.OPERATOR;
 import static org.trixel.node.auth.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.WRITER;
 
+import com.google.common.collect.Iterables;
 import com.google.common.net.HostAndPort;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Variable;
 import org.trixel.model.federation.Member;
+import org.trixel.node.auth.Principal;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.ingest.IngestNodes;
 import org.trixel.node.maintenance.MaintenanceServices;
@@ -32,6 +35,8 @@ import org.trixel.protocol.v1.DescribeRequest;
 import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.RecoverReply;
+import org.trixel.protocol.v1.RecoverRequest;
 
 /**
  * Builds the services that describe and administer the federation, and registers their RPCs: ping and status, changes
@@ -71,19 +76,24 @@ public final class AdminServices {
                         ClientsGrpc.getChangeMembersMethod(),
                         OPERATOR,
                         new MembersService(network, catalog, new CompletenessCollector(network, catalog))::change)
+                .audited(MembersService::wordsOf, request -> Iterables.getFirst(request.getNamesList(), ""))
                 .limitedAs(RequestClass.SURVEY)
                 .checkedBy(AdminRequests::check);
-        routes.unary(ClientsGrpc.getRecoverMethod(), OPERATOR, catalog::recover)
+        routes.unary(ClientsGrpc.getRecoverMethod(), OPERATOR, this::recover)
+                .audited("recover", _ -> "")
                 .limitedAs(RequestClass.SURVEY)
                 .checkedBy(AdminRequests::check);
-        routes.unary(ClientsGrpc.getCreateDatasetMethod(), CLIENT, this::createDataset)
+        routes.unary(ClientsGrpc.getCreateDatasetMethod(), WRITER, this::createDataset)
+                .audited("dataset create", request -> request.getDataset().getName())
                 .limitedAs(RequestClass.LARGE_COMMAND)
                 .checkedBy(AdminRequests::check);
-        routes.unary(ClientsGrpc.getDescribeDatasetsMethod(), CLIENT, this::describeDatasets)
+        routes.unaryFor(ClientsGrpc.getDescribeDatasetsMethod(), CLIENT, this::describeDatasets)
                 .checkedBy(AdminRequests::check);
         new RetentionService(catalog, witnesses).route(routes);
         new BackupService(catalog, new LossSurvey(network, catalog)).route(routes);
         new UpgradeService(catalog).route(routes);
+        new UsersService(catalog, witnesses).route(routes);
+        new VersionsService(catalog, witnesses).route(routes);
     }
 
     private Pong pong(int clientConnections) {
@@ -103,6 +113,12 @@ public final class AdminServices {
                 .build();
     }
 
+    private RecoverReply recover(RecoverRequest request) {
+        RecoverReply reply = catalog.recover(request);
+        catalog.access().note(request.getId(), Duration.ofMillis(request.getTimeoutMillis()));
+        return reply;
+    }
+
     private Empty createDataset(CreateRequest request) {
         Dataset dataset = DatasetCheck.decode(request.getDataset());
         Supplier<Dataset> check = () -> {
@@ -119,12 +135,12 @@ public final class AdminServices {
         return Empty.getDefaultInstance();
     }
 
-    private DatasetList describeDatasets(DescribeRequest request) {
+    private DatasetList describeDatasets(Principal caller, DescribeRequest request) {
         Optional<Member> home = request.getDataset().isEmpty()
                 ? Optional.empty()
                 : new IngestNodes(network, catalog.view()).homeOf(request.getDataset());
         return data.datasets()
-                .describe(request)
+                .describe(caller, request)
                 .setIngestNode(home.map(node ->
                                 HostAndPort.fromParts(node.host(), node.port()).toString())
                         .orElse(""))

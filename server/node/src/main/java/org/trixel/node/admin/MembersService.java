@@ -67,6 +67,16 @@ record MembersService(PeerNetwork network, Catalog catalog, CompletenessCollecto
                 .build();
     }
 
+    /** The command that makes a request, for the audit. */
+    static String wordsOf(MembersRequest request) {
+        return switch (request.getChangeCase()) {
+            case WEIGHT -> "member weight";
+            case DRAINING -> request.getDraining() ? "member drain" : "member resume";
+            case LEAVE -> "member remove";
+            case CHANGE_NOT_SET -> "";
+        };
+    }
+
     /** It writes even what is so already, since that too must outdate the requests that are still on their way. */
     private void update(MembersRequest request, List<Member> nodes, UnaryOperator<MemberSettings> change) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());

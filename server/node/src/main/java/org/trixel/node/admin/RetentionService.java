@@ -25,8 +25,11 @@ record RetentionService(Catalog catalog, Witnesses witnesses) {
         routes.unary(ClientsGrpc.getRestoreDatasetMethod(), OPERATOR, this::restore)
                 .audited("dataset restore", RestoreRequest::getDataset)
                 .checkedBy(AdminRequests::check);
-        routes.unary(ClientsGrpc.getDropDatasetMethod(), OPERATOR, this::drop).checkedBy(AdminRequests::check);
+        routes.unary(ClientsGrpc.getDropDatasetMethod(), OPERATOR, this::drop)
+                .audited("dataset drop", DropRequest::getDataset)
+                .checkedBy(AdminRequests::check);
         routes.settings(ClientsGrpc.getRetainMethod(), RetainRequest::hasWanted, this::retain)
+                .audited("retention", _ -> "")
                 .checkedBy(AdminRequests::check);
     }
 

@@ -5,11 +5,13 @@ import static org.trixel.node.auth.AccessRole.OPERATOR;
 
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.node.rpc.RequestChecks;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.rpc.admission.RequestClass;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.UpgradeRequest;
+import org.trixel.protocol.v1.UpgradeStatus;
 
 /** Serves {@code trixel upgrade}. */
 record UpgradeService(Catalog catalog) {
@@ -17,12 +19,19 @@ record UpgradeService(Catalog catalog) {
         routes.unary(ClientsGrpc.getShowUpgradeMethod(), CLIENT, request -> catalog.upgradeStatus(timeoutOf(request)))
                 .limitedAs(RequestClass.SURVEY)
                 .checkedBy(UpgradeService::check);
-        routes.unary(
-                        ClientsGrpc.getFinalizeUpgradeMethod(),
-                        OPERATOR,
-                        request -> catalog.finalizeUpgrade(timeoutOf(request)))
+        routes.unary(ClientsGrpc.getFinalizeUpgradeMethod(), OPERATOR, this::finalizeUpgrade)
+                .audited("upgrade finalize", _ -> "")
                 .limitedAs(RequestClass.SURVEY)
                 .checkedBy(UpgradeService::check);
+    }
+
+    private UpgradeStatus finalizeUpgrade(UpgradeRequest request) {
+        boolean hadAudit = catalog.view().format() >= UserTable.FIRST_FORMAT;
+        UpgradeStatus status = catalog.finalizeUpgrade(timeoutOf(request));
+        if (!hadAudit) {
+            catalog.access().note("finalize", timeoutOf(request));
+        }
+        return status;
     }
 
     private static void check(UpgradeRequest request) {

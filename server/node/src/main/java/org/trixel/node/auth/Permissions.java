@@ -1,10 +1,14 @@
 package org.trixel.node.auth;
 
 import java.time.Duration;
+import java.util.List;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.tables.RightsTable;
+import org.trixel.catalog.v1.OwnerRecord;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.v1.DatasetRights;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
@@ -27,6 +31,7 @@ public record Permissions(Catalog catalog) {
     }
 
     public void checkRead(Principal caller, DatasetId dataset) {
+        checkActive(caller);
         if (!caller.isOperator()) {
             catalog.access().rights().checkRead(caller.user(), dataset);
         }
@@ -34,7 +39,6 @@ public record Permissions(Catalog catalog) {
 
     /** Whoever has a job's id may fetch it, if they may read all its datasets. */
     public void checkRead(Principal caller, JobRecord job) {
-        checkActive(caller);
         job.getDatasetsList().forEach(dataset -> checkRead(caller, DatasetId.parse(dataset)));
     }
 
@@ -42,10 +46,37 @@ public record Permissions(Catalog catalog) {
     public void checkWrite(Principal caller, DatasetId dataset) {
         AccessRole.WRITER.check(caller);
         if (!caller.isOperator()) {
+            if (catalog.view().datasetById(dataset).isEmpty()) {
+                catalog.sync(CATCH_UP_TIME);
+            }
             afterCatchingUpIfRefused(() -> catalog.access()
                     .rights()
                     .checkWrite(caller.user(), dataset, catalog.view().index()));
         }
+    }
+
+    /** Likewise. A name that this node does not know is left to the catalog. */
+    public void checkWrite(Principal caller, String dataset) {
+        catalog.view().dataset(dataset).ifPresent(known -> checkWrite(caller, known.id()));
+    }
+
+    /** For what shows where and when all datasets together have cells. */
+    public void checkReadAll(Principal caller) {
+        afterCatchingUpIfRefused(() -> catalog.view().datasets().forEach(dataset -> checkRead(caller, dataset.id())));
+    }
+
+    /** A dataset's rights, as far as the caller may see them. */
+    public DatasetRights rightsTo(Principal caller, DatasetId dataset) {
+        RightsTable table = catalog.access().rights();
+        OwnerRecord owner = table.ownerOf(dataset);
+        return DatasetRights.newBuilder()
+                .setOwner(owner.getOwner())
+                .setIsRestricted(owner.getIsRestricted())
+                .addAllGrants(
+                        caller.isOperator() || caller.user().equals(owner.getOwner())
+                                ? table.grantsOf(dataset)
+                                : List.of())
+                .build();
     }
 
     /** Runs a check, which may have failed only because a right has just been granted through another node. */

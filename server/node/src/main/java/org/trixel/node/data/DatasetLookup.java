@@ -14,6 +14,8 @@ import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
+import org.trixel.node.auth.Permissions;
+import org.trixel.node.auth.Principal;
 import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.v1.DatasetDescription;
@@ -38,6 +40,7 @@ public final class DatasetLookup {
 
     private final Catalog catalog;
     private final DatasetCoverage coverage;
+    private final Permissions permissions;
 
     /** All replies in flight share one message for a dataset, since that message may take megabytes. */
     private final LoadingCache<Dataset, DatasetProto> messages = Caffeine.newBuilder()
@@ -49,6 +52,7 @@ public final class DatasetLookup {
     public DatasetLookup(Catalog catalog) {
         this.catalog = catalog;
         coverage = new DatasetCoverage(catalog);
+        permissions = new Permissions(catalog);
     }
 
     /**
@@ -93,7 +97,7 @@ public final class DatasetLookup {
      * Describes one dataset, or a page of all of them. The answer reflects everything that was acknowledged before this
      * call, unless the request allows a stale one.
      */
-    public DatasetList.Builder describe(DescribeRequest request) {
+    public DatasetList.Builder describe(Principal caller, DescribeRequest request) {
         String nameOrEmpty = request.getDataset();
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         if (!request.getMayBeStale() || !catalog.isReady()) {
@@ -106,16 +110,24 @@ public final class DatasetLookup {
             page.setVersionName(catalog.view().snapshotId(request.getNamedVersion()));
         }
         if (!nameOrEmpty.isEmpty()) {
-            return page.addDatasets(describe(require(nameOrEmpty, timeout), snapshot, request));
+            Dataset dataset = require(nameOrEmpty, timeout);
+            permissions.afterCatchingUpIfRefused(() -> permissions.checkRead(caller, dataset.id()));
+            return page.addDatasets(describe(caller, dataset, snapshot, request));
         }
+        List<Dataset> all = catalog.view().datasets();
+        all.stream()
+                .filter(dataset -> !permissions.mayRead(caller, dataset.id()))
+                .forEach(dataset -> page.putUnreadable(
+                        dataset.name(),
+                        permissions.rightsTo(caller, dataset.id()).getOwner()));
         long bytes = 0;
-        for (Dataset dataset : catalog.view().datasets()) {
-            if (dataset.name().compareTo(request.getAfter()) > 0) {
+        for (Dataset dataset : all) {
+            if (!page.containsUnreadable(dataset.name()) && dataset.name().compareTo(request.getAfter()) > 0) {
                 bytes += DatasetCheck.heapBytes(dataset);
                 if (page.getDatasetsCount() >= (bytes > MAX_PAGE_BYTES ? 1 : MAX_PAGE_DATASETS)) {
                     return page.setHasMore(true);
                 }
-                page.addDatasets(describe(dataset, snapshot, request));
+                page.addDatasets(describe(caller, dataset, snapshot, request));
             }
         }
         return page;
@@ -132,11 +144,12 @@ public final class DatasetLookup {
         return snapshot;
     }
 
-    private DatasetDescription describe(Dataset dataset, long snapshot, DescribeRequest request) {
+    private DatasetDescription describe(Principal caller, Dataset dataset, long snapshot, DescribeRequest request) {
         TrixelException.throwIfInterrupted();
         CatalogView.Summary summary = catalog.view().summary(dataset.name());
         DatasetDescription.Builder description = DatasetDescription.newBuilder()
                 .setDataset(messages.get(dataset))
+                .setRights(permissions.rightsTo(caller, dataset.id()))
                 .setUnits(summary.units())
                 .setCells(summary.cells())
                 .setBytes(summary.bytes());

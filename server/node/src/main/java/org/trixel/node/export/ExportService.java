@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
@@ -147,6 +148,7 @@ public final class ExportService {
                 .setText(RECORD_TEXT)
                 .setHome(network.self().name())
                 .setUser(caller.user())
+                .setHasFormat7(catalog.view().format() >= UserTable.FIRST_FORMAT)
                 .addDatasets(dataset.id().toString())
                 .build();
         return catalog.confirm(record, snapshot, timeout);

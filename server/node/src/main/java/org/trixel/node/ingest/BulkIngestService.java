@@ -20,6 +20,8 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
+import org.trixel.node.auth.Permissions;
+import org.trixel.node.auth.Principal;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.Witnesses;
@@ -80,6 +82,22 @@ final class BulkIngestService {
             }
         }
         return lanes.build();
+    }
+
+    /** The request must name the dataset that its parts went to, or the right to one dataset would end another's ingests. */
+    void checkWrite(Principal caller, PartsRequest request) {
+        new Permissions(catalog).checkWrite(caller, datasetId(request));
+        if (catalog.bulkIngests()
+                .datasetOf(idOf(request.getBulkIngest()))
+                .filter(id -> !id.equals(datasetId(request)))
+                .isPresent()) {
+            throw ofAnotherDataset(request);
+        }
+    }
+
+    private static TrixelException ofAnotherDataset(PartsRequest request) {
+        return new TrixelException(
+                ErrorCode.BAD_ARGUMENT, "'bulk_ingest' is not an ingest into dataset '%s'.", request.getDataset());
     }
 
     PartsReply abort(PartsRequest request) {
@@ -178,8 +196,7 @@ final class BulkIngestService {
     private Optional<PartsReply> outcomeOf(PartsRequest request, Duration timeout) {
         UUID ingest = idOf(request.getBulkIngest());
         if (catalog.ingests().isCommittedElsewhere(ingest, datasetId(request))) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "'bulk_ingest' is not an ingest into dataset '%s'.", request.getDataset());
+            throw ofAnotherDataset(request);
         }
         return catalog.ingests().outcomeOf(ingest).map(outcome -> {
             catalog.awaitVersion(outcome.getVersion(), timeout);

@@ -1,12 +1,13 @@
 package org.trixel.node.ingest;
 
-import static org.trixel.node.auth.AccessRole.CLIENT;
 import static org.trixel.node.auth.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.WRITER;
 
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.node.auth.Permissions;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;
@@ -19,6 +20,7 @@ import org.trixel.piece.cut.ScratchSpace;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.Committed;
 import org.trixel.protocol.v1.DeleteRequest;
+import org.trixel.protocol.v1.PartsRequest;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.SaveProto;
 
@@ -67,13 +69,21 @@ public final class IngestServices {
     }
 
     public void route(RpcRoutes routes) {
-        routes.duplex(ClientsGrpc.getIngestMethod(), CLIENT, (_, stream) -> streaming.serve(stream))
+        routes.duplex(ClientsGrpc.getIngestMethod(), WRITER, streaming::serve)
                 .limitedAs(RequestClass.CELLS)
                 .checkedBy(IngestRequests::check);
-        routes.unary(ClientsGrpc.getListLanesMethod(), CLIENT, _ -> bulk.listLanes());
-        routes.unary(ClientsGrpc.getCommitPartsMethod(), CLIENT, bulk::commit).checkedBy(IngestRequests::check);
-        routes.unary(ClientsGrpc.getAbortPartsMethod(), CLIENT, bulk::abort).checkedBy(IngestRequests::check);
-        routes.unary(ClientsGrpc.getDeleteMethod(), CLIENT, this::delete).checkedBy(IngestRequests::check);
+        routes.unary(ClientsGrpc.getListLanesMethod(), WRITER, _ -> bulk.listLanes());
+        routes.unary(ClientsGrpc.getCommitPartsMethod(), WRITER, bulk::commit)
+                .permittedBy(bulk::checkWrite)
+                .audited("ingest", PartsRequest::getDataset)
+                .checkedBy(IngestRequests::check);
+        routes.unary(ClientsGrpc.getAbortPartsMethod(), WRITER, bulk::abort)
+                .permittedBy(bulk::checkWrite)
+                .checkedBy(IngestRequests::check);
+        routes.unary(ClientsGrpc.getDeleteMethod(), WRITER, this::delete)
+                .permittedBy((caller, request) -> new Permissions(catalog).checkWrite(caller, request.getDataset()))
+                .audited("delete", DeleteRequest::getDataset)
+                .checkedBy(IngestRequests::check);
 
         routes.unary(PeersGrpc.getRelayMethod(), PEER, relay::relay).limitedAs(RequestClass.RELAYED_PARCEL);
         routes.unary(PeersGrpc.getStoreMethod(), PEER, relay::store).limitedAs(RequestClass.STORED_PARCEL);

@@ -20,6 +20,9 @@ import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.user.UserNames;
+import org.trixel.node.auth.Permissions;
+import org.trixel.node.auth.Principal;
 import org.trixel.node.data.DatasetLookup;
 import org.trixel.node.rpc.DuplexStream;
 import org.trixel.node.rpc.Witnesses;
@@ -94,10 +97,13 @@ final class StreamingIngestService {
         this.renewalPeriod = renewalPeriod;
     }
 
-    void serve(DuplexStream<IngestRequest, IngestReply> call) {
+    void serve(Principal caller, DuplexStream<IngestRequest, IngestReply> call) {
         IngestRequest first = call.poll(START_TIMEOUT)
                 .orElseThrow(() -> new TrixelException(ErrorCode.NODE_UNREACHABLE, "An ingest did not start in time."));
-        IngestRequest.Start start = expect(first, StepCase.START).getStart();
+        IngestRequest.Start start = expect(first, StepCase.START).getStart().toBuilder()
+                .setUser(UserNames.shareOf(caller.user(), first.getStart().getUser()))
+                .build();
+        new Permissions(catalog).checkWrite(caller, datasetId(start));
         NodeIngestCalls calls = new NodeIngestCalls(
                 catalog,
                 verifier,
@@ -113,7 +119,7 @@ final class StreamingIngestService {
                     .build());
             return;
         }
-        Committed outcome = settleEarlierAttempt(start, calls).orElseGet(() -> attempt(start, call, calls));
+        Committed outcome = settleEarlierAttempt(start, calls).orElseGet(() -> attempt(caller, start, call, calls));
         witnesses.awaitSafe(calls.maxWait());
         call.reply(IngestReply.newBuilder()
                 .setCommitted(IngestReply.Committed.newBuilder()
@@ -165,13 +171,17 @@ final class StreamingIngestService {
     }
 
     private Committed attempt(
-            IngestRequest.Start start, DuplexStream<IngestRequest, IngestReply> call, NodeIngestCalls calls) {
+            Principal caller,
+            IngestRequest.Start start,
+            DuplexStream<IngestRequest, IngestReply> call,
+            NodeIngestCalls calls) {
         return cut(
                 start,
                 call,
                 calls,
                 Optional.empty(),
-                (requests, pipeline, namesakes) -> commit(requests, pipeline, namesakes, call, calls));
+                (requests, pipeline, namesakes) -> caller.acting(
+                        "ingest", start.getDataset(), () -> commit(requests, pipeline, namesakes, call, calls)));
     }
 
     /** While it runs, a part keeps its whole ingest alive. */

@@ -3,11 +3,13 @@ package org.trixel.node.maintenance;
 import static org.trixel.node.auth.AccessRole.CLIENT;
 import static org.trixel.node.auth.AccessRole.OPERATOR;
 import static org.trixel.node.auth.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.WRITER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
 import java.time.Duration;
 import java.util.List;
 import org.trixel.catalog.Catalog;
+import org.trixel.node.auth.Permissions;
 import org.trixel.node.data.DataServices;
 import org.trixel.node.data.PieceRemovalGuard;
 import org.trixel.node.maintenance.compaction.CompactedPieceBuilder;
@@ -38,6 +40,7 @@ import org.trixel.node.rpc.admission.RequestClass;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.MaintenanceDelay;
 import org.trixel.node.scheduler.memory.ParentBudget;
+import org.trixel.protocol.v1.AlterRequest;
 import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.HealingRequest;
 import org.trixel.protocol.v1.PeersGrpc;
@@ -130,8 +133,10 @@ public final class MaintenanceServices implements AutoCloseable {
                 .limitedAs(RequestClass.MAINTENANCE);
         routes.stream(
                         ClientsGrpc.getAlterDatasetMethod(),
-                        CLIENT,
+                        WRITER,
                         (_, request, replies) -> widening.widen(request, replies))
+                .permittedBy((caller, request) -> new Permissions(catalog).checkWrite(caller, request.getDataset()))
+                .audited("dataset alter", AlterRequest::getDataset)
                 .limitedAs(RequestClass.RESHAPING)
                 .checkedBy(MaintenanceRequests::check);
         routes.stream(PeersGrpc.getBackfillMethod(), PEER, (_, request, replies) -> widening.backfill(request, replies))
@@ -140,6 +145,7 @@ public final class MaintenanceServices implements AutoCloseable {
 
     private void routeCompaction(RpcRoutes routes) {
         routes.settings(ClientsGrpc.getCompactionMethod(), Compactor::isChange, compactor::configure)
+                .audited("compaction", _ -> "")
                 .checkedBy(MaintenanceRequests::check);
         routes.unary(
                         PeersGrpc.getBuildCompactedMethod(),
@@ -158,15 +164,22 @@ public final class MaintenanceServices implements AutoCloseable {
                 PEER,
                 new SplitEstimator(catalog.view(), data.store(), data.pieces(), data.pieceTasks())::estimate);
         routes.unary(ClientsGrpc.getShowMapMethod(), CLIENT, new TileMapService(network, catalog)::show)
+                .permittedBy((caller, _) -> new Permissions(catalog).checkReadAll(caller))
                 .limitedAs(RequestClass.LARGE_SURVEY)
                 .checkedBy(MaintenanceRequests::check);
         routes.stream(
                         ClientsGrpc.getSplitTilesMethod(),
                         OPERATOR,
                         (_, request, replies) -> new ManualSplit(network, catalog, request).run(replies))
+                .audited("split", _ -> "")
                 .limitedAs(RequestClass.RESHAPING)
                 .checkedBy(MaintenanceRequests::check);
         routes.settings(ClientsGrpc.getSetSplittingMethod(), MaintenanceServices::isChange, this::setSplitting)
+                .audited(
+                        "splitting",
+                        request -> !request.getChange().hasOn()
+                                ? ""
+                                : request.getChange().getOn() ? "on" : "off")
                 .checkedBy(MaintenanceRequests::check);
     }
 

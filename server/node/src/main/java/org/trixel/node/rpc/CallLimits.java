@@ -30,6 +30,7 @@ final class CallLimits {
             entry(PeersGrpc.getShareCrashesMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getReportTrafficMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getKeepSummariesMethod(), Duration.ofSeconds(20)),
+            entry(PeersGrpc.getReportJobsMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getAvoidCallerMethod(), Duration.ofSeconds(20)),
             entry(PeersGrpc.getGiveReceiptsMethod(), Duration.ofSeconds(30)),
             entry(PeersGrpc.getEstimateSplitMethod(), Duration.ofMinutes(2)),

@@ -76,6 +76,12 @@ public final class RpcRoutes {
         return stream(method, role, (_, request, replies) -> replies.accept(answer.apply(request)));
     }
 
+    /** Registers a method with one request and one reply, which depends on who asks. */
+    public <Q, R> Route<Q> unaryFor(
+            MethodDescriptor<Q, R> method, AccessRole role, BiFunction<Principal, Q, R> answer) {
+        return stream(method, role, (caller, request, replies) -> replies.accept(answer.apply(caller, request)));
+    }
+
     /** Registers a method that shows settings to any client, and changes them only for an operator. */
     public <Q, R> Route<Q> settings(MethodDescriptor<Q, R> method, Predicate<Q> isChange, Function<Q, R> answer) {
         return stream(method, AccessRole.CLIENT, (caller, request, replies) -> {

@@ -8,12 +8,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
+import org.trixel.model.user.UserNames;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.Stopwatch;
 
 /**
  * A weighted semaphore that is fair to users, on which the node's job queues and memory budgets are built. The next to
  * enter is the user who holds the fewest units and, of equals, the one who has waited longest since their last turn.
+ * Among the parts of one user's share ({@link UserNames}), the same rule chooses.
  * Nothing overtakes the next in line, so small requests cannot starve a large one. Thread-safe.
  */
 public final class FairSemaphore {
@@ -21,6 +24,7 @@ public final class FairSemaphore {
 
     private int capacity;
     private final Multiset<String> held = HashMultiset.create();
+    private final Multiset<String> heldByPart = HashMultiset.create();
     private final List<Ticket> waiting = new ArrayList<>();
     private final Stopwatch sinceEntry = new Stopwatch();
     private long steps;
@@ -39,21 +43,45 @@ public final class FairSemaphore {
         admit();
     }
 
-    /** About how many would enter before this user's next: their own, and as many and one more of each other user's. */
-    synchronized int waitingAheadOf(String user) {
+    /** About how many would enter before a share's next: its own, and as many and one more of each rival's. */
+    synchronized int waitingAheadOf(String share) {
+        String user = UserNames.userOf(share);
+        Multiset<String> parts = HashMultiset.create();
+        Multiset<String> others = HashMultiset.create();
+        for (Ticket ticket : waiting) {
+            if (ticket.user.equals(user)) {
+                parts.add(ticket.part);
+            } else {
+                others.add(ticket.user);
+            }
+        }
+        int ofUser = takenInRounds(parts, parts.count(share) + 1);
+        return ofUser + takenInRounds(others, ofUser + 1);
+    }
+
+    private static int takenInRounds(Multiset<String> lines, int rounds) {
+        return lines.entrySet().stream()
+                .mapToInt(each -> Math.min(each.getCount(), rounds))
+                .sum();
+    }
+
+    /** Whether so many wait. Of another user's only {@code maxOfAnother} count, however many parts their share has. */
+    synchronized boolean isFullFor(String share, int maxWaiting, int maxOfAnother) {
+        if (waiting.size() < maxWaiting) {
+            return false;
+        }
         Multiset<String> users = HashMultiset.create();
         waiting.forEach(ticket -> users.add(ticket.user));
-        return users.entrySet().stream()
-                .mapToInt(each -> Math.min(each.getCount(), users.count(user) + 1))
-                .sum();
+        int own = users.setCount(UserNames.userOf(share), 0);
+        return own + takenInRounds(users, maxOfAnother) >= maxWaiting;
     }
 
     public synchronized int waiting() {
         return waiting.size();
     }
 
-    public synchronized long waitingOf(String user) {
-        return waiting.stream().filter(ticket -> ticket.user.equals(user)).count();
+    public synchronized long waitingOf(String share) {
+        return waiting.stream().filter(ticket -> ticket.part.equals(share)).count();
     }
 
     public synchronized int held() {
@@ -66,8 +94,8 @@ public final class FairSemaphore {
     }
 
     /** A ticket for no units has entered at once, and may grow. */
-    public synchronized Ticket join(String user, int units) {
-        Ticket ticket = new Ticket(user, units);
+    public synchronized Ticket join(String share, int units) {
+        Ticket ticket = new Ticket(share, units);
         if (units == 0) {
             ticket.entered.release();
             return ticket;
@@ -107,12 +135,17 @@ public final class FairSemaphore {
     }
 
     private Ticket next() {
-        return Collections.min(waiting, Comparator.comparingInt(ticket -> held.count(ticket.user)));
+        String user = Collections.min(waiting, Comparator.comparingInt(ticket -> held.count(ticket.user))).user;
+        return waiting.stream()
+                .filter(ticket -> ticket.user.equals(user))
+                .min(Comparator.comparingInt(ticket -> heldByPart.count(ticket.part)))
+                .orElseThrow();
     }
 
     private void enter(Ticket ticket) {
         waiting.remove(ticket);
         held.add(ticket.user, ticket.units);
+        heldByPart.add(ticket.part, ticket.units);
         sinceEntry.restart();
         steps++;
         ticket.entered.release();
@@ -124,6 +157,7 @@ public final class FairSemaphore {
             return false;
         }
         held.add(ticket.user, units);
+        heldByPart.add(ticket.part, units);
         ticket.units += units;
         return true;
     }
@@ -134,28 +168,31 @@ public final class FairSemaphore {
         }
         if (!waiting.remove(ticket)) {
             held.remove(ticket.user, ticket.units);
-            sendToBack(ticket.user);
+            heldByPart.remove(ticket.part, ticket.units);
+            sendToBack(other -> other.part.equals(ticket.part));
+            sendToBack(other -> other.user.equals(ticket.user));
         }
         admit();
     }
 
     /** Or a user with many waiting would always have the oldest, and so the next place that is free. */
-    private void sendToBack(String user) {
-        List<Ticket> theirs =
-                waiting.stream().filter(ticket -> ticket.user.equals(user)).toList();
-        waiting.removeIf(ticket -> ticket.user.equals(user));
+    private void sendToBack(Predicate<Ticket> isTheirs) {
+        List<Ticket> theirs = waiting.stream().filter(isTheirs).toList();
+        waiting.removeIf(isTheirs);
         waiting.addAll(theirs);
     }
 
     /** A place in the line, and then the units. Closing gives up either. */
     public final class Ticket implements AutoCloseable {
         private final String user;
+        private final String part;
         private int units;
         private final Stopwatch sinceJoined = new Stopwatch();
         private final Semaphore entered = new Semaphore(0);
 
-        private Ticket(String user, int units) {
-            this.user = user;
+        private Ticket(String share, int units) {
+            user = UserNames.userOf(share);
+            part = share;
             this.units = units;
         }
 

@@ -88,7 +88,7 @@ public final class JobGate {
         Duration wait = timeAJob().multipliedBy(own + others).dividedBy((long) limit);
         if ((wait.compareTo(MAX_WAIT) > 0 && (others >= MIN_BEHIND_OTHERS || own >= MIN_BEHIND_OWN))
                 || own >= JobQueue.MAX_WAITING_A_USER
-                || line.waiting() >= JobQueue.MAX_WAITING) {
+                || line.isFullFor(user, JobQueue.MAX_WAITING, JobQueue.MAX_WAITING_A_USER)) {
             long seconds = Math.max(1, Comparators.min(wait, MAX_RETRY_AFTER).toSeconds());
             throw new TrixelException(
                             ErrorCode.OVERLOADED,

@@ -126,7 +126,7 @@ public final class JobQueue {
     }
 
     private static boolean isFull(FairSemaphore line, String user) {
-        return line.waiting() >= MAX_WAITING || line.waitingOf(user) >= MAX_WAITING_A_USER;
+        return line.isFullFor(user, MAX_WAITING, MAX_WAITING_A_USER) || line.waitingOf(user) >= MAX_WAITING_A_USER;
     }
 
     private static TrixelException overloaded(FairSemaphore line, String user) {

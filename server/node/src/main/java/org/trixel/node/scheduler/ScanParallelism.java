@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import org.trixel.model.user.UserNames;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 
@@ -91,8 +92,11 @@ public final class ScanParallelism {
     }
 
     private void shareOut() {
-        int part = Math.ceilDiv(cores, Math.max(1, ofLargeJobs.elementSet().size()));
+        Multiset<String> partsByUser = HashMultiset.create();
+        ofLargeJobs.elementSet().forEach(share -> partsByUser.add(UserNames.userOf(share)));
         for (Request request : List.copyOf(wanting)) {
+            int part = Math.ceilDiv(
+                    cores, partsByUser.elementSet().size() * partsByUser.count(UserNames.userOf(request.user)));
             while (request.held < request.maxLanes && ofLargeJobs.count(request.user) < part) {
                 request.grant();
             }

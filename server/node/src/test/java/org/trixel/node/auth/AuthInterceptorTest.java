@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.trixel.node.auth.AccessRole.CLIENT;
 import static org.trixel.node.auth.AccessRole.OPERATOR;
 import static org.trixel.node.auth.AccessRole.PEER;
+import static org.trixel.node.auth.AccessRole.WRITER;
 
 import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
@@ -21,6 +22,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,6 +49,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.user.UserNames;
 import org.trixel.node.GrpcServer;
 import org.trixel.node.RealRoutes;
 import org.trixel.node.rpc.RpcRoutes;
@@ -68,6 +71,8 @@ import org.trixel.protocol.v1.LinksGrpc;
 import org.trixel.protocol.v1.NodeStatus;
 import org.trixel.protocol.v1.PeersGrpc;
 import org.trixel.protocol.v1.Pong;
+import org.trixel.protocol.v1.User;
+import org.trixel.protocol.v1.UserChange;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** Who may call what, over real sockets and TLS. */
@@ -201,7 +206,7 @@ class AuthInterceptorTest {
             caller.stream(method, method.parseRequest(InputStream.nullInputStream()), _ -> {});
             return false;
         } catch (TrixelException e) {
-            return e.code() == ErrorCode.BAD_TOKEN;
+            return e.code() == ErrorCode.BAD_TOKEN || e.code() == ErrorCode.FORBIDDEN;
         }
     }
 
@@ -216,6 +221,10 @@ class AuthInterceptorTest {
             return PEER;
         }
         if (Set.of(
+                        "ChangeTag",
+                        "ChangeUser",
+                        "ListUsers",
+                        "ReadAudit",
                         "ChangeMembers",
                         "DropDataset",
                         "FinalizeUpgrade",
@@ -228,7 +237,19 @@ class AuthInterceptorTest {
                 .contains(method.getBareMethodName())) {
             return OPERATOR;
         }
-        return CLIENT;
+        return Set.of(
+                                "AbortParts",
+                                "AlterDataset",
+                                "ChangeRights",
+                                "CommitParts",
+                                "CreateDataset",
+                                "Delete",
+                                "Ingest",
+                                "ListLanes",
+                                "Save")
+                        .contains(method.getBareMethodName())
+                ? WRITER
+                : CLIENT;
     }
 
     private static List<MethodDescriptor<?, ?>> methodsFor(AccessRole... roles) {
@@ -249,20 +270,59 @@ class AuthInterceptorTest {
     void everyMethodRefusesEachLesserCaller() {
         assertThat(methodsThatAdmit(TlsContexts.forClient(new AccessToken(token.authority(), otherToken.secret()))))
                 .isEmpty();
-        assertThat(methodsThatAdmit(TlsContexts.forClient(token))).isEqualTo(methodsFor(CLIENT));
+        assertThat(methodsThatAdmit(TlsContexts.forClient(token))).isEqualTo(methodsFor(CLIENT, WRITER));
     }
 
     @Test
     void anOperatorsCallsNeedBothTokens() {
-        assertThat(methodsThatAdmit(withOperatorToken(token, operatorToken))).isEqualTo(methodsFor(CLIENT, OPERATOR));
-        assertThat(methodsThatAdmit(withOperatorToken(token, token))).isEqualTo(methodsFor(CLIENT));
-        assertThat(methodsThatAdmit(withOperatorToken(token, otherToken))).isEqualTo(methodsFor(CLIENT));
+        assertThat(methodsThatAdmit(withOperatorToken(token, operatorToken)))
+                .isEqualTo(methodsFor(CLIENT, WRITER, OPERATOR));
+        assertThat(methodsThatAdmit(withOperatorToken(token, token))).isEqualTo(methodsFor(CLIENT, WRITER));
+        assertThat(methodsThatAdmit(withOperatorToken(token, otherToken))).isEqualTo(methodsFor(CLIENT, WRITER));
         assertThat(methodsThatAdmit(withOperatorToken(operatorToken, operatorToken)))
                 .isEmpty();
     }
 
     private static ChannelCredentials withOperatorToken(AccessToken token, AccessToken operatorToken) {
         return TlsContexts.forClient(new ClientTokens(token, Optional.of(operatorToken)));
+    }
+
+    @Test
+    void aTokenThatIsAheadOfTheNodeIsNotCalledFalseAndCostsNoWrite() {
+        long before = catalog.view().index();
+        assertShutOut(TlsContexts.forClient(token.drawForUser().withIndex(before + 1)), ErrorCode.NODE_UNREACHABLE);
+        assertThat(catalog.view().index()).isEqualTo(before);
+    }
+
+    @Test
+    void theOperatorsTokenIsTheWayBackInOnceEveryOperatorHasExpired() {
+        AccessToken reader = addUser("reader", UserChange.Add.newBuilder().setRole(User.Role.READ));
+        // Without an author, it is added at the start of 1970.
+        var _ = addUser(
+                "chief", UserChange.Add.newBuilder().setRole(User.Role.OPERATOR).setExpiresAfterMillis(1));
+        assertThat(methodsThatAdmit(withOperatorToken(reader, operatorToken))).isEqualTo(methodsFor(CLIENT));
+
+        catalog.access()
+                .change(
+                        UserChange.newBuilder()
+                                .setName(UserNames.SHARED)
+                                .setRevoke(UserChange.Revoke.getDefaultInstance())
+                                .build(),
+                        Duration.ZERO);
+        assertThat(methodsThatAdmit(withOperatorToken(token, operatorToken))).isEmpty();
+        assertThat(methodsThatAdmit(withOperatorToken(reader, operatorToken)))
+                .isEqualTo(methodsFor(CLIENT, WRITER, OPERATOR));
+    }
+
+    private AccessToken addUser(String name, UserChange.Add.Builder add) {
+        AccessToken drawn = token.drawForUser();
+        return drawn.withIndex(catalog.access()
+                .change(
+                        UserChange.newBuilder()
+                                .setName(name)
+                                .setAdd(add.setTokenSha256(drawn.sha256()))
+                                .build(),
+                        Duration.ZERO));
     }
 
     @Test

@@ -70,7 +70,7 @@ final class PlanningTimer {
     private long plan(String text) {
         JobRecord record = JobRecord.newBuilder().setText(text).build();
 
-        JobPlan plan = plans.draft(plans.check(record, OptionalLong.empty(), NO_WAIT));
+        JobPlan plan = plans.draft(plans.check(record, OptionalLong.empty(), _ -> {}, NO_WAIT));
         checkState(plan.estimate().resultBytes() >= 0);
         long holders = 0;
         for (Chunk chunk : plan.chunks()) {

@@ -57,6 +57,7 @@ final class Rewriter {
             "java/util/stream/IntStream.parallel",
             "java/nio/file/Files.getFileStore",
             "org/trixel/client/BulkIngest.bytesOfLane",
+            "org/trixel/protocol/security/AccessToken.drawForUser",
             "org/trixel/catalog/state/commands/Installation.workOfEntry",
             "org/trixel/catalog/placement/TimelessPlacement.maxValuesOnEveryNode",
             "org/trixel/job/group/Grouping.groupsPerChunk",

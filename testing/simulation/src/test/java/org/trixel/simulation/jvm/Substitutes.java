@@ -25,6 +25,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.node.query.coordinator.ResultPath;
 import org.trixel.node.query.plan.CostEstimate;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.simulation.clock.Clock;
 import org.trixel.simulation.world.Host;
 
@@ -44,6 +45,11 @@ public final class Substitutes {
     private static @Nullable FileStore fileStore;
 
     private Substitutes() {}
+
+    public static AccessToken drawForUser(AccessToken own) {
+        return new AccessToken(
+                own.authority(), "0".repeat(32) + randomUUID().toString().replace("-", ""));
+    }
 
     public static UUID randomUUID() {
         return Host.current().newId();

@@ -17,6 +17,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.node.Node;
 import org.trixel.node.NodeServices;
+import org.trixel.node.auth.Authenticator;
 import org.trixel.node.crash.ActiveJobTable;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.query.coordinator.JobLimits;
@@ -27,6 +28,7 @@ import org.trixel.node.rpc.GrpcNetwork;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.node.scheduler.memory.ParentBudget;
 import org.trixel.piece.cut.ScratchSpace;
+import org.trixel.protocol.security.TokenHashes;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
@@ -208,6 +210,7 @@ public final class Machine {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        cluster.sockets().listen(member, process, routes);
+        cluster.sockets()
+                .listen(member, process, routes, new Authenticator(new TokenHashes("", ""), replica.orElseThrow()));
     }
 }

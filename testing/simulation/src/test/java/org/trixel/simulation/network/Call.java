@@ -11,8 +11,12 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.trixel.model.error.TrixelException;
+import org.trixel.node.auth.Authenticator;
+import org.trixel.node.auth.Principal;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.InterruptibleWaits;
+import org.trixel.protocol.rpc.RpcFailures;
 import org.trixel.simulation.world.Host;
 
 /**
@@ -24,6 +28,7 @@ final class Call<Q, R> extends ClientCall<Q, R> {
     private final Host client;
     private final Host server;
     private final RpcRoutes routes;
+    private final Authenticator authenticator;
     private final MethodDescriptor<Q, R> method;
     private final CallOptions options;
     private final Pipe requests;
@@ -44,6 +49,7 @@ final class Call<Q, R> extends ClientCall<Q, R> {
         this.client = client;
         this.server = callee.host();
         this.routes = callee.routes();
+        this.authenticator = callee.authenticator();
         this.method = method;
         this.options = options;
         requests = new Pipe(sockets.links, client, server);
@@ -115,8 +121,16 @@ final class Call<Q, R> extends ClientCall<Q, R> {
         while (sockets.held.contains(method.getBareMethodName())) {
             InterruptibleWaits.sleep(Duration.ofMillis(250));
         }
+        Principal caller;
+        try {
+            caller = sockets.callerOf(client, authenticator);
+            routes.roleOf(method).check(caller);
+        } catch (TrixelException e) {
+            RpcFailures.close(new Served(), e);
+            return;
+        }
         if (!serverIsDone) {
-            serverEnd = routes.serve(new Served(), sockets.callerOf(client));
+            serverEnd = routes.serve(new Served(), caller);
             deliver();
         }
     }

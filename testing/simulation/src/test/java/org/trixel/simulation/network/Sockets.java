@@ -15,9 +15,11 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.trixel.model.federation.Member;
 import org.trixel.model.user.UserNames;
+import org.trixel.node.auth.Authenticator;
 import org.trixel.node.auth.Principal;
 import org.trixel.node.rpc.RpcRoutes;
 import org.trixel.protocol.rpc.Dialer;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.v1.User;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
@@ -27,7 +29,7 @@ import org.trixel.simulation.world.World;
  * pings and failure detection included.
  */
 public final class Sockets {
-    record Listener(Member member, Host host, RpcRoutes routes) {}
+    record Listener(Member member, Host host, RpcRoutes routes, Authenticator authenticator) {}
 
     /** Sees every request and reply as it is sent. */
     public interface Tap {
@@ -47,6 +49,7 @@ public final class Sockets {
 
     private final List<CallTap> callTaps = new CopyOnWriteArrayList<>();
     private final Map<String, Listener> listeners = new HashMap<>();
+    private final Map<Host, AccessToken> tokens = new HashMap<>();
     private final Set<Host> vanished = new HashSet<>();
 
     public Sockets(World world, Links links) {
@@ -54,12 +57,21 @@ public final class Sockets {
         this.links = links;
     }
 
-    public void listen(Member member, Host host, RpcRoutes routes) {
-        listeners.put(host.name(), new Listener(member, host, routes));
+    public void listen(Member member, Host host, RpcRoutes routes, Authenticator authenticator) {
+        listeners.put(host.name(), new Listener(member, host, routes, authenticator));
     }
 
-    /** A host that does not listen is a user's, and simulated users have every token. */
-    Principal callerOf(Host client) {
+    /** From now on the host's calls carry a named user's token. */
+    public void signIn(Host client, AccessToken token) {
+        tokens.put(client, token);
+    }
+
+    /** A host that does not listen is a user's. Unless it has signed in, it has the federation's token and the operator's. */
+    Principal callerOf(Host client, Authenticator callee) {
+        AccessToken token = tokens.get(client);
+        if (token != null) {
+            return callee.authenticate(token.text(), "");
+        }
         Listener node = listeners.get(client.name());
         return node == null
                 ? new Principal.Client(UserNames.SHARED, User.Role.OPERATOR)

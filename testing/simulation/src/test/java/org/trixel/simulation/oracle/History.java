@@ -16,6 +16,7 @@ import org.trixel.catalog.v1.Command;
 import org.trixel.protocol.v1.IngestReply;
 import org.trixel.protocol.v1.PartsReply;
 import org.trixel.protocol.v1.PartsRequest;
+import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
@@ -36,6 +37,18 @@ public final class History {
 
     public History(World world) {
         this.world = world;
+    }
+
+    /** One that hears of all that happens in a federation. */
+    public static History following(Cluster cluster) {
+        History history = new History(cluster.world());
+        cluster.sockets().tap((from, to, _, message) -> history.overhear(from, to, message));
+        cluster.log().onEntry(entry -> {
+            if (cluster.log().view().version() > history.newest()) {
+                history.tookEffect(entry, cluster.log().ingests());
+            }
+        });
+        return history;
     }
 
     public void attempts(Host client, Change change) {

@@ -2,6 +2,8 @@ package org.trixel.simulation.oracle;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -33,6 +35,7 @@ public final class Promises {
     private final List<Long> supersededAt = new ArrayList<>();
     private final Map<String, Job> jobs = new LinkedHashMap<>();
     private final Map<Archive, Long> lastAbsentAt = new EnumMap<>(Archive.class);
+    private final Multiset<Long> tagged = HashMultiset.create();
     private final Set<Archive> present = new HashSet<>();
 
     public Promises(CatalogView catalog, RetentionPolicy policy) {
@@ -60,9 +63,16 @@ public final class Promises {
         }
     }
 
+    /** From the acknowledgement of a tag, until what this returns is run. */
+    public Runnable keepTagged(long version) {
+        tagged.add(version);
+        return () -> tagged.remove(version);
+    }
+
     /** Whether a new job may still ask for a version. */
     public boolean offers(long version) {
-        return version >= supersededAt.size()
+        return tagged.contains(version)
+                || version >= supersededAt.size()
                 || Clock.nanos - supersededAt.get((int) version)
                         < policy.versions().minus(LOG_CLOCK_GRAIN).toNanos();
     }
@@ -86,5 +96,9 @@ public final class Promises {
 
     private boolean isKept(Job job) {
         return Clock.nanos - job.renewedAt() <= policy.jobs().toNanos();
+    }
+
+    boolean isTagged(long version) {
+        return tagged.contains(version);
     }
 }

@@ -114,7 +114,8 @@ public final class VersionAudit {
 
     private void checkVersion(DatasetId dataset, long version) {
         world.check(
-                version >= horizon && catalog.datasetById(dataset).isPresent(),
+                (version >= horizon || promises.isTagged(version))
+                        && catalog.datasetById(dataset).isPresent(),
                 "Collected too soon: version %d of %s",
                 version,
                 dataset);

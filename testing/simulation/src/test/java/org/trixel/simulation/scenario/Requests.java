@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +16,8 @@ import org.trixel.client.TrixelClient;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.ErrorKind;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.federation.Member;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.world.Dice;
 import org.trixel.simulation.world.Host;
@@ -29,6 +32,8 @@ final class Requests {
 
     /** The longest that a request may take in all, while faults last for a minute at most. */
     private static final Duration MAX_REQUEST = Duration.ofMinutes(10);
+
+    private static final AccessToken ANY_TOKEN = new AccessToken("0".repeat(64), "");
 
     private final Cluster cluster;
     private final World world;
@@ -75,8 +80,8 @@ final class Requests {
         running.put(host, ended);
         world.note(host, "at", host.site(), "begins", kind, what);
         host.start(() -> {
-            try (TrixelClient client =
-                    new TrixelClient(urlsFrom(host.site()), cluster.sockets().dialerOf(host), TIMEOUT)) {
+            try (TrixelClient client = new TrixelClient(
+                    urlsFrom(host.site()), cluster.sockets().dialerOf(host), Optional.of(ANY_TOKEN), TIMEOUT)) {
                 action.accept(client);
                 world.note(host, "is done");
                 world.count(kind + " done");
@@ -109,6 +114,12 @@ final class Requests {
                 urlsFrom(dice.pick(cluster.initialMembers().sites())),
                 cluster.sockets().dialerOf(Host.current()),
                 TIMEOUT);
+    }
+
+    /** Likewise, but it has only one node to ask. */
+    TrixelClient clientOf(Member node) {
+        return new TrixelClient(
+                List.of(node.host() + ":" + node.port()), cluster.sockets().dialerOf(Host.current()), TIMEOUT);
     }
 
     private List<String> urlsFrom(String site) {

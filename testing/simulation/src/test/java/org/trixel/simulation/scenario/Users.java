@@ -73,21 +73,12 @@ final class Users {
 
     /** For a script that keeps no audit of its own. Their answers are checked all the same. */
     static Users of(Cluster cluster, Requests requests) {
-        World world = cluster.world();
-        History history = new History(world);
-        Users users = new Users(
-                world,
+        return new Users(
+                cluster.world(),
                 requests,
-                history,
+                History.following(cluster),
                 new Promises(cluster.log().view(), RetentionPolicy.DEFAULT),
                 new FullDisks(cluster));
-        cluster.sockets().tap((from, to, _, message) -> history.overhear(from, to, message));
-        cluster.log().onEntry(entry -> {
-            if (cluster.log().view().version() > history.newest()) {
-                history.tookEffect(entry, cluster.log().ingests());
-            }
-        });
-        return users;
     }
 
     void askForAnalyses() {

@@ -10,7 +10,7 @@ public final class SnapshotOption {
             names = "--snapshot",
             paramLabel = "N",
             description =
-                    "Reads this version instead of the newest. A snapshot_id, N@HASH, is checked against the history.")
+                    "Reads this version or tag instead of the newest. A snapshot_id, N@HASH, is checked against the history.")
     Optional<String> snapshot = Optional.empty();
 
     public Optional<SnapshotName> get() {

@@ -1,14 +1,9 @@
 package org.trixel.cli.dataset;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.command.SnapshotOption;
-import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.DatasetInfo;
 import org.trixel.formats.read.FileReaders;
 import org.trixel.model.dataset.Dataset;
@@ -19,18 +14,21 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
- * {@code trixel dataset}: creates a dataset from a sample file, widens its halo, and lists or shows datasets. Only the
+ * {@code trixel dataset}: creates a dataset from a sample file, widens its halo, and shows it. Only the
  * schema is read from the sample file; {@link IngestCommand} adds cells.
  */
 @Command(
         name = "dataset",
-        description = "Creates, alters, drops, lists and shows datasets.",
+        description = "Creates, alters, drops, lists and shows datasets, and says who may use them.",
         subcommands = {
             DatasetCommand.Create.class,
             DatasetCommand.Alter.class,
             DropCommand.class,
             RestoreCommand.class,
-            DatasetCommand.ListAll.class,
+            RightsChangeCommands.Grant.class,
+            RightsChangeCommands.Revoke.class,
+            RightsChangeCommands.Restrict.class,
+            DatasetListCommand.class,
             DatasetCommand.Show.class
         })
 public final class DatasetCommand {
@@ -109,27 +107,6 @@ public final class DatasetCommand {
                     + (dataset.hasPendingWidening()
                             ? " A widening to %s is still pending.".formatted(dataset.ingestHalo())
                             : "");
-        }
-    }
-
-    @Command(name = "list", description = "Lists the datasets.")
-    static final class ListAll extends ClientCommand {
-        @Mixin
-        SnapshotOption snapshot;
-
-        @Override
-        public void run() {
-            List<DatasetView> views =
-                    request("Asking the catalog", (client, _) -> client.survey(Optional.empty(), snapshot.get()))
-                            .stream()
-                            .map(DatasetView::of)
-                            .toList();
-            List<List<String>> rows = new ArrayList<>(List.of(DatasetView.HEADINGS));
-            views.forEach(view -> rows.add(view.row()));
-            terminal()
-                    .answer(
-                            Map.of("datasets", views),
-                            () -> views.isEmpty() ? "There are no datasets." : HumanFormat.table(rows));
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.trixel.cli.command.Choices;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.client.DatasetInfo;
 import org.trixel.formats.read.reading.Reading;
@@ -20,7 +21,9 @@ import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.time.Durations;
 import org.trixel.protocol.v1.CoverageProto;
+import org.trixel.protocol.v1.DatasetRights;
 import org.trixel.protocol.v1.EdgesProto;
+import org.trixel.protocol.v1.RightsChange;
 
 /**
  * The answer of {@code trixel dataset}: one dataset's schema, halo and size. The components' names are the keys of the
@@ -35,6 +38,7 @@ import org.trixel.protocol.v1.EdgesProto;
  * @param resolution {@code lat} and {@code lon} in degrees for a rectilinear grid, or {@code km} for a curvilinear one
  * @param gaps the first hundred, each as the steps before and after it
  * @param attributes those of the file that it was created from
+ * @param grants each user's right; shown only to the owner and operators
  */
 record DatasetView(
         String name,
@@ -62,7 +66,10 @@ record DatasetView(
         long gapCount,
         List<List<String>> gaps,
         List<SaveView> madeBy,
-        Map<String, Object> attributes) {
+        Map<String, Object> attributes,
+        @Nullable String owner,
+        boolean restricted,
+        Map<String, String> grants) {
     private static final int MAX_GAPS_PRINTED = 5;
 
     record PendingHalo(double haloKm, String haloTime) {
@@ -79,7 +86,15 @@ record DatasetView(
     static final List<String> HEADINGS = List.of("NAME", "GEOMETRY", "VARIABLES", "HOLDS", "CELLS", "SIZE");
 
     static DatasetView ofEmpty(Dataset dataset) {
-        return of(new DatasetInfo(dataset, 0, Optional.empty(), 0, 0, CoverageProto.getDefaultInstance(), List.of()));
+        return of(new DatasetInfo(
+                dataset,
+                0,
+                Optional.empty(),
+                0,
+                0,
+                CoverageProto.getDefaultInstance(),
+                List.of(),
+                DatasetRights.getDefaultInstance()));
     }
 
     static DatasetView of(DatasetInfo info) {
@@ -131,7 +146,12 @@ record DatasetView(
                 info.madeBy().stream()
                         .map(save -> SaveView.of(save, schema.calendar()))
                         .toList(),
-                dataset.metadata().attributes());
+                dataset.metadata().attributes(),
+                Strings.emptyToNull(info.rights().getOwner()),
+                info.rights().getIsRestricted(),
+                info.rights().getGrantsList().stream()
+                        .collect(ImmutableMap.toImmutableMap(
+                                RightsChange.Grant::getUser, grant -> Choices.wordFor(grant.getRight()))));
     }
 
     List<String> row() {
@@ -145,6 +165,10 @@ record DatasetView(
         if (attributes.get("title") instanceof String title) {
             rows.add(List.of("title", title));
         }
+        if (owner != null) {
+            rows.add(List.of("owner", owner + (restricted ? "; it is restricted" : "")));
+        }
+        grants.forEach((user, right) -> rows.add(List.of("grant", user + " may " + right)));
         rows.add(List.of("geometry", shape()));
         rows.add(List.of("time", timing.equals("timeless") ? timing : timing + ", " + calendar + " calendar"));
         if (accumulation != null) {

@@ -127,7 +127,7 @@ public final class ClusterCommand {
             setCompaction(cluster);
             replaceAfter.ifPresent(time -> setHealing(cluster, time));
             String survives;
-            try (TrixelClient client = cluster.client(cluster.nodes(), CATALOG_WAIT)) {
+            try (TrixelClient client = cluster.observer(cluster.nodes(), CATALOG_WAIT)) {
                 survives = client.status().getPromised();
             }
             terminal().answer(new Started(cluster.nodes(), survives), () -> """

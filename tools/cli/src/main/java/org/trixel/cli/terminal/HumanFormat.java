@@ -1,10 +1,13 @@
 package org.trixel.cli.terminal;
 
+import java.time.Instant;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Formats counts, byte sizes and tables for people to read, alike in every locale. Sizes are in powers of 1000. */
 public final class HumanFormat {
@@ -35,6 +38,20 @@ public final class HumanFormat {
         rows.forEach(row -> Arrays.setAll(
                 widths, column -> Math.max(widths[column], row.get(column).length())));
         return rows.stream().map(row -> line(row, widths)).collect(Collectors.joining("\n"));
+    }
+
+    /** A table under its headings, or else a sentence which says that there are no such things. */
+    public static String list(String things, List<String> headings, Stream<List<String>> rows) {
+        List<List<String>> all = Stream.concat(Stream.of(headings), rows).toList();
+        return all.size() == 1 ? "There are no " + things + "." : table(all);
+    }
+
+    /** ISO 8601 in UTC, always with milliseconds, so that times sort as text. */
+    public static String time(long millis) {
+        return new DateTimeFormatterBuilder()
+                .appendInstant(3)
+                .toFormatter(Locale.ROOT)
+                .format(Instant.ofEpochMilli(millis));
     }
 
     private static String line(List<String> row, int[] widths) {

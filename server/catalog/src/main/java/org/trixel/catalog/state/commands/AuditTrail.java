@@ -43,10 +43,10 @@ final class AuditTrail {
                 || !transition.head().build().equals(before);
     }
 
-    /** A split of many tiles takes many entries. */
+    /** One split or one widening may take several entries. */
     private static boolean isLaterStep(StateTransition transition, Command command) {
         long last = transition.head().getAuditEvents();
-        return command.hasBegin()
+        return (command.hasBegin() || command.hasBeginWidening())
                 && transition
                         .store()
                         .get(CatalogTable.AUDIT.key.and(last), AuditEvent.parser())

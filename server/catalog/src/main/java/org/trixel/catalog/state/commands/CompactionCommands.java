@@ -6,12 +6,14 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.UUID;
 import org.trixel.catalog.placement.TimelessPlacement;
 import org.trixel.catalog.state.tables.BatchTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.state.tables.TagTable;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.Command;
@@ -48,8 +50,11 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
         Dataset dataset = datasets.current(DatasetId.parse(sources.getFirst().getDataset()));
         checkNotWidened(dataset, compact);
         CompactedRecord union = new CompactedRecord(sources.getFirst());
+        NavigableSet<Long> tagged = TagTable.keptVersions(transition);
         Streams.forEachPair(
-                sources.stream(), compact.getSourcesList().stream(), (batch, source) -> add(union, batch, source));
+                sources.stream(),
+                compact.getSourcesList().stream(),
+                (batch, source) -> add(union, batch, source, tagged));
         BatchRecord compacted = union.toRecord()
                 .setId(ModelWire.encode(new BatchId(id, 0)))
                 .setSerial(transition.head().getIndex())
@@ -96,17 +101,18 @@ record CompactionCommands(StateTransition transition, DatasetCommands datasets) 
         return KeyValueStore.parse(record, BatchRecord.parser());
     }
 
-    private void add(CompactedRecord union, BatchRecord batch, CompactionSource source) {
+    private void add(CompactedRecord union, BatchRecord batch, CompactionSource source, NavigableSet<Long> tagged) {
         long horizon = transition.head().getExpiry().getHorizon();
         transition.budget().chargeHeap((long) HEAP_BYTES_A_UNIT * source.getUnitsCount());
         Set<Integer> kept = ImmutableSet.copyOf(source.getUnitsList());
         List<Integer> places = new ArrayList<>();
         for (int place = 0; place < batch.getUnitsCount(); place++) {
-            long hiddenAt = batch.getHiddenAt(place);
             if (kept.contains(batch.getUnits(place))) {
                 places.add(place);
             } else {
-                checkArgument(hiddenAt != 0 && hiddenAt <= horizon, "it leaves out a unit that a version still holds");
+                checkArgument(
+                        !TagTable.isNeeded(horizon, tagged, batch, place),
+                        "it leaves out a unit that a version still holds");
             }
         }
         checkArgument(

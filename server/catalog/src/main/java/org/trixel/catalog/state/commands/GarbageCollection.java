@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.state.tables.BatchTable;
@@ -13,6 +15,7 @@ import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.state.tables.TagTable;
 import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
@@ -35,11 +38,13 @@ final class GarbageCollection {
 
     private final StateTransition transition;
     private final StoreReader store;
+    private final NavigableSet<Long> tagged;
     private int rowsLeft = ROWS_AT_ONCE;
 
     GarbageCollection(StateTransition transition) {
         this.transition = transition;
         this.store = transition.store();
+        this.tagged = TagTable.keptVersions(transition);
     }
 
     /** To be called whenever a batch's record is written. One without a live unit waits for the horizon from now on. */
@@ -69,6 +74,9 @@ final class GarbageCollection {
         SpentJobIds.removeOld(transition, SPENT_IDS_AT_ONCE);
         more |= VersionHorizon.advance(transition, readable);
         removeHidden();
+        if (transition.hasUsers()) {
+            TagTable.untaggedVersions(store).forEach(version -> release(version, readable));
+        }
         drops.forEach(this::clearAway);
         more |= BackupHolds.endLapsed(transition);
         return more || rowsLeft == 0 ? 1 : 0;
@@ -78,9 +86,46 @@ final class GarbageCollection {
         Expiry.Builder expiry = transition.head().getExpiryBuilder();
         // Starting where the last entry ended spares a walk over all that was removed before.
         StoreKey from = CatalogTable.HIDDEN_BATCHES.key.and(expiry.getCollectedFrom());
-        Optional<StoreKey> last =
-                removeRows(from, CatalogTable.HIDDEN_BATCHES.key.and(expiry.getHorizon() + 1), this::removeBatch);
+        Optional<StoreKey> last = removeRows(
+                from, CatalogTable.HIDDEN_BATCHES.key.and(expiry.getHorizon() + 1), this::removeUnlessTagged);
         expiry.setCollectedFrom(rowsLeft == 0 ? last.orElseThrow().numberFromEnd(2) : expiry.getHorizon() + 1);
+    }
+
+    /** Gives up a version that has lost its tags, once no job reads it. A later entry then looks at its batches again. */
+    private void release(long version, List<DatasetId> datasets) {
+        if (rowsLeft == 0 || transition.budget().isMaintenanceShareSpent()) {
+            return;
+        }
+        if (tagged.contains(version)) {
+            if (datasets.stream()
+                    .allMatch(dataset -> JobTable.oldestSnapshot(store, dataset, version, version + 1)
+                            .isEmpty())) {
+                transition.pendingWrites().remove(CatalogTable.TAGGED_VERSIONS.key.and(version));
+            }
+            return;
+        }
+        StoreKey batches = CatalogTable.TAGGED_BATCHES.key.and(version);
+        var _ = removeRows(batches, batches.end(), this::removeUnlessTagged);
+        if (rowsLeft > 0) {
+            transition.pendingWrites().remove(CatalogTable.UNTAGGED_VERSIONS.key.and(version));
+        }
+    }
+
+    /** As {@link #removeBatch}. A batch that a tagged version holds is set aside under that version. */
+    private void removeUnlessTagged(StoreKey row) {
+        batchOf(row)
+                .ifPresent(batch -> IntStream.range(0, batch.getUnitsCount())
+                        .mapToObj(place -> TagTable.firstHolding(tagged, batch, place))
+                        .flatMap(Optional::stream)
+                        .findFirst()
+                        .map(version -> CatalogTable.TAGGED_BATCHES
+                                .key
+                                .and(version)
+                                .and(batch.getSerial())
+                                .and(batch.getId().getNumber()))
+                        .ifPresentOrElse(
+                                aside -> transition.pendingWrites().put(aside, new byte[0]),
+                                () -> BatchRemoval.remove(transition, batch)));
     }
 
     private void clearAway(DatasetId id) {
@@ -110,7 +155,8 @@ final class GarbageCollection {
 
     private boolean isRead(DatasetId dataset) {
         long horizon = transition.head().getExpiry().getHorizon();
-        return JobTable.oldestSnapshot(store, dataset, horizon, Long.MAX_VALUE).isPresent();
+        long first = tagged.isEmpty() ? horizon : Math.min(horizon, tagged.first());
+        return JobTable.oldestSnapshot(store, dataset, first, Long.MAX_VALUE).isPresent();
     }
 
     private Optional<ByteString> clear(StoreKey prefix, ByteString lastRow, Consumer<StoreKey> action) {
@@ -137,7 +183,10 @@ final class GarbageCollection {
      * The row ends in a serial and a number. Its batch may have gone already, with its dataset or into a compacted one.
      */
     private void removeBatch(StoreKey row) {
-        store.get(BatchTable.keyOf(row.numberFromEnd(1), row.numberFromEnd(0)), BatchRecord.parser())
-                .ifPresent(batch -> BatchRemoval.remove(transition, batch));
+        batchOf(row).ifPresent(batch -> BatchRemoval.remove(transition, batch));
+    }
+
+    private Optional<BatchRecord> batchOf(StoreKey row) {
+        return store.get(BatchTable.keyOf(row.numberFromEnd(1), row.numberFromEnd(0)), BatchRecord.parser());
     }
 }

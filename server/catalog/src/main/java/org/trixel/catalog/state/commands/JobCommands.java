@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DropTable;
+import org.trixel.catalog.state.tables.JobListing;
 import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.state.tables.VersionHorizon;
@@ -26,7 +27,6 @@ import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.result.JobId;
 import org.trixel.model.time.RetentionPolicy;
-import org.trixel.protocol.v1.JobList;
 import org.trixel.protocol.v1.JobRecord;
 
 /**
@@ -101,9 +101,7 @@ public final class JobCommands {
                     && JobTable.named(transition.store(), id).isEmpty()
                     && isAllowed(transition, datasets, record)) {
                 transition.pendingWrites().put(CatalogTable.JOBS.key.and(id), record);
-                if (record.getDetached() && head.getFormat() >= 7) {
-                    list(transition, record);
-                }
+                JobListing.add(transition, record);
                 head.setBytesOfLargeJobs(head.getBytesOfLargeJobs() + bytesIfLarge(record));
                 ReserveQuotas.chargeJobs(head, ReserveQuotas.bytesOf(record));
                 pins(record).forEach(pin -> transition.pendingWrites().put(pin, new byte[0]));
@@ -114,32 +112,23 @@ public final class JobCommands {
                 .filter(JobId::isValid)
                 .map(JobId::new)
                 .toList()) {
-            if (named.add(id)
-                    && transition.store().get(CatalogTable.JOBS.key.and(id)).isPresent()) {
-                transition.pendingWrites().put(CatalogTable.JOB_RENEWALS.key.and(id), head.getClockMillis());
+            if (named.add(id)) {
+                JobTable.named(transition.store(), id).ifPresent(job -> {
+                    transition.pendingWrites().put(CatalogTable.JOB_RENEWALS.key.and(id), head.getClockMillis());
+                    JobListing.noteHome(transition, job);
+                });
             }
         }
         forgetOld(transition, named, named.size() + FORGOTTEN_AT_ONCE);
         return head.getVersion();
     }
 
-    private static void list(StateTransition transition, JobRecord job) {
-        JobList.Entry.Builder entry =
-                JobList.Entry.newBuilder().setJob(job.getId()).setSnapshot(job.getSnapshot());
-        transition
-                .pendingWrites()
-                .put(listing(job), entry.setIndex(transition.head().getIndex()).build());
-    }
-
-    private static StoreKey listing(JobRecord job) {
-        return CatalogTable.SUBMITTED_JOBS.key.and(job.getUser()).and(job.getId());
-    }
-
     static long cancel(StateTransition transition, JobId id) {
-        if (transition.store().get(CatalogTable.JOBS.key.and(id)).isPresent()) {
+        JobTable.named(transition.store(), id).ifPresent(job -> {
             transition.pendingWrites().put(CatalogTable.CANCELLED_JOBS.key.and(id), new byte[0]);
+            JobListing.markCancelled(transition, job);
             transition.noteAccessChanged();
-        }
+        });
         return transition.head().getVersion();
     }
 
@@ -209,7 +198,7 @@ public final class JobCommands {
     private static void forget(StateTransition transition, JobId id) {
         JobTable.named(transition.store(), id).ifPresent(job -> {
             pins(job).forEach(transition.pendingWrites()::remove);
-            Stream.of(listing(job), CatalogTable.CANCELLED_JOBS.key.and(id))
+            Stream.of(JobListing.keyOf(job), CatalogTable.CANCELLED_JOBS.key.and(id))
                     .filter(row -> transition.head().getFormat() >= 7
                             && transition.store().get(row).isPresent())
                     .forEach(transition.pendingWrites()::remove);

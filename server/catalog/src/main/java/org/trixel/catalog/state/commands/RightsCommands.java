@@ -46,7 +46,7 @@ final class RightsCommands {
     }
 
     void checkAuthor() {
-        if (command.hasAuthor()) {
+        if (command.hasAuthor() && !command.hasJoin()) {
             var _ = users.active(author.getUser(), author.getTimeMillis());
         }
         if (transition.hasUsers() && !author.getIsOperator()) {

@@ -5,7 +5,6 @@ import org.trixel.catalog.state.tables.StateTransition;
 import org.trixel.catalog.state.tables.TagTable;
 import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.PendingWrites;
-import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.TagRecord;
@@ -23,18 +22,20 @@ final class TagCommands {
     static long change(StateTransition transition, Command.ChangeTag change) {
         return RequestIds.once(transition, change.getRequest(), () -> {
             long version = change.getRemove() ? remove(transition, change.getName()) : add(transition, change);
-            StoreKey changed = CatalogTable.TAG_CHANGES.key.and(change.getName());
-            if (transition
-                    .store()
-                    .number(changed)
-                    .filter(index -> index > change.getSeenIndex())
+            if (TagTable.recordOf(transition.store(), change.getName())
+                    .filter(last -> last.getChangedAt() > change.getSeenIndex())
                     .isPresent()) {
                 throw new TrixelException(
                         ErrorCode.WRITE_CONFLICT,
                         "Tag '%s' was changed meanwhile. Repeat the command if need be.",
                         change.getName());
             }
-            transition.pendingWrites().put(changed, transition.head().getIndex());
+            TagRecord.Builder record =
+                    TagRecord.newBuilder().setChangedAt(transition.head().getIndex());
+            if (!change.getRemove()) {
+                record.getTagBuilder().setName(change.getName()).setSnapshot(version);
+            }
+            transition.pendingWrites().put(CatalogTable.TAGS.key.and(change.getName()), record.build());
             return version;
         });
     }
@@ -63,9 +64,7 @@ final class TagCommands {
                 change.hasVersion() ? change.getVersion() : transition.head().getVersion();
         VersionHorizon.checkOffered(store, transition.head(), version);
         PendingWrites writes = transition.pendingWrites();
-        writes.put(
-                CatalogTable.TAGS.key.and(name),
-                TagRecord.newBuilder().setName(name).setVersion(version).build());
+
         writes.put(CatalogTable.TAGGED_VERSIONS.key.and(version), TagTable.tagsOn(store, version) + 1);
         writes.remove(CatalogTable.UNTAGGED_VERSIONS.key.and(version));
         return version;

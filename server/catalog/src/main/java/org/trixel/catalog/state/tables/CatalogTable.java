@@ -72,8 +72,8 @@ public enum CatalogTable {
     SPENT_JOB_IDS(40),
     /** Clock when it was forgotten, job id → job id. */
     SPENT_JOB_AGES(41),
-    /** User, job id → {@code JobList.Entry}, for each detached job that is kept. */
-    SUBMITTED_JOBS(45),
+    /** User, job id → {@code JobList.Entry}, for each detached or cancelled job that is kept. */
+    LISTED_JOBS(45),
     /** Job id → nothing, for each cancelled job that is kept. */
     CANCELLED_JOBS(46),
     /** Dataset, start of a bucket → {@code BucketStatisticsRecord}. */
@@ -106,14 +106,14 @@ public enum CatalogTable {
     VERSION_AUTHORS(85),
     /** Name → {@code TagRecord}. */
     TAGS(86),
-    /** Name → the log index at which a tag of that name was last added or removed. */
-    TAG_CHANGES(87),
     /** Version → how many tags it has. With none, the row stays until no job reads the version. */
     TAGGED_VERSIONS(88),
     /** Version → nothing, from the removal of its last tag until its batches have been looked at again. */
     UNTAGGED_VERSIONS(89),
     /** Tagged version, serial, batch number → nothing, for a batch that is kept only for such a version. */
     TAGGED_BATCHES(90),
+    /** User, node → {@code JobHomeRecord}. */
+    JOB_HOMES(91),
     /** Dataset → {@code SavedDataset}, if it is a job's saved result. */
     SAVED_DATASETS(95),
     /** Dataset, start of what a save covers, its version → {@code SaveRecord}. */

@@ -45,6 +45,11 @@ public final class DeadSpaceIndex {
                         .orElse(true));
     }
 
+    /** Whether enough of a batch in the index is dead, though tagged versions may need some of its hidden units. */
+    public static boolean isWorthRewriting(BatchRecord batch, int unitsNeeded) {
+        return batch.getUnitsCount() - unitsNeeded >= Math.ceilDiv(batch.getUnitsCount(), SHARE);
+    }
+
     /** Later hidings have later versions, so a batch's key never changes once it has one. */
     private static Optional<StoreKey> keyOf(BatchRecord batch) {
         return batch.getHiddenAtList().stream()

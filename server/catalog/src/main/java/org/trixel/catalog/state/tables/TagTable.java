@@ -11,6 +11,7 @@ import org.trixel.catalog.v1.BatchRecord;
 import org.trixel.catalog.v1.TagRecord;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.v1.VersionTag;
 
 /**
  * Reads the tags, which name versions and keep them. A tagged version is an island behind the {@link VersionHorizon}: only
@@ -20,7 +21,13 @@ public final class TagTable {
     private TagTable() {}
 
     public static Optional<Long> versionOf(StoreReader store, String name) {
-        return store.get(CatalogTable.TAGS.key.and(name), TagRecord.parser()).map(TagRecord::getVersion);
+        return recordOf(store, name)
+                .filter(TagRecord::hasTag)
+                .map(record -> record.getTag().getSnapshot());
+    }
+
+    public static Optional<TagRecord> recordOf(StoreReader store, String name) {
+        return store.get(CatalogTable.TAGS.key.and(name), TagRecord.parser());
     }
 
     public static long require(StoreReader store, String name) {
@@ -32,13 +39,13 @@ public final class TagTable {
     }
 
     /** In order of name. */
-    public static List<TagRecord> all(StoreReader store) {
+    public static List<VersionTag> all(StoreReader store) {
         List<TagRecord> tags = new ArrayList<>();
         store.scan(
                 CatalogTable.TAGS.key,
                 CatalogTable.TAGS.key.end(),
                 (_, row) -> tags.add(KeyValueStore.parse(row, TagRecord.parser())));
-        return tags;
+        return tags.stream().filter(TagRecord::hasTag).map(TagRecord::getTag).toList();
     }
 
     public static long tagsOn(StoreReader store, long version) {
@@ -53,6 +60,11 @@ public final class TagTable {
     /** All versions of which {@link #isKept} holds. */
     public static NavigableSet<Long> keptVersions(StoreReader store) {
         return versionsIn(store, CatalogTable.TAGGED_VERSIONS);
+    }
+
+    /** Likewise, for an entry. One of an earlier format must not be charged for looking. */
+    public static NavigableSet<Long> keptVersions(StateTransition transition) {
+        return transition.hasUsers() ? keptVersions(transition.store()) : new TreeSet<>();
     }
 
     /** The versions that have lost their last tag, and that garbage collection has not finished with. */
@@ -70,5 +82,13 @@ public final class TagTable {
     public static Optional<Long> firstHolding(NavigableSet<Long> versions, BatchRecord batch, int place) {
         long added = batch.getOriginsCount() > 0 ? batch.getOrigins(place).getVersion() : batch.getVersion();
         return Optional.ofNullable(versions.ceiling(added)).filter(version -> version < batch.getHiddenAt(place));
+    }
+
+    /** Whether any version from the horizon on, or one of some before it, holds a unit. */
+    public static boolean isNeeded(long horizon, NavigableSet<Long> versions, BatchRecord batch, int place) {
+        long hiddenAt = batch.getHiddenAt(place);
+        return hiddenAt == 0
+                || hiddenAt > horizon
+                || firstHolding(versions, batch, place).isPresent();
     }
 }

@@ -81,7 +81,7 @@ final class CompactionAttempt {
         return CompactionSource.newBuilder()
                 .setSerial(batch.serial())
                 .setId(ModelWire.encode(batch.id()))
-                .addAllUnits(batch.unitsNeededFrom(catalog.view().horizon()))
+                .addAllUnits(catalog.compactions().unitsNeeded(batch))
                 .setFootprint(TileSetWire.encode(batch.footprint()))
                 .build();
     }

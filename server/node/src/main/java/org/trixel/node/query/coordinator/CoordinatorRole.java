@@ -5,6 +5,7 @@ import static org.trixel.node.auth.AccessRole.PEER;
 
 import java.time.Duration;
 import org.trixel.catalog.Catalog;
+import org.trixel.node.auth.OpenReads;
 import org.trixel.node.crash.CrashGuard;
 import org.trixel.node.metrics.MetricSink;
 import org.trixel.node.query.plan.JobPlanner;
@@ -28,6 +29,7 @@ public final class CoordinatorRole implements AutoCloseable {
     private final JobQueue queue;
     private final JobAdmission admission;
     private final JobCoordinator coordinator;
+    private final JobCalls calls;
     private final SubmittedJobs submitted;
 
     public CoordinatorRole(
@@ -51,7 +53,8 @@ public final class CoordinatorRole implements AutoCloseable {
                 task -> Thread.startVirtualThread(task));
         coordinator = new JobCoordinator(
                 network, catalog.view(), admission, limits, leases, queue, siteOffload, memory.relays());
-        submitted = new SubmittedJobs(catalog, plans, coordinator);
+        calls = new JobCalls(catalog, coordinator, new OpenReads(catalog));
+        submitted = new SubmittedJobs(network, catalog, plans, coordinator);
     }
 
     public void route(RpcRoutes routes, CrashGuard guard) {
@@ -62,7 +65,7 @@ public final class CoordinatorRole implements AutoCloseable {
                         guard.guard(
                                 SubmitRequest::getText,
                                 _ -> CrashGuard.MAX_CRASH_AGE,
-                                (_, request, replies) -> replies.accept(coordinator.explain(request))))
+                                (caller, request, replies) -> replies.accept(calls.explain(caller, request))))
                 .limitedAs(RequestClass.JOB)
                 .checkedBy(JobRequests::check);
         routes.stream(
@@ -71,7 +74,7 @@ public final class CoordinatorRole implements AutoCloseable {
                         guard.guard(
                                 SubmitRequest::getId,
                                 _ -> CrashGuard.MAX_CRASH_AGE,
-                                (_, request, replies) -> replies.accept(coordinator.submit(request))))
+                                (caller, request, replies) -> replies.accept(calls.submit(caller, request))))
                 .limitedAs(RequestClass.JOB)
                 .checkedBy(JobRequests::check);
         routes.stream(
@@ -82,7 +85,7 @@ public final class CoordinatorRole implements AutoCloseable {
                                         ? request.getSubmission().getId()
                                         : request.getJob(),
                                 request -> Duration.ofMillis(request.getAgeMillis()),
-                                (_, request, replies) -> coordinator.fetch(request, replies)))
+                                calls::fetch))
                 .limitedAs(RequestClass.JOB)
                 .checkedBy(JobRequests::check);
         routes.stream(
@@ -91,11 +94,14 @@ public final class CoordinatorRole implements AutoCloseable {
                         guard.guard(
                                 JobRequest::getJob,
                                 _ -> CrashGuard.MAX_CRASH_AGE,
-                                (_, request, replies) -> replies.accept(submitted.show(request))))
+                                (caller, request, replies) -> replies.accept(submitted.show(caller, request))))
                 .checkedBy(JobRequests::check);
-        routes.unary(ClientsGrpc.getListJobsMethod(), CLIENT, submitted::list).checkedBy(JobRequests::check);
-        routes.unary(ClientsGrpc.getCancelJobMethod(), CLIENT, submitted::cancel)
+        routes.unaryFor(ClientsGrpc.getListJobsMethod(), CLIENT, submitted::list)
+                .limitedAs(RequestClass.SURVEY)
                 .checkedBy(JobRequests::check);
+        routes.unaryFor(ClientsGrpc.getCancelJobMethod(), CLIENT, submitted::cancel)
+                .checkedBy(JobRequests::check);
+        routes.unary(PeersGrpc.getReportJobsMethod(), PEER, coordinator.states()::report);
         routes.unary(PeersGrpc.getReportTrafficMethod(), PEER, ledger::report);
     }
 

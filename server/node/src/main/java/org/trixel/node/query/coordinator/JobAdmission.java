@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.trixel.catalog.Catalog;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
@@ -17,6 +18,7 @@ import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.model.result.SnapshotName;
 import org.trixel.model.tile.Tile;
+import org.trixel.node.auth.Permissions;
 import org.trixel.node.query.plan.CostEstimate;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
@@ -50,7 +52,6 @@ public final class JobAdmission {
 
     private static final long BYTES_PER_LISTED_CHUNK = 80;
 
-    private static final int MAX_USER = 128;
     private static final Duration TIME_TO_FIND_DEAD = Duration.ofMillis(300);
     private static final Duration TIME_TO_FIND_FROZEN = Duration.ofSeconds(4);
 
@@ -75,12 +76,12 @@ public final class JobAdmission {
      *
      * @param beforeWrite is told the record that the log will have if no commit comes first, and may refuse it
      */
-    JobPlan confirm(SubmitRequest request, Consumer<JobPlanner.Checked> beforeWrite) {
+    JobPlan confirm(SubmitRequest request, JobCaller caller, Consumer<JobPlanner.Checked> beforeWrite) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         OptionalLong snapshot = askedSnapshot(request, timeout);
         // A repeat keeps the first confirmation, whatever has been dropped or has expired since.
         while (!plans.isConfirmed(new JobId(request.getId()))) {
-            JobPlanner.Checked checked = plans.check(record(request), snapshot, timeout);
+            JobPlanner.Checked checked = plans.check(record(request), snapshot, caller::checkRead, timeout);
             JobRecord record = checked.record();
             try (var _ = plans.hold(checked)) {
                 checkSnapshotId(request, checked);
@@ -90,7 +91,7 @@ public final class JobAdmission {
             } catch (TrixelException e) {
                 // If this node was behind on a drop, it is no longer, and the name may stand for a new dataset.
                 if (e.code() != ErrorCode.UNKNOWN_DATASET
-                        || plans.check(record, snapshot, timeout)
+                        || plans.check(record, snapshot, caller::checkRead, timeout)
                                 .record()
                                 .getDatasetsList()
                                 .equals(record.getDatasetsList())) {
@@ -99,10 +100,13 @@ public final class JobAdmission {
             }
         }
         JobPlan plan = plans.ofId(new JobId(request.getId()), timeout);
+        // This node has now seen every restriction that came before the job.
+        checkOpenTo(caller, plan);
         checkLimitsAfresh(plan);
         checkSameJob(request, snapshot, plan.record());
         checkClientLimit(request, plan);
         JobLog.confirmed(plan.record());
+        caller.admitted(plan.record());
         return plan;
     }
 
@@ -164,11 +168,19 @@ public final class JobAdmission {
      * Returns a confirmed job's plan. Its size is known only at its snapshot, so it may still be refused here, at each
      * fetch too.
      */
-    JobPlan admitted(JobId id, Duration timeout) {
+    JobPlan admitted(JobId id, JobCaller caller, Duration timeout) {
         JobPlan plan = plans.ofId(id, timeout);
-        catalog.view().checkNotCancelled(id);
+        checkOpenTo(caller, plan);
         checkLimits(plan);
+        caller.admitted(plan.record());
         return plan;
+    }
+
+    private void checkOpenTo(JobCaller caller, JobPlan plan) {
+        new Permissions(catalog)
+                .afterCatchingUpIfRefused(
+                        () -> plan.record().getDatasetsList().forEach(id -> caller.checkRead(DatasetId.parse(id))));
+        catalog.view().checkNotCancelled(plan.id());
     }
 
     /** Returns when this node has heard of the job, or after so long. */
@@ -243,11 +255,11 @@ public final class JobAdmission {
         return memory.step(plan.record().getUser(), () -> ChunkSelection.describe(plan.chunks()));
     }
 
-    public Explanation explain(SubmitRequest request) {
+    Explanation explain(SubmitRequest request, JobCaller caller) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
         catalog.sync(timeout);
         OptionalLong snapshot = askedSnapshot(request, timeout);
-        JobPlanner.Checked checked = plans.check(record(request), snapshot, timeout);
+        JobPlanner.Checked checked = plans.check(record(request), snapshot, caller::checkRead, timeout);
         checkSnapshotId(request, checked);
         catalog.retention().check(checked.record());
         try (var _ = plans.hold(checked)) {
@@ -336,10 +348,6 @@ public final class JobAdmission {
     }
 
     private JobRecord record(SubmitRequest request) {
-        if (request.getUser().length() > MAX_USER) {
-            throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "A user's name may have %d characters. Shorten TRIXEL_USER.", MAX_USER);
-        }
         return JobRecord.newBuilder()
                 .setSnapshotId(fullName(request)
                         .filter(name -> !name.toString().equals(catalog.view().snapshotId(name.version())))

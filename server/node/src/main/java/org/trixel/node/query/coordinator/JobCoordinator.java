@@ -1,9 +1,6 @@
 package org.trixel.node.query.coordinator;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.trixel.catalog.view.CatalogView;
@@ -27,6 +24,7 @@ import org.trixel.protocol.ResultWire;
 import org.trixel.protocol.v1.Confirmation;
 import org.trixel.protocol.v1.Explanation;
 import org.trixel.protocol.v1.FetchRequest;
+import org.trixel.protocol.v1.JobStatus;
 import org.trixel.protocol.v1.ResultFrame;
 import org.trixel.protocol.v1.SubmitRequest;
 import org.trixel.protocol.v1.Usage;
@@ -58,13 +56,8 @@ public final class JobCoordinator {
     private static final Duration STRIPE_WAIT = Duration.ofSeconds(1);
 
     private static final Duration CANCELLATION_CHECK = Duration.ofMillis(500);
-    private static final int MAX_JOBS_REMEMBERED = 4096;
 
-    private final Set<JobId> computedAhead = Collections.newSetFromMap(Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumSize(MAX_JOBS_REMEMBERED)
-            .<JobId, Boolean>build()
-            .asMap());
+    private final JobStates states;
     private final PeerNetwork network;
     private final CatalogView catalog;
     private final JobAdmission admission;
@@ -85,19 +78,23 @@ public final class JobCoordinator {
         this.catalog = catalog;
         this.admission = admission;
         this.queue = queue;
+        states = new JobStates(catalog::index);
         gate = new JobGate(Runtime.getRuntime().availableProcessors(), network.health());
         streams = new ChunkStreams(network, catalog, limits, leases, queue, siteOffload, relays);
     }
 
     /** Confirms a job and returns its snapshot. A detached job is then computed ahead, in the background. */
-    public Confirmation submit(SubmitRequest request) {
+    Confirmation submit(SubmitRequest request, JobCaller caller) {
         JobPlan plan;
         try (var _ = gate.enter(request.getUser())) {
             plan = new Witnesses(network, catalog)
-                    .confirm(Duration.ofMillis(request.getTimeoutMillis()), () -> admission.confirm(request, _ -> {}));
+                    .confirm(
+                            Duration.ofMillis(request.getTimeoutMillis()),
+                            () -> admission.confirm(request, caller, _ -> {}));
         }
         if (plan.record().getDetached()) {
-            Thread.startVirtualThread(() -> computeAhead(plan));
+            JobStates.Work work = states.begin(plan.record());
+            Thread.startVirtualThread(() -> computeAhead(plan, work));
         }
         return Confirmation.newBuilder()
                 .setJob(plan.record().getId())
@@ -106,18 +103,19 @@ public final class JobCoordinator {
                 .build();
     }
 
-    public Explanation explain(SubmitRequest request) {
+    Explanation explain(SubmitRequest request, JobCaller caller) {
         try (var _ = gate.enter(request.getUser())) {
-            return admission.explain(request);
+            return admission.explain(request, caller);
         }
     }
 
-    private void computeAhead(JobPlan plan) {
-        try (var _ = admission.admitAhead(plan);
+    private void computeAhead(JobPlan plan, JobStates.Work work) {
+        try (work;
+                var _ = admission.admitAhead(plan);
                 var _ = admission.hold(plan)) {
             watch(plan, () -> {}, () -> {
                 if (streams.computeAhead(plan).cardinality() == plan.chunks().size()) {
-                    computedAhead.add(plan.id());
+                    work.setOutcome(JobStatus.State.DONE);
                     JobLog.note(plan.record(), "has been computed");
                 }
             });
@@ -126,9 +124,8 @@ public final class JobCoordinator {
         }
     }
 
-    /** Whether this node took the job's submission, and saw all its chunks kept. */
-    boolean hasComputedAhead(JobId id) {
-        return computedAhead.contains(id);
+    JobStates states() {
+        return states;
     }
 
     /**
@@ -138,7 +135,7 @@ public final class JobCoordinator {
      * @param check runs now and then, and ends the work by throwing
      */
     void computeToEnd(JobId id, Duration timeout, Runnable check) {
-        JobPlan plan = admission.admitted(id, timeout);
+        JobPlan plan = admission.admitted(id, JobCaller.NODE, timeout);
         try (var _ = admission.hold(plan)) {
             watch(plan, check, () -> {
                 FetchRequest.Builder rest =
@@ -170,14 +167,14 @@ public final class JobCoordinator {
      * Streams a job's result: its layout, and then the blocks of each chunk that is asked for. Any node serves any
      * chunk of any job. If the request carries a submission, the job is confirmed first.
      */
-    public void fetch(FetchRequest request, Consumer<ResultFrame> client) {
+    void fetch(FetchRequest request, JobCaller caller, Consumer<ResultFrame> client) {
         Consumer<ResultFrame> replies = new OneAtATime<>(client);
         try (ProgressSigns signs = new ProgressSigns(
                 () -> admission.planningSteps() + gate.steps(),
                 progress -> replies.accept(
                         ResultFrame.newBuilder().setProgress(progress).build()))) {
             if (!request.hasSubmission()) {
-                fetch(request, replies, signs, () -> {});
+                fetch(request, caller, replies, signs, () -> {});
                 return;
             }
             try (JobGate.Pass pass = gate.enter(request.getSubmission().getUser())) {
@@ -188,13 +185,18 @@ public final class JobCoordinator {
                     }
                     replies.accept(frame);
                 };
-                fetch(request, watched, signs, pass::close);
+                fetch(request, caller, watched, signs, pass::close);
             }
         }
     }
 
     /** @param ifLarge runs once the job is known to be large */
-    private void fetch(FetchRequest request, Consumer<ResultFrame> replies, ProgressSigns signs, Runnable ifLarge) {
+    private void fetch(
+            FetchRequest request,
+            JobCaller caller,
+            Consumer<ResultFrame> replies,
+            ProgressSigns signs,
+            Runnable ifLarge) {
         Duration wait = Duration.ofMillis(request.getCatalogTimeoutMillis());
         JobTrafficCounter traffic = new JobTrafficCounter(
                 network, request.hasSubmission() ? request.getSubmission().getId() : request.getJob());
@@ -213,8 +215,8 @@ public final class JobCoordinator {
                 }
             };
             JobPlan plan = request.hasSubmission()
-                    ? admission.confirm(request.getSubmission(), begin)
-                    : admission.admitted(new JobId(request.getJob()), wait);
+                    ? admission.confirm(request.getSubmission(), caller, begin)
+                    : admission.admitted(new JobId(request.getJob()), caller, wait);
             try (var _ = admission.hold(plan);
                     var _ = admission.holdFetch(
                             plan,

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.trixel.catalog.Catalog;
@@ -151,18 +152,20 @@ public final class JobPlanner {
      * Refuses a job that makes no sense, or reaches past a halo, by the newest datasets.
      *
      * @param snapshot empty for the newest that this node has seen
+     * @param checkRead may refuse each dataset that the job names, before anything of it can show in another refusal
      */
-    public Checked check(JobRecord record, OptionalLong snapshot, Duration timeout) {
-        Checked checked = checkAgainstNewest(record, snapshot, timeout);
+    public Checked check(JobRecord record, OptionalLong snapshot, Consumer<DatasetId> checkRead, Duration timeout) {
+        Checked checked = checkAgainstNewest(record, snapshot, checkRead, timeout);
         if (checked.job().usesAnalyses()) {
             catalog.requireFormat(7, "A job with inline regions, 'label' or the features of docs/analyses.md", timeout);
         }
         return checked;
     }
 
-    private Checked checkAgainstNewest(JobRecord record, OptionalLong snapshot, Duration timeout) {
+    private Checked checkAgainstNewest(
+            JobRecord record, OptionalLong snapshot, Consumer<DatasetId> checkRead, Duration timeout) {
         try {
-            return checkNow(record, snapshot);
+            return checkNow(record, snapshot, checkRead);
         } catch (TrixelException e) {
             if (!e.code().isRefusal() || e.code() == ErrorCode.LIMIT_EXCEEDED) {
                 throw e;
@@ -170,17 +173,21 @@ public final class JobPlanner {
             // Through another node, a halo may just have been widened, or a dataset created, or dropped and created
             // anew.
             catalog.sync(timeout);
-            return checkNow(record, snapshot);
+            return checkNow(record, snapshot, checkRead);
         }
     }
 
-    private Checked checkNow(JobRecord submitted, OptionalLong snapshot) {
+    private Checked checkNow(JobRecord submitted, OptionalLong snapshot, Consumer<DatasetId> checkRead) {
+        Function<String, Optional<Dataset>> readable = name -> {
+            Optional<Dataset> found = catalog.view().dataset(name);
+            found.map(Dataset::id).ifPresent(checkRead);
+            return found;
+        };
         JobRecord record = submitted.toBuilder()
                 .setSnapshot(snapshot.orElseGet(catalog.view()::version))
                 .setHasFormat7(catalog.view().format() >= 7)
                 .build();
-        Job job =
-                memory.parse(record.getUser(), record.getSerializedSize(), () -> bind(record, catalog.view()::dataset));
+        Job job = memory.parse(record.getUser(), record.getSerializedSize(), () -> bind(record, readable));
         List<String> ids = job.datasets()
                 .map(Dataset::id)
                 .distinct()
@@ -209,13 +216,19 @@ public final class JobPlanner {
         return synopsisOf(id).isPresent();
     }
 
-    public JobPlan ofId(JobId id, Duration timeout) {
-        Synopsis synopsis = synopsisOf(id)
+    /** A confirmed job's record, which may be large, and must not be kept while waiting. */
+    public JobRecord recordOf(JobId id, Duration timeout) {
+        return catalog.view()
+                .job(id)
                 .or(() -> {
                     catalog.sync(timeout);
-                    return synopsisOf(id);
+                    return catalog.view().job(id);
                 })
                 .orElseThrow(() -> unknown(id));
+    }
+
+    public JobPlan ofId(JobId id, Duration timeout) {
+        Synopsis synopsis = Synopsis.of(recordOf(id, timeout));
         return isWhole(synopsis.reference()) ? small(synopsis.reference(), timeout) : large(synopsis, timeout);
     }
 

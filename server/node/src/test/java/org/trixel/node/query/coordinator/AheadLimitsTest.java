@@ -107,7 +107,7 @@ class AheadLimitsTest {
                     memory.relays());
 
             for (int job = 0; job < 60; job++) {
-                coordinator.submit(submission());
+                coordinator.submit(submission(), JobCaller.NODE);
             }
 
             isStuck.await();
@@ -121,7 +121,7 @@ class AheadLimitsTest {
         Duration maxStandstill = Duration.ofMillis(300);
         ChunkResultCache kept = new ChunkResultCache(folder.resolve("kept"), () -> true);
         MergeRequest fetch = MergeRequest.newBuilder()
-                .setJob(admission.confirm(submission(), _ -> {}).reference())
+                .setJob(admission.confirm(submission(), JobCaller.NODE, _ -> {}).reference())
                 .build();
         List<JobFrame> frames = new ArrayList<>();
         try (TaskGroup rival = new TaskGroup(1)) {

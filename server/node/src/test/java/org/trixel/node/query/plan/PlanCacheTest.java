@@ -29,7 +29,7 @@ class PlanCacheTest {
             JobRecord record = JobRecord.newBuilder()
                     .setText("{from: swath, time: [1970-01-01, 1970-01-02], compute: {n: count(swath.v)}}")
                     .build();
-            JobPlanner.Checked job = plans.check(record, OptionalLong.empty(), Duration.ZERO);
+            JobPlanner.Checked job = plans.check(record, OptionalLong.empty(), _ -> {}, Duration.ZERO);
             WeakReference<JobPlan> cached = new WeakReference<>(plans.of(job));
             assertThat(cached.refersTo(plans.of(job))).isTrue();
 

@@ -1,0 +1,99 @@
+package org.trixel.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.UUID;
+import org.trixel.protocol.security.AccessToken;
+import org.trixel.protocol.v1.AuditEvent;
+import org.trixel.protocol.v1.AuditPage;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.RightsChange;
+import org.trixel.protocol.v1.RightsRequest;
+import org.trixel.protocol.v1.User;
+import org.trixel.protocol.v1.UserChange;
+import org.trixel.protocol.v1.UserReply;
+import org.trixel.protocol.v1.UserRequest;
+
+/** The requests about users, their rights to datasets, and the audit. docs/users.md says who may make each. */
+public final class AccessClient {
+    private final FailoverNodes nodes;
+    private final Duration timeout;
+    private final Optional<AccessToken> ownToken;
+
+    AccessClient(FailoverNodes nodes, Duration timeout, Optional<AccessToken> ownToken) {
+        this.nodes = nodes;
+        this.timeout = timeout;
+        this.ownToken = ownToken;
+    }
+
+    /** Adds a user who never expires, and has the usual quota. */
+    public AccessToken addUser(String name, User.Role role) {
+        return addUser(name, role, Optional.empty(), OptionalInt.empty());
+    }
+
+    /** Returns the user's token. It is drawn here, and the federation keeps only its hash, so it cannot be had again. */
+    public AccessToken addUser(String name, User.Role role, Optional<Duration> expiresAfter, OptionalInt maxDatasets) {
+        AccessToken token = ownToken.orElseThrow(() -> new IllegalStateException("This client was given no token"))
+                .drawForUser();
+        UserChange.Add.Builder add = UserChange.Add.newBuilder().setRole(role).setTokenSha256(token.sha256());
+        expiresAfter.map(Duration::toMillis).ifPresent(add::setExpiresAfterMillis);
+        maxDatasets.ifPresent(add::setMaxDatasets);
+        return token.withIndex(
+                change(UserChange.newBuilder().setName(name).setAdd(add)).getAddedAt());
+    }
+
+    /** For good: the name is never used again. The user's datasets stay. */
+    public void revokeUser(String name) {
+        change(UserChange.newBuilder().setName(name).setRevoke(UserChange.Revoke.getDefaultInstance()));
+    }
+
+    /** In order of name, the revoked ones too. */
+    public List<User> users() {
+        return nodes.list(ClientsGrpc.getListUsersMethod(), 0, timeout).getUsersList();
+    }
+
+    /** Oldest first. */
+    public List<AuditEvent> audit() {
+        return nodes.listAll(
+                ClientsGrpc.getReadAuditMethod(), AuditPage::getEventsList, AuditEvent::getNumber, timeout);
+    }
+
+    /** Replaces the user's right to a dataset. {@code NONE} revokes it. */
+    public void grant(String dataset, String user, RightsChange.Right right) {
+        change(RightsChange.newBuilder()
+                .setDataset(dataset)
+                .setGrant(RightsChange.Grant.newBuilder().setUser(user).setRight(right)));
+    }
+
+    /** Lets only its owner, operators and those granted read a dataset. */
+    public void restrict(String dataset) {
+        change(RightsChange.newBuilder().setDataset(dataset).setRestricted(true));
+    }
+
+    public void unrestrict(String dataset) {
+        change(RightsChange.newBuilder().setDataset(dataset).setRestricted(false));
+    }
+
+    private UserReply change(UserChange.Builder change) {
+        return nodes.call(
+                ClientsGrpc.getChangeUserMethod(),
+                millis -> UserRequest.newBuilder()
+                        .setChange(change)
+                        .setTimeoutMillis(millis)
+                        .build(),
+                timeout);
+    }
+
+    private void change(RightsChange.Builder change) {
+        change.setId(UUID.randomUUID().toString());
+        nodes.writeAtIndex(
+                ClientsGrpc.getChangeRightsMethod(),
+                (millis, seen) -> RightsRequest.newBuilder()
+                        .setChange(change.setSeenIndex(seen))
+                        .setTimeoutMillis(millis)
+                        .build(),
+                timeout);
+    }
+}

@@ -1,0 +1,147 @@
+package org.trixel.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.trixel.catalog.Samples.assertRefused;
+import static org.trixel.catalog.Samples.steps;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.trixel.catalog.Samples;
+import org.trixel.catalog.v1.Author;
+import org.trixel.catalog.v1.Command;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.protocol.v1.AuditEvent;
+import org.trixel.protocol.v1.RightsChange;
+import org.trixel.protocol.v1.RightsChange.Right;
+import org.trixel.protocol.v1.User;
+import org.trixel.protocol.v1.UserChange;
+
+/** The races that only the log can settle: commands that come late, or twice. */
+class AccessRegistryTest {
+    @TempDir
+    Path folder;
+
+    private TestLog log;
+    private AccessRegistry access;
+
+    @BeforeEach
+    void start() {
+        log = new TestLog(folder);
+        access = log.replica.access((command, _) -> log.append(command.toBuilder()));
+        log.append(addUser("ada", UserChange.Add.newBuilder().setRole(User.Role.WRITE)));
+    }
+
+    @AfterEach
+    void stop() {
+        log.close();
+    }
+
+    @Test
+    void aWriteThatIsOvertakenByARevocationStaysRefusedThoughTheRightComesBack() {
+        log.append(grant(Right.WRITE));
+        Command.Builder late = by("ada", "ingest").setCommit(steps(log.view, 0));
+        log.append(grant(Right.NONE));
+        assertRefused(ErrorCode.FORBIDDEN, () -> log.append(late));
+
+        log.append(grant(Right.WRITE));
+        assertRefused(ErrorCode.FORBIDDEN, () -> log.append(late));
+
+        Command.Builder later = by("ada", "ingest").setCommit(steps(log.view, 0));
+        log.append(revoke("ada"));
+        assertRefused(ErrorCode.BAD_TOKEN, () -> log.append(later));
+        assertThat(log.view.version()).isZero();
+        assertThat(actions()).doesNotContain("ingest");
+    }
+
+    @Test
+    void aGrantThatComesLateOrTwiceUndoesNoRevocation() {
+        Command.Builder repeated = grant(Right.WRITE);
+        Command.Builder givenUp = grant(Right.WRITE);
+        log.append(repeated);
+        log.append(grant(Right.NONE));
+
+        log.append(repeated);
+        assertRefused(ErrorCode.WRITE_CONFLICT, () -> log.append(givenUp));
+        assertThat(access.rights().grantsOf(Samples.RAIN.id())).isEmpty();
+    }
+
+    @Test
+    void aCommandThatEntersTheLogTwiceEntersTheAuditOnce() {
+        for (Command.Builder command : List.of(
+                addUser("bo", UserChange.Add.newBuilder()),
+                revoke("bo"),
+                grant(Right.READ),
+                by("shared", "ingest").setCommit(steps(log.view, 0)),
+                by("shared", "delete").setDelete(Samples.deleteHours(5, 6)),
+                by("shared", "dataset alter").setBeginWidening(log.widen(Samples.RAIN.halo())),
+                by("shared", "recover").setNote("id"))) {
+            assertThat(log.append(command)).isEqualTo(log.append(command));
+        }
+        assertThat(actions())
+                .containsExactly(
+                        "user add",
+                        "user add",
+                        "user revoke",
+                        "dataset grant",
+                        "ingest",
+                        "delete",
+                        "dataset alter",
+                        "recover");
+    }
+
+    @Test
+    void anOperatorWhoHasExpiredIsNoSuccessorToTheFederationsOwnToken() {
+        log.append(addUser(
+                "chief", UserChange.Add.newBuilder().setRole(User.Role.OPERATOR).setExpiresAfterMillis(1000)));
+        Command.Builder tooLate = revoke("shared");
+        tooLate.getAuthorBuilder().setTimeMillis(1000);
+
+        assertRefused(ErrorCode.BAD_ARGUMENT, () -> log.append(tooLate));
+        log.append(revoke("shared"));
+        assertThat(access.users().isSharedRevoked()).isTrue();
+    }
+
+    @Test
+    void theAuditKeepsTheLastHundredThousandEvents() {
+        for (int note = 0; note < 100_002; note++) {
+            log.append(by("shared", "note").setNote("id" + note));
+        }
+        assertThat(access.eventsAfter(0).getFirst().getNumber()).isEqualTo(4);
+        assertThat(access.eventsAfter(100_002))
+                .extracting(AuditEvent::getNumber)
+                .containsExactly(100_003L);
+    }
+
+    private List<String> actions() {
+        return access.eventsAfter(0).stream().map(AuditEvent::getAction).toList();
+    }
+
+    private Command.Builder by(String user, String action) {
+        return Command.newBuilder()
+                .setAuthor(Author.newBuilder().setUser(user).setAction(action).setSeenIndex(log.view.index()));
+    }
+
+    private Command.Builder addUser(String name, UserChange.Add.Builder add) {
+        return by("shared", "user add")
+                .setChangeUser(UserChange.newBuilder().setName(name).setAdd(add.setTokenSha256("of " + name)));
+    }
+
+    private Command.Builder revoke(String name) {
+        return by("shared", "user revoke")
+                .setChangeUser(UserChange.newBuilder().setName(name).setRevoke(UserChange.Revoke.getDefaultInstance()));
+    }
+
+    private Command.Builder grant(Right right) {
+        return by("shared", "dataset grant")
+                .setChangeRights(RightsChange.newBuilder()
+                        .setId(UUID.randomUUID().toString())
+                        .setDataset("rain")
+                        .setSeenIndex(log.view.index())
+                        .setGrant(RightsChange.Grant.newBuilder().setUser("ada").setRight(right)));
+    }
+}

@@ -1,0 +1,104 @@
+package org.trixel.node.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static org.trixel.node.auth.AccessRole.OPERATOR;
+import static org.trixel.node.auth.AccessRole.WRITER;
+
+import java.time.Duration;
+import java.util.regex.Pattern;
+import org.trixel.catalog.Catalog;
+import org.trixel.catalog.state.tables.UserTable;
+import org.trixel.model.user.UserNames;
+import org.trixel.node.rpc.RequestChecks;
+import org.trixel.node.rpc.RpcRoutes;
+import org.trixel.node.rpc.Witnesses;
+import org.trixel.protocol.v1.AuditPage;
+import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
+import org.trixel.protocol.v1.ListRequest;
+import org.trixel.protocol.v1.RightsChange;
+import org.trixel.protocol.v1.RightsRequest;
+import org.trixel.protocol.v1.UserChange;
+import org.trixel.protocol.v1.UserList;
+import org.trixel.protocol.v1.UserReply;
+import org.trixel.protocol.v1.UserRequest;
+
+/** Serves {@code trixel user}, {@code trixel audit}, and the commands that change the rights to a dataset. */
+record UsersService(Catalog catalog, Witnesses witnesses) {
+    private static final Pattern SHA_256 = Pattern.compile("[0-9a-f]{64}");
+
+    void route(RpcRoutes routes) {
+        routes.unary(ClientsGrpc.getChangeUserMethod(), OPERATOR, this::changeUser)
+                .checkedBy(UsersService::check)
+                .audited(
+                        request -> request.getChange().hasAdd() ? "user add" : "user revoke",
+                        request -> request.getChange().getName());
+        routes.unary(ClientsGrpc.getChangeRightsMethod(), WRITER, this::changeRights)
+                .checkedBy(UsersService::check)
+                .audited(UsersService::wordsOf, request -> request.getChange().getDataset());
+        routes.unary(ClientsGrpc.getListUsersMethod(), OPERATOR, this::listUsers)
+                .checkedBy(AdminRequests::check);
+        routes.unary(ClientsGrpc.getReadAuditMethod(), OPERATOR, this::readAudit)
+                .checkedBy(AdminRequests::check);
+    }
+
+    private UserReply changeUser(UserRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        catalog.requireFormat(UserTable.FIRST_FORMAT, "Adding or revoking a user", timeout);
+        long addedAt = witnesses.confirm(timeout, () -> catalog.access().change(request.getChange(), timeout));
+        return UserReply.newBuilder().setAddedAt(addedAt).build();
+    }
+
+    /** The catalog sees to it that the caller owns the dataset. */
+    private Empty changeRights(RightsRequest request) {
+        Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+        catalog.requireFormat(UserTable.FIRST_FORMAT, "Changing the rights to a dataset", timeout);
+        witnesses.confirmDone(timeout, () -> catalog.access().change(request.getChange(), timeout));
+        return Empty.getDefaultInstance();
+    }
+
+    private UserList listUsers(ListRequest request) {
+        catalog.sync(Duration.ofMillis(request.getTimeoutMillis()));
+        return UserList.newBuilder().addAllUsers(catalog.access().users().all()).build();
+    }
+
+    private AuditPage readAudit(ListRequest request) {
+        catalog.sync(Duration.ofMillis(request.getTimeoutMillis()));
+        return AuditPage.newBuilder()
+                .addAllEvents(catalog.access().eventsAfter(request.getAfter()))
+                .build();
+    }
+
+    private static String wordsOf(RightsRequest request) {
+        if (!request.getChange().hasGrant()) {
+            return "dataset restrict";
+        }
+        return request.getChange().getGrant().getRight() == RightsChange.Right.NONE
+                ? "dataset revoke"
+                : "dataset grant";
+    }
+
+    private static void check(UserRequest request) {
+        RequestChecks.checkTimeout(request.getTimeoutMillis());
+        UserNames.check(request.getChange().getName());
+        if (request.getChange().hasAdd()) {
+            UserChange.Add add = request.getChange().getAdd();
+            checkArgument(
+                    SHA_256.matcher(add.getTokenSha256()).matches(), "'token_sha256' must be 64 hexadecimal digits");
+            RequestChecks.checkDuration("--expires", add.getExpiresAfterMillis());
+            checkArgument(
+                    !add.hasExpiresAfterMillis() || add.getExpiresAfterMillis() > 0,
+                    "--expires must be longer than 0s");
+            checkArgument(add.getMaxDatasets() >= 0, "--datasets cannot be negative");
+        }
+    }
+
+    private static void check(RightsRequest request) {
+        RequestChecks.checkTimeout(request.getTimeoutMillis());
+        RequestChecks.checkId("id", request.getChange().getId());
+        RequestChecks.checkName("dataset", request.getChange().getDataset());
+        if (request.getChange().hasGrant()) {
+            UserNames.check(request.getChange().getGrant().getUser());
+        }
+    }
+}
