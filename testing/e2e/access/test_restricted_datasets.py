@@ -219,3 +219,16 @@ def test_python_has_the_same_rights(owner, guest):
         assert (first.name, first.user, first.dataset, first.time.tzname()) == (1, "owner", "open", "UTC")
         with pytest.raises(tx.Refused, match="no tag"):
             other.at("absent")
+
+
+def test_a_saved_result_is_as_restricted_as_its_inputs_are_now(mirror, owner, guest, granted, tmp_path):
+    again = DAY | {"from": "saved", "compute": {"n": "sum(saved.n)"}}
+    assert "restricted" in guest.call("run", mirror.write(STAGE), save="stolen").failed()
+    owner.json("run", mirror.write(STAGE), save="saved")
+    owner.json("run", mirror.write(again), save="saved_twice")
+    assert "restricted" in guest.call("explain", mirror.write(again)).failed()
+    for name in ("secret", "saved", "saved_twice"):
+        assert "restricted" in guest.call("export", name, "-o", tmp_path).failed()
+    granted("read")
+    assert guest.json("export", "saved_twice", "-o", tmp_path)["files"]
+    assert "owner" in guest.call("run", mirror.write(STAGE), save="saved").failed()
