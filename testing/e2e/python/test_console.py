@@ -121,6 +121,14 @@ def test_the_words_of_users_stay_text(page):
     expect(page.get_by_role("alert")).to_be_hidden()
 
 
+def test_a_listed_job_that_is_too_large_to_draw_shows_its_counters(page, store):
+    job = store.query(JOB | {"group": {"degrees": 0.15}}).submit()
+    page.get_by_role("link", name="Jobs").click()
+    page.get_by_role("link", name=job.id).click()
+    expect(page.get_by_text("too large to draw")).to_be_visible()
+    expect(fact(page, "Cells scanned")).to_have_text(f"{job.report()['cells_scanned']:,}")
+
+
 def test_the_tile_map_lists_the_largest_tile_first(page, cluster):
     page.get_by_role("link", name="Tiles").click()
     expect(page.get_by_role("heading", name="Hottest tiles")).to_be_visible()

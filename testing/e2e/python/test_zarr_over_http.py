@@ -139,6 +139,33 @@ def test_a_result_needs_a_token_or_its_own_signature(cluster, answer, tmp_path):
         assert status(forged + "/.zgroup") == 403
 
 
+@pytest.mark.usefixtures("one_jvm")
+def test_every_read_has_its_users_present_rights(cluster, store, data, tmp_path):
+    store.ingest("private", data["land"], create=True, timeless=True)
+    token = cluster.json("user", "add", "ada", role="read")["token"]
+    (tmp_path / "job.json").write_text(json.dumps({"from": "private", "compute": {"n": "count(private.height)"}}))
+    answer = cluster.json("submit", tmp_path / "job.json", env={"TRIXEL_TOKEN": token})
+    base = cluster.nodes()[0]["http"]
+
+    def statuses():
+        fetch = {"job": answer["job"], "timeoutMillis": 60_000}
+        return [
+            *(status(f"{answer['zarr_url']}/{key}") for key in (".zmetadata", "n/0")),
+            status(f"{base}/results/{answer['job']}/n/0", token),
+            status(f"{base}/api/Fetch", token, method="POST", json=fetch),
+            status(f"{base}/metrics", token),
+        ]
+
+    assert statuses() == [200, 200, 200, 200, 200]
+    cluster.json("dataset", "restrict", "private")
+    assert statuses() == [403, 403, 403, 403, 200]
+    cluster.json("dataset", "grant", "private", "ada", "read")
+    assert statuses() == [200, 200, 200, 200, 200]
+    cluster.json("user", "revoke", "ada")
+    assert statuses() == [403, 403, 401, 401, 401]
+    assert cluster.times_logged(f"Job {answer['job']} of user 'ada'")
+
+
 def test_a_cancelled_job_is_gone_though_its_chunks_were_read(store):
     job = store.query(RAIN).submit()
     url = job.zarr_url

@@ -3,12 +3,14 @@ import { call, session } from "./api.js";
 import { datasetsPage } from "./datasets.js";
 import { element, panel } from "./dom.js";
 import { editorPage } from "./editor.js";
+import { jobsPage } from "./jobs.js";
 import { nodesPage } from "./nodes.js";
 import { tilesPage } from "./tiles.js";
 
 const PAGES = new Map([
   ["#datasets", datasetsPage],
   ["#editor", editorPage],
+  ["#jobs", jobsPage],
   ["#tiles", tilesPage],
   ["#nodes", nodesPage],
 ]);
