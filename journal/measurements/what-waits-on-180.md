@@ -34,7 +34,7 @@ Of a node's 9 s, scanning took 30%, loading pieces 24% (more than half of it the
 | With the tail hedged | After a mix | 17.7, 15.9, 12.9 |
 | With reuse, but not using it | After a restart, with a node dead and one being refilled; to a file | 70.7, 26.4, 30.0, 24.9, and then falling over 15 runs from 20.1 to 14.8 |
 | The same, using it | To a file | 25.5, 16.4, 14.3, 12.8, with 0, 49, 58 and 67% of the cells reused |
-| The last | After a mix, with three nodes dead, the first listed among them; to a file | 19.0, 17.3, 15.4, MAIN4 |
+| The last | After a mix, with three nodes dead, the first listed among them; to a file | 19.0, 17.3, 15.4, 16.9 |
 
 Where it does not say cold, the page caches held up to a quarter of a node's data. Reuse gained little, since a rerun gives a chunk to any site and a tile to either holder, and that build shared no summaries.
 From Python the job took 44.7 s to a file, and 52 s of the client's processor. A point's ten years took 0.11 to 0.16 s. An empty node was refilled with 9.5 GB in under five minutes, beside jobs.
