@@ -11,6 +11,8 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 
 - [Admission control, and limits on connections](decisions/admission-control.md)
 - [Amplification: small requests that stored data makes large](decisions/amplification.md)
+- [Backups of the catalog, and undoing a drop](decisions/backups.md)
+- [Cutting short periods into bands first](decisions/bands-first.md)
 - [The catalog: Ratis for the order, a replica of our own for the state](decisions/catalog.md)
 - [Checking the promises under faults](decisions/chaos.md)
 - [One mechanism for a client's failover](decisions/client-failover.md)
@@ -27,11 +29,16 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Keeping 180 cores, their disks and one link busy](decisions/even-flow.md)
 - [Sums that are the same in any order](decisions/exact-sums.md)
 - [Why the executor is ours, and why it pulls](decisions/executor.md)
+- [Exporting: nodes pass on stored blocks, and the client decodes them](decisions/export.md)
 - [Empty disks that found again, and a node with nobody to ask](decisions/founding.md)
 - [Six gateways at each other site](decisions/gateways.md)
 - [Limits on halos, and cancelling a widening](decisions/halo-limits.md)
 - [Stored halos against exchanged ones](decisions/halos.md)
+- [Healing: making up for a node that stays down](decisions/healing.md)
+- [Not waiting for the slowest of sixty machines](decisions/hedging-the-tail.md)
 - [Hot tiles](decisions/hot-tiles.md)
+- [An hour's ingest in the mix](decisions/hourly-ingests.md)
+- [An HTTP port that costs nothing until it is used](decisions/http-port.md)
 - [Accounting for a job's memory](decisions/job-memory.md)
 - [Lanes: one ingest on many nodes, committed by reference](decisions/lanes.md)
 - [The index and the scrub of a large disk](decisions/large-disks.md)
@@ -40,6 +47,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [The launcher: building on demand, and starting in a second](decisions/launcher.md)
 - [A second opinion on a silent leader](decisions/leader-failover.md)
 - [Who gets a full link](decisions/link-priority.md)
+- [Listing jobs without a write for each, and without asking every node](decisions/listing-jobs.md)
 - [Loading an archive with one command](decisions/loading-archives.md)
 - [A federation on one machine](decisions/local-cluster.md)
 - [Steps with long bounds are kept once for each trixel](decisions/long-bounds.md)
@@ -51,20 +59,25 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Refusing overload at the door](decisions/overload.md)
 - [A parent budget for all memory pools](decisions/parent-budget.md)
 - [Pieces by layer](decisions/pieces-by-layer.md)
+- [Placing monthly and large timeless data](decisions/placed-timeless-tiles.md)
 - [Stopping a poison job](decisions/poison-jobs.md)
 - [The Python client](decisions/python-client.md)
+- [Reading archives' formats with Python's libraries](decisions/python-readers.md)
 - [Exact quantiles without moving values](decisions/quantiles.md)
 - [Ratis 3.3.1, and the folder of the log](decisions/ratis-3.3.1.md)
 - [Ratis's log: a writer out of step](decisions/ratis-log.md)
 - [Reading files](decisions/readers.md)
 - [Rebalancing, and members in the catalog](decisions/rebalancing.md)
 - [How answers are checked](decisions/reference.md)
+- [A release archive with the checkout's own launcher](decisions/release-archive.md)
 - [Reshaping the code, and the old names](decisions/renames.md)
 - [Changing the tile map under running jobs and ingests](decisions/reshaping.md)
+- [Restarting every node at once](decisions/restarting-all.md)
 - [Writing result files](decisions/result-files.md)
 - [A large result, from many nodes and all sites](decisions/result-path.md)
 - [An operator's word after a reboot, and no empty catalog over pieces](decisions/resume.md)
 - [Scanning a run of steps at a time](decisions/run-scan.md)
+- [Saving a result as a dataset](decisions/saved-results.md)
 - [Making the grid scan faster](decisions/scan-speed.md)
 - [Warming the scanners](decisions/scanner-warm-up.md)
 - [Scanning a tile](decisions/scanning.md)
@@ -76,20 +89,24 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [The main job's scan, a third time](decisions/sparse-scan.md)
 - [Stages and running values](decisions/stages.md)
 - [A catalog whose voters are alive but starved](decisions/starved-catalog.md)
+- [Stencils for joins between grids](decisions/stencils.md)
 - [One stored reading for each dataset](decisions/stored-readings.md)
 - [What stored data costs a node later](decisions/stored-state.md)
 - [Who cuts an ingest: the client or a node](decisions/streaming-ingest.md)
 - [Jobs that would sum running totals](decisions/sums-of-running-totals.md)
 - [Making swath jobs cheaper](decisions/swath-speed.md)
 - [Removing pieces, and full disks](decisions/sweeping.md)
+- [Sockets and Raft before scans](decisions/thread-priorities.md)
 - [The size of a tile](decisions/tiles.md)
 - [When a file's cells were observed](decisions/times-of-observation.md)
 - [Counting a job's bytes once](decisions/traffic-ledger.md)
 - [Transposing an ingest through a scratch file](decisions/transposing.md)
+- [Users and rights live in the catalog, and the log checks every write](decisions/users-in-the-catalog.md)
 - [Loading the Vector API](decisions/vector-module.md)
 - [Verifying what a loader sends](decisions/verifying-loaders.md)
 - [The version gate, and a history that covers effects](decisions/version-gate.md)
 - [Loops, time fields and groups by value](decisions/visits.md)
+- [Results as Zarr, recut from the job's chunks](decisions/zarr-over-http.md)
 
 ## Measurements
 
@@ -117,6 +134,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [Are the changed fault tests as strict as they were?](measurements/strictness-of-fault-tests.md)
 - [Scheduling the test suite](measurements/suite-time.md)
 - [Ten years on 180 machines](measurements/ten-years-on-180.md)
+- [What waits on 180 machines](measurements/what-waits-on-180.md)
 
 ## Bugs
 
