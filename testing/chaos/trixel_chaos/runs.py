@@ -2,6 +2,7 @@
 
 import os
 import time
+from functools import partial
 
 from harness.cluster import Cluster
 
@@ -20,6 +21,7 @@ from .history import History
 from .reshaping import RESHAPING_MODES, Operators, cluster_options
 from .streaming import Straggler, Streamer, Widener
 from .workload import Federation, Workload
+from .workload.repeating import keep_repeating
 
 
 def kinds_of(mode):
@@ -65,6 +67,8 @@ def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, flood=None, 
             routines += [Straggler(workload, f"straggler-{name}").keep_straggling for name in "ab"]
         if mode in ("streaming", "collecting"):
             routines.append(Widener(workload).keep_widening)
+        if reuse:
+            routines += [partial(keep_repeating, workload, site) for site in sites]
         with workload.running(routines):
             recovered = injector.play(draw_schedule(seed, sites, rounds, kinds, every_kind))
         if recovered:

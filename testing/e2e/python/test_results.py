@@ -175,3 +175,10 @@ def test_hyperslabs_cover_any_run_in_order(random):
         first, last = sorted(random.integers(0, groups.size, 2).tolist())
         found = [np.ravel(groups[slab]) for slab in hyperslabs(shape, first, last - first + 1)]
         assert np.concatenate(found).tolist() == list(range(first, last + 1))
+
+
+def test_a_view_without_reuse_says_so_in_every_job(store):
+    written = clear_rain(store).mean().to_job()
+    view = store.without_reuse()
+    for lazy in (clear_rain(view).agg(mean="mean"), view.query(written)):
+        assert json.loads(lazy.compute().attrs["job"])["reuse"] is False
