@@ -158,12 +158,13 @@ final class DayReuse {
         return scans.census.of(driving, (RectilinearGrid) job.driver().schema().geometry());
     }
 
-    /** Scans the day into a new summary. The tile must lie wholly in the chunk. */
-    void summarise(TileInput tile, LaneScans scans, Map<HashCode, byte[]> made) {
+    /** Scans the day into a new summary, and returns its size. The tile must lie wholly in the chunk. */
+    int summarise(TileInput tile, LaneScans scans, Map<HashCode, byte[]> made) {
         long cells = DayRecipe.cellsOf(driving);
         byte[] census = censusOf(scans);
         TileInput input = inputOf(driving, tile);
-        for (int number = 0; source == null; number++) {
+        // The last recipe leaves nothing open, and so suits any cells.
+        for (int number = 0; ; number++) {
             DayRecipe recipe = chunk.reuse.dayRecipes.get(number);
             HashCode key = keys.get(number);
             Optional<DaySummary> earlier = Optional.ofNullable(found.get(key)).map(DaySummary::parse);
@@ -181,8 +182,10 @@ final class DayReuse {
                 List<DaySummary.Part> parts = earlier.map(DaySummary::parts).orElse(List.of());
                 DaySummary summary = new DaySummary(cells, unmatched, census, bounds, classes.get(), parts)
                         .with(recipe.passingClasses(), scan.drain().bytes());
-                made.put(key, summary.toBytes());
+                byte[] bytes = summary.toBytes();
+made.put(key, bytes);
                 source = requireNonNull(sourceOf(recipe, summary));
+ return bytes.length;
             }
         }
     }

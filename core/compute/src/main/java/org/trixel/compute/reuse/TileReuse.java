@@ -1,5 +1,8 @@
 package org.trixel.compute.reuse;
 
+import org.trixel.model.work.MemoryUse;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.time.Calendar;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
 import java.util.ArrayList;
@@ -37,6 +40,9 @@ final class TileReuse implements TileWork {
 
     private static final long MAX_STATE_BYTES = 1 << 20;
 
+    /** Each day's scan copies and checks a patch's whole block again. */
+    private static final long MAX_PATCH_MILLIS = 8 * Calendar.DAY_MILLIS;
+
     private final ChunkReuse chunk;
     private final Job job;
     private final ReusePolicy policy;
@@ -62,6 +68,8 @@ final class TileReuse implements TileWork {
         this.key = key;
         this.firstKey = firstKey;
         this.found = found;
+        // As they were read, and as they were parsed.
+        MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 2 * summaryBytesRead());
         input = new TileInput(tile, List.of(), Map.of(), Map.of());
     }
 
@@ -130,7 +138,11 @@ final class TileReuse implements TileWork {
         cellsReused = days.stream().mapToLong(DayReuse::cellsServed).sum();
         List<DayReuse> lacking = days.stream().filter(day -> !day.isServed()).toList();
         if (!lacking.isEmpty() && isWorthSummarising(lacking, scans)) {
-            lacking.forEach(day -> day.summarise(input, scans, made));
+            long bytes = summaryBytesRead();
+            for (int day = 0; day < lacking.size() && bytes < SummaryStore.MAX_BYTES_AT_ONCE / 2; day++) {
+                bytes += lacking.get(day).summarise(input, scans, made);
+                MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 2 * bytes);
+            }
         }
         List<DayReuse> served = days.stream().filter(DayReuse::isServed).toList();
         if (served.isEmpty()) {
@@ -148,6 +160,7 @@ final class TileReuse implements TileWork {
     private boolean isWorthSummarising(List<DayReuse> lacking, LaneScans scans) {
         return DayRecipe.cellsOf(input.driving()) >= Math.max(1, policy.minCells)
                 && lacking.getFirst().isInside
+ && Iterables.all(input.driving(), patch -> patch.times().length() <= MAX_PATCH_MILLIS)
                 && (lacking.size() < days.size() || Iterables.any(lacking, day -> day.fillsItsBoxes(scans)));
     }
 

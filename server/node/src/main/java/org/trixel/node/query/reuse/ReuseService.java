@@ -5,7 +5,8 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.WeakHashMap;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -32,8 +33,9 @@ public final class ReuseService {
     private final ReusePolicy policy;
     private final BiConsumer<Tile, Set<HashCode>> onSaved;
 
-    /** The values hold no plan, so they go when the plans do. */
-    private final Map<JobPlan, Optional<OfJob>> jobs = Collections.synchronizedMap(new WeakHashMap<>());
+    /** Soft, since a value holds its job's regions, and must not outlast the plan for which those were budgeted. */
+    private final Cache<JobPlan, Optional<OfJob>> jobs =
+            Caffeine.newBuilder().weakKeys().softValues().executor(Runnable::run).build();
 
     public ReuseService(Optional<SummaryStore> store, ReusePolicy policy) {
         this(store, policy, (_, _) -> {});
@@ -63,7 +65,7 @@ public final class ReuseService {
         if (store.isEmpty() || !plan.job().mayReuse()) {
             return Optional.empty();
         }
-        return jobs.computeIfAbsent(plan, _ -> prepare(plan.job()))
+        return jobs.asMap().computeIfAbsent(plan, _ -> prepare(plan.job()))
                 .map(job -> new ChunkReuse(job.reuse, chunk, new TileContents(plan, job.definitions)::during, onSaved));
     }
 

@@ -45,9 +45,6 @@ public final class SummaryLog implements SummaryStore {
 
     private static final int MAX_RECORD_BYTES = 1 << 20;
 
-    /** Of one call's reads, which a scan holds together. */
-    private static final int MAX_BYTES_AT_ONCE = 4 << 20;
-
     private static final int MAX_SLOTS =
             Math.clamp(Runtime.getRuntime().maxMemory() / 128 / SummaryIndex.ENTRY_BYTES, 1 << 10, 1 << 24);
 
