@@ -67,6 +67,7 @@ final class ChunkDispatcher {
     private double remoteShare;
     private boolean areKept;
     private boolean isStripe;
+    private IntFunction<String> favouriteSites = _ -> "";
     private IntSupplier windowSize = () -> Integer.MAX_VALUE;
 
     /** @param relayMemory for the blocks of one call to another node, if there is room */
@@ -93,6 +94,12 @@ final class ChunkDispatcher {
         return this;
     }
 
+    /** See {@link SiteAffinity}. */
+    ChunkDispatcher favouring(IntFunction<String> sites) {
+        favouriteSites = sites;
+        return this;
+    }
+
     /** See {@link ChunkWindow}. */
     ChunkDispatcher limitedTo(IntSupplier windowSize) {
         this.windowSize = windowSize;
@@ -114,12 +121,14 @@ final class ChunkDispatcher {
     void mergeAll(ChunkSelection chunks, MergeRequest template, IntFunction<Consumer<JobFrame>> receivers) {
         AtomicBoolean hasFailed = new AtomicBoolean();
         ChunkWindow window = new ChunkWindow(windowSize);
-        try (ChunkSlots slots = new ChunkSlots(chunksAtOnceAtASite(chunks));
+        try (ChunkSlots slots = new ChunkSlots(network.self().site(), chunksAtOnceAtASite(chunks));
                 TaskGroup tasks = new TaskGroup(MAX_CHUNKS_A_SITE * (otherSites.size() + 2))) {
             invite(slots, chunks);
-            chunks.missing().takeWhile(_ -> !hasFailed.get()).forEach(chunk -> {
+            SiteAffinity left = new SiteAffinity(chunks.missing(), favouriteSites);
+            while (left.hasNext() && !hasFailed.get()) {
                 window.enter();
                 ChunkSlots.Slot slot = slots.take();
+                int chunk = slots.areShared() ? left.takeFor(slot.site()) : left.takeFirst();
                 tasks.start(() -> {
                     try {
                         if (!hasFailed.get()) {
@@ -136,7 +145,7 @@ final class ChunkDispatcher {
                         window.leave();
                     }
                 });
-            });
+            }
             tasks.awaitAll();
         }
     }

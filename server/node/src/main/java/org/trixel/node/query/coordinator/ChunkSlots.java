@@ -29,16 +29,17 @@ final class ChunkSlots implements AutoCloseable {
      * @param merger at another site. Empty for this one, whose chunks go to their owners
      * @param chunksLeft of its site's share
      */
-    record Slot(Supplier<Optional<Member>> merger, AtomicLong chunksLeft) {}
+    record Slot(String site, Supplier<Optional<Member>> merger, AtomicLong chunksLeft) {}
 
     private final BlockingQueue<Slot> free = new LinkedBlockingQueue<>();
     private final TaskGroup pings = new TaskGroup(1);
     private final int slotsElsewhere;
+    private volatile boolean areShared;
 
     /** Another site gets one more, for the chunk that is crossing the link. */
-    ChunkSlots(int slotsHere) {
+    ChunkSlots(String here, int slotsHere) {
         slotsElsewhere = slotsHere + 1;
-        free.addAll(Collections.nCopies(slotsHere, new Slot(Optional::empty, new AtomicLong(Long.MAX_VALUE))));
+        free.addAll(Collections.nCopies(slotsHere, new Slot(here, Optional::empty, new AtomicLong(Long.MAX_VALUE))));
     }
 
     /** Returns at once. */
@@ -48,8 +49,9 @@ final class ChunkSlots implements AutoCloseable {
             if (mergerOf(0, network.peersAt(site))
                     .filter(node -> isIdle(network, node))
                     .isPresent()) {
+                areShared = true;
                 IntStream.range(0, slotsElsewhere)
-                        .forEach(slot -> free.add(new Slot(() -> mergerOf(slot, network.peersAt(site)), chunksLeft)));
+                        .forEach(slot -> free.add(new Slot(site, () -> mergerOf(slot, network.peersAt(site)), chunksLeft)));
             }
             return true;
         });
@@ -65,6 +67,11 @@ final class ChunkSlots implements AutoCloseable {
     private static boolean isIdle(PeerNetwork network, Member node) {
         Pong pong = network.call(node, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance());
         return pong.getReady() && !pong.getLacksCatalog() && pong.getLargeJobsWaiting() <= MAX_JOBS_WAITING_IF_IDLE;
+    }
+
+    /** Whether any other site takes part. */
+    boolean areShared() {
+        return areShared;
     }
 
     /** Waits for a site that can take one more chunk. */
