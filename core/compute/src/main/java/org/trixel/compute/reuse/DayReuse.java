@@ -183,9 +183,9 @@ final class DayReuse {
                 DaySummary summary = new DaySummary(cells, unmatched, census, bounds, classes.get(), parts)
                         .with(recipe.passingClasses(), scan.drain().bytes());
                 byte[] bytes = summary.toBytes();
-made.put(key, bytes);
+                made.put(key, bytes);
                 source = requireNonNull(sourceOf(recipe, summary));
- return bytes.length;
+                return bytes.length;
             }
         }
     }

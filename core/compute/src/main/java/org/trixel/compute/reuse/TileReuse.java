@@ -1,8 +1,5 @@
 package org.trixel.compute.reuse;
 
-import org.trixel.model.work.MemoryUse;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.time.Calendar;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
 import java.util.ArrayList;
@@ -22,7 +19,10 @@ import org.trixel.job.join.Join;
 import org.trixel.job.join.TimeEligibility;
 import org.trixel.mesh.Box;
 import org.trixel.model.tile.Tile;
+import org.trixel.model.time.Calendar;
 import org.trixel.model.time.TimeRange;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.Patch;
 import org.trixel.piece.StepSelection;
 
@@ -160,7 +160,7 @@ final class TileReuse implements TileWork {
     private boolean isWorthSummarising(List<DayReuse> lacking, LaneScans scans) {
         return DayRecipe.cellsOf(input.driving()) >= Math.max(1, policy.minCells)
                 && lacking.getFirst().isInside
- && Iterables.all(input.driving(), patch -> patch.times().length() <= MAX_PATCH_MILLIS)
+                && Iterables.all(input.driving(), patch -> patch.times().length() <= MAX_PATCH_MILLIS)
                 && (lacking.size() < days.size() || Iterables.any(lacking, day -> day.fillsItsBoxes(scans)));
     }
 

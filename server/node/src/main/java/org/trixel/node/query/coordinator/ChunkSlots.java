@@ -51,7 +51,8 @@ final class ChunkSlots implements AutoCloseable {
                     .isPresent()) {
                 areShared = true;
                 IntStream.range(0, slotsElsewhere)
-                        .forEach(slot -> free.add(new Slot(site, () -> mergerOf(slot, network.peersAt(site)), chunksLeft)));
+                        .forEach(slot ->
+                                free.add(new Slot(site, () -> mergerOf(slot, network.peersAt(site)), chunksLeft)));
             }
             return true;
         });

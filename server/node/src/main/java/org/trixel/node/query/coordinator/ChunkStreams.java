@@ -172,7 +172,11 @@ record ChunkStreams(
                         && network.isAtThisSite(placement.owners().getFirst()))
                 .toList();
         return new ChunkDispatcher(network, placement, relayMemory, traffic)
-.favouring(plan.job().mayReuse() ? SiteAffinity.favouritesOf(plan, catalog.federation().sites()) : _ -> "")
+                .favouring(
+                        plan.job().mayReuse()
+                                ? SiteAffinity.favouritesOf(
+                                        plan, catalog.federation().sites())
+                                : _ -> "")
                 .sharedWith(
                         otherSites, pathOf(plan).remoteShare(), plan.record().getDetached());
     }

@@ -1,17 +1,18 @@
 package org.trixel.node.query.coordinator;
 
 import com.google.common.collect.Iterables;
-import java.util.stream.IntStream;
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import com.google.common.collect.Maps;
-import org.trixel.job.group.Chunk;
 import java.util.List;
-import com.google.common.hash.Hashing;
-import java.util.function.IntFunction;
-import org.trixel.node.query.plan.JobPlan;
-import java.util.SequencedMap;
 import java.util.PrimitiveIterator;
+import java.util.SequencedMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.trixel.job.group.Chunk;
+import org.trixel.node.query.plan.JobPlan;
+
 /**
  * Work stealing with cache affinity, for the sites that share a call's chunks. Each time bucket has a favourite site, the
  * same for every job, so that a job finds the summaries which an earlier one has left there. A site takes another's chunk
@@ -53,7 +54,9 @@ final class SiteAffinity {
             int chunk = chunks.nextInt();
             next.put(chunk, favourites.apply(chunk));
         }
-        int chunk = Iterables.getFirst(Maps.filterValues(next, site::equals).keySet(), next.firstEntry().getKey());
+        int chunk = Iterables.getFirst(
+                Maps.filterValues(next, site::equals).keySet(),
+                next.firstEntry().getKey());
         next.remove(chunk);
         return chunk;
     }

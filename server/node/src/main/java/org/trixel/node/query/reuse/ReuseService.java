@@ -1,12 +1,10 @@
 package org.trixel.node.query.reuse;
 
-import com.google.common.hash.HashCode;
-import java.util.Collections;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.HashCode;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -34,8 +32,11 @@ public final class ReuseService {
     private final BiConsumer<Tile, Set<HashCode>> onSaved;
 
     /** Soft, since a value holds its job's regions, and must not outlast the plan for which those were budgeted. */
-    private final Cache<JobPlan, Optional<OfJob>> jobs =
-            Caffeine.newBuilder().weakKeys().softValues().executor(Runnable::run).build();
+    private final Cache<JobPlan, Optional<OfJob>> jobs = Caffeine.newBuilder()
+            .weakKeys()
+            .softValues()
+            .executor(Runnable::run)
+            .build();
 
     public ReuseService(Optional<SummaryStore> store, ReusePolicy policy) {
         this(store, policy, (_, _) -> {});
@@ -65,7 +66,8 @@ public final class ReuseService {
         if (store.isEmpty() || !plan.job().mayReuse()) {
             return Optional.empty();
         }
-        return jobs.asMap().computeIfAbsent(plan, _ -> prepare(plan.job()))
+        return jobs.asMap()
+                .computeIfAbsent(plan, _ -> prepare(plan.job()))
                 .map(job -> new ChunkReuse(job.reuse, chunk, new TileContents(plan, job.definitions)::during, onSaved));
     }
 

@@ -1,11 +1,12 @@
 package org.trixel.node.query.coordinator;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import java.util.Random;
-import java.util.ArrayList;
 
 class SiteAffinityTest {
     private static final List<String> SITES = List.of("a", "b", "c");
@@ -22,7 +23,8 @@ class SiteAffinityTest {
             own += taken.getLast() % 3 == site ? 1 : 0;
         }
 
-        assertThat(taken.stream().sorted()).containsExactlyElementsOf(IntStream.range(0, 900).boxed().toList());
+        assertThat(taken.stream().sorted())
+                .containsExactlyElementsOf(IntStream.range(0, 900).boxed().toList());
         assertThat(own).isGreaterThan(800);
     }
 
@@ -30,7 +32,8 @@ class SiteAffinityTest {
     void chunksWithoutAFavouriteKeepTheirOrder() {
         SiteAffinity chunks = new SiteAffinity(IntStream.range(0, 100), _ -> "");
 
-        assertThat(IntStream.range(0, 100).map(turn -> chunks.takeFor(SITES.get(turn % 3)))).isSorted();
+        assertThat(IntStream.range(0, 100).map(turn -> chunks.takeFor(SITES.get(turn % 3))))
+                .isSorted();
         assertThat(chunks.hasNext()).isFalse();
     }
 }
