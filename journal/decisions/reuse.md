@@ -21,8 +21,6 @@ The four days' answers were all checked, and those of 181 days were not.
 
 **The first job pays 29%.** A profile of 32 days explains about half: a block of 32 steps is copied and opened for each of its two days, the mask is opened again to find its classes (3%), and summaries are written (2.5%) and merged (2%).
 
-MIX
-
 ## What was built, and what each part gains
 
 The figures in this section are of 32 days on one node with 8 cores, while other work loaded the machine. They are the node's processor time, in single series of runs, and the bytes that the job reports.

@@ -1,6 +1,5 @@
 package org.trixel.node.query.coordinator;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.util.Collection;
@@ -54,9 +53,9 @@ final class SiteAffinity {
             int chunk = chunks.nextInt();
             next.put(chunk, favourites.apply(chunk));
         }
-        int chunk = Iterables.getFirst(
-                Maps.filterValues(next, site::equals).keySet(),
-                next.firstEntry().getKey());
+        int chunk = Maps.filterValues(next, site::equals).keySet().stream()
+                .findFirst()
+                .orElse(next.firstEntry().getKey());
         next.remove(chunk);
         return chunk;
     }
