@@ -21,6 +21,20 @@ The four days' answers were all checked, and those of 181 days were not.
 
 **The first job pays 29%.** A profile of 32 days explains about half: a block of 32 steps is copied and opened for each of its two days, the mask is opened again to find its classes (3%), and summaries are written (2.5%) and merged (2%).
 
+### The mix
+
+One node of 8 cores ran 8 large jobs at a time, without ingests, for 12 s untimed and 15 s timed. It began with no summaries, and all pieces were in memory. The machine had a load of 80 to 160, and
+each figure is one run, so these are rough. The checked answers were exact.
+
+| data | large jobs, million cells/s a core: scans | with reuse | cells reused | small jobs' p50, ms: scans | with reuse |
+|---|---|---|---|---|---|
+| One pair of datasets, 32 days at 0.1 degrees | 594 | 1,630 | 81% | 81 | 55 |
+| One pair, 12 days at 0.25 degrees | 529 | 1,133 | 94% | 24 | 36 |
+| Twenty such pairs, chosen by Zipf's law | 579 | 733 | 80% | 30 | 63 |
+
+Each run had only 10 or 11 small jobs. In the first and third rows the log reached its limit. We suspect summaries that serve nobody again: those made with a job's own threshold, where it
+rejects too much to subtract.
+
 ## What was built, and what each part gains
 
 The figures in this section are of 32 days on one node with 8 cores, while other work loaded the machine. They are the node's processor time, in single series of runs, and the bytes that the job reports.
