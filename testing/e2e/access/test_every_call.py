@@ -3,7 +3,7 @@
 import pytest
 
 from harness import web
-from harness.bare import BareClient, client, compaction, error_code, grpc, peer, refusal, tile_map
+from harness.bare import BareClient, client, compaction, error_code, grpc, new_id, peer, refusal, tile_map
 from harness.cluster import PATIENCE_SECONDS, eventually
 from harness.sound_requests import SOUND_REQUESTS, TIMEOUT, create_datasets, rights_change, submission
 from harness.users import User
@@ -75,7 +75,7 @@ def requests(users):
             "ShowJob": owners_job,
             "Export": owners_export,
             "Save": lambda: client.SaveRequest(
-                job=owners_job().job, dataset="saved", catalog_timeout_millis=20_000, **TIMEOUT
+                job=owners_job().job, dataset=f"s{new_id()[:8]}", catalog_timeout_millis=20_000, **TIMEOUT
             ),
             "CancelJob": owners_job,
         }

@@ -22,9 +22,9 @@ WAYS = {
     "join": JOIN,
     "mask": JOIN | {"where": "s.v > 0", "compute": {"n": "count(open.v)"}},
     "grid": DAY | {"from": "open", "group": {"grid": "secret"}, "compute": {"n": "sum(open.v)"}},
-    "stage": DAY | {"stages": {"copy": STAGE}, "from": "copy", "compute": {"n": "sum(copy.n)"}},
+    "stage": DAY | {"with": {"copy": STAGE}, "from": "copy", "compute": {"n": "sum(copy.n)"}},
     "join in a stage": DAY
-    | {"stages": {"copy": JOIN | {"group": STAGE["group"]}}, "from": "copy", "compute": {"n": "sum(copy.n)"}},
+    | {"with": {"copy": JOIN | {"group": STAGE["group"]}}, "from": "copy", "compute": {"n": "sum(copy.n)"}},
 }
 
 
