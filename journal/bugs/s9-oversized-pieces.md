@@ -31,9 +31,13 @@ At first the piece also went to other sites, as an independent tester saw. It ha
 
 **Cost.** Such a job is slow: the neighbour first finds that its answer is too large, every time. An older node takes the answer for corruption.
 
+## Such a join failed if only another site had the piece
+
+The holder there refused, and a refusal ends the job. Sending the halo in parts looked necessary, but the work can move instead. The holder now gives no answer,
+so the scan leaves the tile out, and the merger asks for it at another site, where the piece is at hand. `RepairProgressTest` checks the holder's part.
+
 ## What is left
 
-- Such a join still fails, with a clear error, if only another site can give the piece (`RepairProgressTest`). The halo would have to be sent in parts.
 - A widening that needs over 32 MiB from one uncut piece is refused and cancelled (`known/test_uncut_pieces.py`). A stored supplement does not say which leaf each part came from, so an uncut part needs a new stored format. `halo: exchange` gives the same answer.
 - A job may lack the memory for a supplement of over 64 MiB (`RepairProgressTest`). Uncut pieces do not help: such a supplement is already no larger than the pieces that it draws on, and a scan needs all of a tile's partners at once.
   It would have to be stored in parts, under a new kind of key, or be spilled to a disk that may be full. Neither was tried.

@@ -281,13 +281,14 @@ public final class HaloExchange {
                 .flatMap(target -> target.getSourcesList().stream()
                         .map(source -> new Extraction(ModelWire.decode(source), ModelWire.decode(target.getTile()))))
                 .toList();
-        // An uncut piece has cells outside the halo, which may not cross sites. Nor could repair store it.
-        boolean mayGiveUncut = network.isAtThisSite(caller) && !request.getJob().isEmpty();
+        boolean isForJob = !request.getJob().isEmpty();
+        // An uncut piece has cells outside the halo, which may not cross sites.
+        boolean mayGiveUncut = network.isAtThisSite(caller);
         ReplyBatcher<Answer> answers = new ReplyBatcher<>(ready ->
                 out.accept(JobFrame.newBuilder().setHalo(Answers.newBuilder().addAllAnswers(ready))));
         work.runEach(
                 items.size(),
-                item -> tryToExtract(items.get(item), dataset, halo, tiling, mayGiveUncut),
+                item -> tryToExtract(items.get(item), dataset, halo, tiling, mayGiveUncut, isForJob),
                 (supplement, item) -> supplement.ifPresent(bytes -> answers.add(Answer.newBuilder()
                         .addItems(item)
                         .setContent(UnsafeByteOperations.unsafeWrap(bytes))
@@ -297,9 +298,9 @@ public final class HaloExchange {
 
     /** A piece that the disk cannot read is left to another holder, and does not end the answers for the others. */
     private Optional<byte[]> tryToExtract(
-            Extraction item, Dataset dataset, Halo halo, Tiling tiling, boolean mayGiveUncut) {
+            Extraction item, Dataset dataset, Halo halo, Tiling tiling, boolean mayGiveUncut, boolean isForJob) {
         try {
-            return extractOrLeaveUncut(item, dataset, halo, tiling, mayGiveUncut);
+            return extractOrLeaveUncut(item, dataset, halo, tiling, mayGiveUncut, isForJob);
         } catch (TrixelException e) {
             if (e.code() != ErrorCode.IO_FAILURE || Thread.currentThread().isInterrupted()) {
                 throw e;
@@ -309,9 +310,12 @@ public final class HaloExchange {
         }
     }
 
-    /** If an uncut piece would give too large a part, the piece itself may be given instead. */
+    /**
+     * If an uncut piece would give too large a part, a job gets the piece itself, which repair could not store. A job at another
+     * site gets no answer, so that its tile is scanned again at a site that has the piece.
+     */
     private Optional<byte[]> extractOrLeaveUncut(
-            Extraction item, Dataset dataset, Halo halo, Tiling tiling, boolean mayGiveUncut) {
+            Extraction item, Dataset dataset, Halo halo, Tiling tiling, boolean mayGiveUncut, boolean isForJob) {
         try {
             return pieces.read(
                     item.source(),
@@ -323,14 +327,14 @@ public final class HaloExchange {
                                     tiling)
                             .orElse(new byte[0]));
         } catch (TrixelException e) {
-            if (e.code() != ErrorCode.LIMIT_EXCEEDED || !mayGiveUncut) {
+            if (e.code() != ErrorCode.LIMIT_EXCEEDED || !isForJob) {
                 throw e;
             }
             Optional<byte[]> stored = pieces.readCharged(item.source());
             if (stored.isPresent() && !Piece.open(PieceBytes.of(stored.get())).isUncut()) {
                 throw e;
             }
-            return stored;
+            return stored.filter(_ -> mayGiveUncut);
         }
     }
 }

@@ -249,12 +249,13 @@ class RepairProgressTest {
     }
 
     @Test
-    void knownBugAnotherSiteGetsNoLargeHaloFromAnUncutPiece() {
+    void aJobAtAnotherSiteIsNotRefusedSoThatItsTileIsScannedHere() {
         ByteString uncut =
                 ByteString.copyFrom(Piece.markUncut(SamplePiece.bytes().clone()));
 
-        KnownBug.breaks(
-                "S9", "it gets its halo", !answersWhenHaloIsTooLarge(uncut, B1).isEmpty());
+        assertThat(answersWhenHaloIsTooLarge(uncut, B1)).isEmpty();
+        assertThatThrownBy(() -> answersWhenHaloIsTooLarge(ByteString.copyFrom(SamplePiece.bytes()), B1))
+                .hasMessage("Too large");
     }
 
     /** The first reading of the piece fails as it would if it gave over 32 MiB. */
@@ -274,17 +275,11 @@ class RepairProgressTest {
                 .setTile(ModelWire.encode(tile(128)))
                 .addSources(ModelWire.encode(new PieceKey(BATCH, firstSource())));
         List<ByteString> answers = new ArrayList<>();
-        try {
-            new HaloExchange(network, catalog.view(), new DatasetLookup(catalog), new LocalPieces(source), work)
-                    .extract(
-                            caller,
-                            request.build(),
-                            frame -> frame.getHalo()
-                                    .getAnswersList()
-                                    .forEach(answer -> answers.add(answer.getContent())));
-        } catch (TrixelException e) {
-            assertThat(e).hasMessage("Too large");
-        }
+        new HaloExchange(network, catalog.view(), new DatasetLookup(catalog), new LocalPieces(source), work)
+                .extract(
+                        caller,
+                        request.build(),
+                        frame -> frame.getHalo().getAnswersList().forEach(answer -> answers.add(answer.getContent())));
         return answers;
     }
 
