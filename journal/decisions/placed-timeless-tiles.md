@@ -32,4 +32,4 @@ So every node of a site without a holder keeps the tile, as before. With four si
 
 - Timeless tiles are not split. There are 128 at the default level, so a site of 60 nodes has about four on each, but one of 333 has none on a quarter of its nodes.
   A split needs `SplitIndex` to take them, and a scan to read the leaves around its trixel and keep each halo cell once.
-- A timeless dataset is still one unit, from one file. Many files need a grid that is their union, and a unit for each rectangle.
+- A timeless dataset is still one unit, which one node cuts, even if it comes from [many files](mosaics.md).

@@ -28,7 +28,7 @@ import org.trixel.protocol.rpc.TaskGroup;
  * Sorts an archive's files, several at a time and by their headers alone, into those to ingest, those that are stored
  * already, strays, and those that are refused.
  */
-final class ArchiveSurvey {
+public final class ArchiveSurvey {
     /** A file with one of these endings was meant to hold data, whatever is in it. */
     private static final Set<String> DATA_ENDINGS = Set.of(
             "nc", "nc3", "nc4", "cdf", "netcdf", "h5", "hdf", "hdf5", "he5", "grb", "grb2", "grib", "grib1", "grib2",
@@ -102,6 +102,11 @@ final class ArchiveSurvey {
                 strays.add(path);
             }
         }
+    }
+
+    /** By its ending, or its first bytes. */
+    public static boolean isMeantAsData(Path file) {
+        return DATA_ENDINGS.contains(endingOf(file)) || FileReaders.mayHoldData(file);
     }
 
     /** Without digits, which number the files of a series, as in {@code gfs.f006}. */

@@ -1,12 +1,15 @@
 package org.trixel.cli.dataset;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.trixel.cli.command.SnapshotOption;
+import org.trixel.cli.mosaic.Mosaic;
 import org.trixel.client.DatasetInfo;
 import org.trixel.formats.read.FileReaders;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import picocli.CommandLine.Command;
@@ -47,6 +50,13 @@ public final class DatasetCommand {
                 description = "NetCDF, HDF5, Zarr or GRIB2. Its cells are not ingested.")
         Path like;
 
+        /** As {@link IngestCommand#mosaic}. */
+        @Option(
+                names = "--mosaic",
+                description =
+                        "--like is a folder or a wildcard, whose files each have a rectangle of one timeless grid.")
+        boolean mosaic;
+
         @Mixin
         HaloOptions halo;
 
@@ -55,13 +65,16 @@ public final class DatasetCommand {
 
         @Override
         public void run() {
-            FileReaders.SampleFile sample = FileReaders.sample(like, reader.toReading());
-            var dataset = new Dataset(
-                            name,
+            List<Path> files = mosaic ? Mosaic.filesOf(List.of(like)) : List.of(like);
+            FileReaders.SampleFile sample = FileReaders.sample(files.getFirst(), reader.toReading());
+            Schema schema = mosaic
+                    ? Mosaic.schemaOf(
                             sample.schema(),
-                            halo.orDefault(),
-                            sample.reading().toMap())
-                    .with(sample.metadata());
+                            files,
+                            file -> FileReaders.sample(file, reader.toReading()).schema())
+                    : sample.schema();
+            var dataset =
+                    new Dataset(name, schema, halo.orDefault(), sample.reading().toMap()).with(sample.metadata());
             DatasetView view = request("Creating " + name, (client, _) -> {
                 client.createDataset(dataset, halo.force);
                 return DatasetView.ofEmpty(dataset);

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.trixel.cli.archive.ArchiveLoad;
@@ -13,6 +14,7 @@ import org.trixel.cli.archive.ArchiveReport;
 import org.trixel.cli.archive.FileListing;
 import org.trixel.cli.archive.FileListing.Listed;
 import org.trixel.cli.archive.IngestedFiles;
+import org.trixel.cli.mosaic.Mosaic;
 import org.trixel.cli.terminal.HumanFormat;
 import org.trixel.cli.terminal.ProgressLine;
 import org.trixel.client.IngestReport;
@@ -80,6 +82,15 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
             description = "Takes a step that several files have from the last of them, in order of name.")
     boolean keepLast;
 
+    /**
+     * Admits files that each have a part of a timeless grid; there is no gain to measure. Off because one such file, given by
+     * mistake, would replace the whole dataset (journal/decisions/mosaics.md).
+     */
+    @Option(
+            names = "--mosaic",
+            description = "Each file has a rectangle of a timeless grid. Together they replace all of it.")
+    boolean mosaic;
+
     @Mixin
     ReaderOptions options;
 
@@ -93,7 +104,9 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
         List<Listed> files = FileListing.of(arguments);
         ArchiveReader reader = new ArchiveReader(options.toReading());
         boolean isPlain = !incremental && !keepLast && files.stream().allMatch(Listed::isNamed);
-        ArchiveReport report = isPlain && files.size() <= FEW_FILES ? ingestFew(reader) : ingestMany(files, reader);
+        ArchiveReport report = mosaic
+                ? ingestMosaic()
+                : isPlain && files.size() <= FEW_FILES ? ingestFew(reader) : ingestMany(files, reader);
         if (report.refused().isEmpty()) {
             var plain = new IngestAnswer(
                     report.version(), report.cells(), report.dropped(), report.replaced(), report.outOfRange());
@@ -130,6 +143,24 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
                 (client, progress) -> client.ingest(name, sources, namesakes(), progress));
         return ArchiveReport.of(
                 report, arguments.stream().mapToLong(reader::outOfRange).sum(), sources.size());
+    }
+
+    private ArchiveReport ingestMosaic() {
+        if (incremental || keepLast) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "A mosaic is stored whole. Leave out --incremental and --keep-last.");
+        }
+        List<Path> files = Mosaic.filesOf(arguments);
+        List<Mosaic> opened = new CopyOnWriteArrayList<>();
+        Function<Dataset, CellSource> whole = dataset -> {
+            Mosaic source = new Mosaic(dataset, files, options.toReading());
+            opened.add(source);
+            return source;
+        };
+        IngestReport report = request(
+                "Ingesting " + HumanFormat.count(files.size(), "file") + " into " + name,
+                (client, progress) -> client.ingest(name, List.of(whole), namesakes(), progress));
+        return ArchiveReport.of(report, opened.getLast().outOfRange(), files.size());
     }
 
     private ArchiveReport ingestMany(List<Listed> files, ArchiveReader reader) {
