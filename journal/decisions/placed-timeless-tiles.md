@@ -23,6 +23,9 @@ The first plan marked a dataset when it was created. Marking each batch at its c
 A writer that has not heard of the new format only makes extra copies, which become hinted copies and are handed off.
 Batches from before stay on every node: the copies that handoff nodes took of them were never listed, so sweeping those could break the copy rule.
 
+At first all long steps were placed, however small. An existing test then showed cells moving for a join with a product of 1,160 cells, which had moved none.
+So steps of up to 8,192 values stay on every node: 85 years of months then take as much as the largest mask that does.
+
 ## Over three sites
 
 A slot lies at three sites, and raw cells may not cross. A driver at A, B and C and a partner at A, B and D could not be joined after the loss of A and two nodes of B.

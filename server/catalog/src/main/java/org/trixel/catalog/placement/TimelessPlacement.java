@@ -11,17 +11,21 @@ import org.trixel.model.dataset.Schema;
 public final class TimelessPlacement {
     private static final int FIRST_FORMAT = 7;
 
+    /** About 85 years of months. */
+    private static final int LONG_STEPS_EXPECTED = 1024;
+
     private TimelessPlacement() {}
 
     /**
      * The catalog decides at each commit. A writer that still goes by an earlier format only makes more copies than are needed.
-     * Long steps pile up over the years, so they are placed whatever the size of their grid.
      */
     public static boolean appliesTo(Schema schema, int format) {
         return format >= FIRST_FORMAT
                 && switch (schema.timing()) {
                     case INSTANTS -> false;
-                    case BOUNDED -> true;
+                    case BOUNDED ->
+                        cellsOf(schema.geometry())
+                                > maxValuesOnEveryNode() / LONG_STEPS_EXPECTED / Math.max(1, schema.layerCount());
                     case TIMELESS -> !isSmall(schema);
                 };
     }
@@ -33,7 +37,7 @@ public final class TimelessPlacement {
     }
 
     /** A global field of 0.1 degrees fits. A method, so that the simulation can replace it. */
-    static long maxValuesOnEveryNode() {
+    public static long maxValuesOnEveryNode() {
         return 1 << 23;
     }
 

@@ -92,7 +92,8 @@ final class ParcelReplicator {
         ParcelReceipts receipts = new ParcelReceipts(catalog);
         Supplier<Dataset> dataset =
                 () -> datasets.requireById(DatasetId.parse(request.getCut().getDataset()), timeout);
-        boolean isPlaced = request.getParcel().getPiecesList().stream()
+        boolean isPlaced = request.hasCut()
+                && request.getParcel().getPiecesList().stream()
                         .anyMatch(piece -> tileOf(piece).isTimeless())
                 && TimelessPlacement.appliesTo(dataset.get().schema(), catalog.format());
         new LeafParcels(catalog.tileMap(), work, request)

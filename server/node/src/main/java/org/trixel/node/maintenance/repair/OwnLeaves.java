@@ -36,7 +36,7 @@ final class OwnLeaves {
     }
 
     List<Leaf> within(Tile base, StoredBatch batch) {
-        if (map.isOnEveryNodeAt(self.site(), base, batch.isPlaced())) {
+        if (base.isTimeless() && map.isOnEveryNodeAt(self.site(), base, batch.isPlaced())) {
             return List.of(new Leaf(base, map.slotOf(base), false));
         }
         List<Leaf> known = cache.get(base);
