@@ -28,6 +28,9 @@ Two of the first 40 schedules sent a piece across a link while one node was made
 so its circuit breaker was open, and repair turned to another site as it should. In the other, a late compaction had its small halo supplements copied.
 The script now waits a minute after the storm, and its check is unchanged.
 
+A later schedule found a real fault. A site was lost while moves were pending, so those could not be switched, and they took nearly all of a node's room for moves.
+They were cancelled only in a round that switched nothing, and two moves passed beside them in every round. Healing crawled. Such moves are now cancelled in any round.
+
 ## What it costs
 
 A node that returns after it was made up for sweeps its pieces, and is filled anew. Giving it the same slots back would save that, but the catalog would have to remember them.

@@ -15,3 +15,7 @@ The stream goes row by row, and a band of a global 30 m grid has only 12 rows. R
 So 1,024 rows of a file are read at a time, into a scratch file of compressed rows. The first plan did that with whole files, but a row of large ones would leave the node waiting for longer than it allows.
 
 Rows and columns that no file has are filled in at the files' spacing. Otherwise the cells at the edge of a gap would reach half way across it, and a join by `cell` would give sea the value of the coast.
+
+## Figures
+
+24 files of 3,600 cells square (311 million cells of 30 m) took 67 s to ingest into six nodes, on eight cores that other work kept busy. At that rate a global mask would take two days. None was tried.

@@ -31,6 +31,11 @@ So steps of up to 8,192 values stay on every node: 85 years of months then take 
 A slot lies at three sites, and raw cells may not cross. A driver at A, B and C and a partner at A, B and D could not be joined after the loss of A and two nodes of B.
 So every node of a site without a holder keeps the tile, as before. With four sites each node then has a quarter of such data. Two holders at every site would be better, but need another table of slots.
 
+## Figures
+
+One run, on six nodes of one site with heaps of 1 GiB, on a busy machine. A mask of 268 MB took 3.00 times that on the disks, and would have taken six times.
+A join from 40 days of a coarse grid was exact, and read 1,083 MB from other nodes: four times the mask, since each bucket's tile reads it again and the cache is smaller. The old way was not timed beside it.
+
 ## What is left
 
 - Timeless tiles are not split. There are 128 at the default level, so a site of 60 nodes has about four on each, but one of 333 has none on a quarter of its nodes.

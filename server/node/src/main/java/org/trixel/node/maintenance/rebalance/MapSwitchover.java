@@ -80,12 +80,12 @@ public final class MapSwitchover implements MaintenancePlanner {
                 node,
                 (_, since) ->
                         findings.available().contains(node) ? null : Objects.requireNonNullElseGet(since, clock)));
-        if (!switchFilled(map, findings)) {
-            cancelInfeasible(map, concerned, findings.full());
-        }
+        switchFilled(map, findings);
+        // Even after a switch: moves that are stuck take up room, and the few that pass beside them may go on for hours.
+        cancelInfeasible(map, concerned, findings.full());
     }
 
-    private boolean switchFilled(TileMap map, CompletenessCollector.Findings findings) {
+    private void switchFilled(TileMap map, CompletenessCollector.Findings findings) {
         List<Integer> slots = map.moves().keySet().stream()
                 .filter(slot -> findings.proofs().allowMove(map, slot)
                         && findings.isSettled(slot, requireNonNull(map.moves().get(slot))))
@@ -95,13 +95,12 @@ public final class MapSwitchover implements MaintenancePlanner {
                         && split.slots().stream().allMatch(slot -> findings.isSettled(slot, map.holdersOfSlot(slot))))
                 .toList();
         if (slots.isEmpty() && splits.isEmpty()) {
-            return false;
+            return;
         }
         LOG.info("Switching {} moves and {} splits", slots.size(), splits.size());
         catalog.tileMapWriter()
                 .switchOver(
                         slots, splits, collector.ofLivingNodes(findings.set()), MaintenanceController.CATALOG_TIMEOUT);
-        return true;
     }
 
     /** Cancels the changes that would fall short even if every node that is not long gone had all its pieces. */
