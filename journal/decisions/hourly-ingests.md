@@ -34,7 +34,7 @@ One run each. The six nodes were pinned to a core each, at sites 40, 80 and 120 
 | Its fourth minute | | 2.4 to 8.3, with a median of 3.3 |
 
 **So the target is missed on the 180 machines: narrowly when they are warm, and by far for two minutes after a restart.** The ingests do catch up. In the third run each dataset kept to its node, but two sites had more jobs than their cold code could do. Of the single ingests that took over 3 s,
-the medians were 0.9 s for the cells, 4.0 s for the copies, 1.6 s for the witnesses and 0.5 s for the catalog. 
+the medians were 0.9 s for the cells, 4.0 s for the copies, 1.6 s for the witnesses and 0.5 s for the catalog.
 
 On the six nodes, small jobs took the same (median 0.29 s), and large ones scanned 523 million cells a second a core, for 479.
 

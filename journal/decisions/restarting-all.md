@@ -42,6 +42,9 @@ We did not find out how that rest divides among the scan of pieces, the sweep, t
 - On one voter, 17% of the core went to the quick compiler's choice of its next task, which matches every queued method against our `CompileThresholdScaling` commands.
   Without those commands, a local node's compiler took the same 4.3 s, and the vector loops took over after 26 to 30 s and not 5 to 10. They stay.
 - Founding 999 catalogs on one machine (`LargeFoundingTest`) failed again, at a load average over 120: the voters were not ready in 90 s. That was before the last two remedies.
+- **Two of eight foundings of 180 catalogs stalled**, with all four remedies, on ten cores at load averages of 75 to 105. In one the first voter was not ready in 90 s, though Ratis had started.
+  In the other the voters were ready and every node had the bootstrap, but a site was not ready 50 s later, and no file was being written. Neither had the logs that would show why, so the cause may be in
+  these changes, in older code or in the benchmark. The other six were founded in 6 to 12 s, and restarted in 3 to 9 s.
 
 ## Judging other nodes
 
