@@ -46,3 +46,4 @@ looked for jobs that read it only from the horizon on, which would have missed a
 - The tools of a local cluster waited for nodes with the federation's own token, so a cluster could not have started once `shared` was revoked. They now use a node's certificate.
 - To keep the many names of `shared` from filling a queue, any user with nothing waiting was first given a place beyond the limit. The queue's test refused that, rightly, since the bound was gone. Now only 256 of another user's jobs count against a user.
 - The simulation's two failures, in which a reader without a grant was not refused, were its own: it took a job without a join to read the restricted dataset.
+- A third was the oracle's too: it refused any untagged version behind the horizon, though a job may outlive its tag. It now compares that version's cells instead.

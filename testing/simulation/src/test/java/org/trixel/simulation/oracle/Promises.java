@@ -36,6 +36,7 @@ public final class Promises {
     private final Map<String, Job> jobs = new LinkedHashMap<>();
     private final Map<Archive, Long> lastAbsentAt = new EnumMap<>(Archive.class);
     private final Multiset<Long> tagged = HashMultiset.create();
+    private final Set<Long> everTagged = new HashSet<>();
     private final Set<Archive> present = new HashSet<>();
 
     public Promises(CatalogView catalog, RetentionPolicy policy) {
@@ -66,6 +67,7 @@ public final class Promises {
     /** From the acknowledgement of a tag, until what this returns is run. */
     public Runnable keepTagged(long version) {
         tagged.add(version);
+        everTagged.add(version);
         return () -> tagged.remove(version);
     }
 
@@ -98,7 +100,8 @@ public final class Promises {
         return Clock.nanos - job.renewedAt() <= policy.jobs().toNanos();
     }
 
-    boolean isTagged(long version) {
-        return tagged.contains(version);
+    /** Such a version may be kept behind the horizon: for its tag, and then for the jobs that read it. */
+    boolean wasTagged(long version) {
+        return everTagged.contains(version);
     }
 }

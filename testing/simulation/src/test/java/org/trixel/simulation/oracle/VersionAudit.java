@@ -114,7 +114,7 @@ public final class VersionAudit {
 
     private void checkVersion(DatasetId dataset, long version) {
         world.check(
-                (version >= horizon || promises.isTagged(version))
+                (version >= horizon || promises.wasTagged(version))
                         && catalog.datasetById(dataset).isPresent(),
                 "Collected too soon: version %d of %s",
                 version,
