@@ -43,7 +43,9 @@ public final class DiskTurns {
             return reads.get();
         } finally {
             resize(-1);
-            line.nudge(MAX_YIELD);
+            if (line.held() <= cores) {
+                line.nudge(MAX_YIELD);
+            }
         }
     }
 
