@@ -27,6 +27,7 @@ import org.trixel.compute.reuse.SummaryKeys;
 import org.trixel.compute.reuse.SummaryStore;
 import org.trixel.compute.reuse.TileWork;
 import org.trixel.job.Job;
+import org.trixel.job.JobSpec;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.cells.LayerValues;
 import org.trixel.model.cells.Packing;
@@ -79,7 +80,10 @@ class ReuseTest {
 
         /** Returns the share of the job's cells that summaries served. */
         double check(String text) {
-            Job job = RandomJobs.bind(text, archives);
+            return check(text, RandomJobs.bind(text, archives));
+        }
+
+        double check(String text, Job job) {
             List<TileWork> done = new ArrayList<>();
             Answer found = ShuffledRun.run(job, store, random, ChunkScan::new, (_, chunk) -> {
                 Optional<ChunkReuse> reuse = JobReuse.of(job, summaries, policy)
@@ -263,6 +267,28 @@ class ReuseTest {
                 RandomArchives.dataset(name, new RectilinearGrid(axis, axis), Schema.Timing.INSTANTS), fields);
         return new Trial(
                 random, Map.of("d", named.apply("d"), "p", named.apply("p")), new Tiling(0, Calendar.DAY_MILLIS));
+    }
+
+    @Test
+    void aStationThatHasMovedIsScannedAgain() {
+        Trial trial = plainTrial();
+        assertThat(shareReusedAt(trial, "[10.1, 31.1]")).isZero();
+        assertThat(shareReusedAt(trial, "[10.1, 31.1]")).isPositive();
+        assertThat(shareReusedAt(trial, "[10.7, 31.4]")).isZero();
+    }
+
+    private static double shareReusedAt(Trial trial, String place) {
+        String text =
+                "from: d\n" + ALL_DAYS + "group: {regions: gauges.geojson, regrid: bilinear}\ncompute: {x: mean(d.b)}";
+        String file = """
+                {"type": "FeatureCollection", "features": [
+                  {"type": "Feature", "properties": {}, "geometry": {"type": "Point", "coordinates": %s}}]}""".formatted(place);
+        return trial.check(
+                text,
+                Job.bind(
+                        JobSpec.parse(text),
+                        file,
+                        name -> Optional.ofNullable(trial.archives.get(name)).map(Archive::dataset)));
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.trixel.compute.state.StatePlan;
 import org.trixel.job.Job;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.group.StampRule;
+import org.trixel.job.group.Stations;
 import org.trixel.job.group.StepPeriods;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
@@ -55,7 +56,16 @@ public final class JobReuse {
                 text,
                 job.formats().hasEarlierRules(),
                 job.notesOccupiedRegions(),
-                job.spaceGroups() instanceof SpaceGroups.Regions regions ? regions.sha256() : "");
+                checksumOfPlaces(job.spaceGroups()));
+    }
+
+    /** A job's text may give only the name of its GeoJSON file. */
+    private static String checksumOfPlaces(SpaceGroups space) {
+        return switch (space) {
+            case SpaceGroups.Regions regions -> regions.sha256();
+            case Stations stations -> stations.sha256();
+            default -> "";
+        };
     }
 
     /** True only if, at each step, either all of a rectilinear driver's cells have a partner in a join, or none has. */

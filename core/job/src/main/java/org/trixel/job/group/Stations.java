@@ -51,6 +51,11 @@ public final class Stations implements Regridding {
                 cells.stream().mapToInt(Cell::column).summaryStatistics());
     }
 
+    /** Of the file. */
+    public String sha256() {
+        return axis.sha256();
+    }
+
     @Override
     public long firstGroupOf(int row, int column) {
         List<Membership> found = memberships.get(new Cell(row, column));
