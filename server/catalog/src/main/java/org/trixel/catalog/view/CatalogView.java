@@ -59,6 +59,9 @@ public interface CatalogView {
     /** The datasets, in order of name. */
     List<Dataset> datasets();
 
+    /** The dropped datasets that jobs may still read. */
+    Collection<Dataset> droppedDatasets();
+
     Optional<Dataset> dataset(String name);
 
     /** Finds a dropped dataset too, for as long as a job may read it. */

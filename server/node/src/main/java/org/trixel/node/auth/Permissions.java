@@ -1,5 +1,6 @@
 package org.trixel.node.auth;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.List;
 import org.trixel.catalog.Catalog;
@@ -60,9 +61,11 @@ public record Permissions(Catalog catalog) {
         catalog.view().dataset(dataset).ifPresent(known -> checkWrite(caller, known.id()));
     }
 
-    /** For what shows where and when all datasets together have cells. */
+    /** For what shows where and when all datasets together have cells. A dropped one keeps its cells for a while. */
     public void checkReadAll(Principal caller) {
-        afterCatchingUpIfRefused(() -> catalog.view().datasets().forEach(dataset -> checkRead(caller, dataset.id())));
+        afterCatchingUpIfRefused(
+                () -> Iterables.concat(catalog.view().datasets(), catalog.view().droppedDatasets())
+                        .forEach(dataset -> checkRead(caller, dataset.id())));
     }
 
     /** A dataset's rights, as far as the caller may see them. */

@@ -293,7 +293,7 @@ public final class StateView implements CatalogView {
         return published.datasets();
     }
 
-    /** The dropped datasets that jobs may still read. */
+    @Override
     public Collection<Dataset> droppedDatasets() {
         return published.dropped().readable().values();
     }

@@ -81,7 +81,8 @@ public final class MapSwitchover implements MaintenancePlanner {
                 (_, since) ->
                         findings.available().contains(node) ? null : Objects.requireNonNullElseGet(since, clock)));
         switchFilled(map, findings);
-        // Even after a switch: moves that are stuck take up room, and the few that pass beside them may go on for hours.
+        // Even after a switch: moves that are stuck take up room, and the few that pass beside them may go on for
+        // hours.
         cancelInfeasible(map, concerned, findings.full());
     }
 
