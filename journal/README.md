@@ -54,6 +54,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Taking memory back from scans](decisions/memory-preemption.md)
 - [One loop for the merger](decisions/merge-attempts.md)
 - [Opening the folders of catalog formats 2 and 5](decisions/migrations.md)
+- [A timeless dataset from many files](decisions/mosaics.md)
 - [Granules that only share a name](decisions/namesake-granules.md)
 - [Finding partners by distance](decisions/nearest.md)
 - [Refusing overload at the door](decisions/overload.md)
@@ -76,6 +77,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Writing result files](decisions/result-files.md)
 - [A large result, from many nodes and all sites](decisions/result-path.md)
 - [An operator's word after a reboot, and no empty catalog over pieces](decisions/resume.md)
+- [Reusing the work of earlier jobs](decisions/reuse.md)
 - [Scanning a run of steps at a time](decisions/run-scan.md)
 - [Saving a result as a dataset](decisions/saved-results.md)
 - [Making the grid scan faster](decisions/scan-speed.md)
@@ -86,6 +88,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Removals are signed by the authority](decisions/signed-removals.md)
 - [Simulating the real code](decisions/simulation.md)
 - [What a cell costs between the file and its piece](decisions/slab-coding.md)
+- [Small jobs beside large ones, at ten years](decisions/small-jobs-at-ten-years.md)
 - [The main job's scan, a third time](decisions/sparse-scan.md)
 - [Stages and running values](decisions/stages.md)
 - [A catalog whose voters are alive but starved](decisions/starved-catalog.md)
