@@ -80,7 +80,7 @@ public final class JobTrafficCounter {
 
     /**
      * Sends a request, and takes on the rows that come with its replies. {@link ProgressSigns} are only {@link
-     * #repliesHeard heard}, except a merger's, which are for the client.
+     * #repliesHeard heard}, except a merger's, which are for the client, and a holder's.
      */
     public <Q extends MessageLite> void ask(
             Member to, MethodDescriptor<Q, JobFrame> method, Q request, Consumer<JobFrame> replies) {
@@ -124,7 +124,8 @@ public final class JobTrafficCounter {
             repliesHeard.incrementAndGet();
             tellOfFirstCrossing();
             boolean hasOnlyRows = frame.getContentCase() == JobFrame.ContentCase.CONTENT_NOT_SET;
-            if (!hasOnlyRows && (!frame.hasProgress() || method.equals(PeersGrpc.getMergeMethod()))) {
+            boolean wantsSigns = method.equals(PeersGrpc.getMergeMethod()) || method.equals(PeersGrpc.getScanMethod());
+            if (!hasOnlyRows && (!frame.hasProgress() || wantsSigns)) {
                 replies.accept(frame);
             }
         }));

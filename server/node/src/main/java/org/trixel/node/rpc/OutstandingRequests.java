@@ -37,6 +37,19 @@ public final class OutstandingRequests {
         }
     }
 
+    /** About as many as take a holder {@link #NANOS_AN_ITEM}. */
+    private static final double SCANS_AN_ITEM = 10;
+
+    /** Longer than that of a wait, since a node of a busy site may merge only a few chunks a minute. */
+    private static final double BACKLOG_HALF_LIFE_NANOS = 15e9;
+
+    private record Backlog(int scans, Stopwatch age) {
+        double remembered() {
+            return scans * Math.pow(0.5, age.elapsed().toNanos() / BACKLOG_HALF_LIFE_NANOS);
+        }
+    }
+
+    private final Map<Member, Backlog> backlogs = new ConcurrentHashMap<>();
     private final Multiset<Member> outstanding = ConcurrentHashMultiset.create();
     private final Map<Member, Wait> waits = new ConcurrentHashMap<>();
     private final Map<Member, IdleTimeout> avoided = new ConcurrentHashMap<>();
@@ -70,7 +83,15 @@ public final class OutstandingRequests {
 
     private double itemsForWait(Member node) {
         Wait wait = waits.get(node);
-        return wait == null ? 0 : Math.floor(wait.remembered() / NANOS_AN_ITEM);
+        Backlog backlog = backlogs.get(node);
+        double byOwnWaits = wait == null ? 0 : wait.remembered() / NANOS_AN_ITEM;
+        double byItsWord = backlog == null ? 0 : backlog.remembered() / SCANS_AN_ITEM;
+        return Math.floor(Math.max(byOwnWaits, byItsWord));
+    }
+
+    /** Notes how many scans a holder says that it has. That tells of a long wait before it is over. */
+    public void reported(Member node, int scans) {
+        backlogs.put(node, new Backlog(scans, new Stopwatch()));
     }
 
     /** Notes the time from a request to its first answer. */

@@ -45,6 +45,16 @@ class OutstandingRequestsTest {
     }
 
     @Test
+    void aTwinThatReportsALongQueueIsSparedUntilItReportsAShortOne() {
+        List<Member> before = deal(0, 20);
+        outstandingRequests.reported(A1, 300);
+        outstandingRequests.reported(A2, 6);
+        assertThat(deal(0, 20)).containsOnly(A2);
+        outstandingRequests.reported(A1, 9);
+        assertThat(deal(0, 20)).isEqualTo(before);
+    }
+
+    @Test
     void aTwinThatWarmsUpGetsOnlyWhatNoOtherCanTake() {
         outstandingRequests.asked(A2, 1000);
         outstandingRequests.avoid(A1, Duration.ofMinutes(1));

@@ -143,6 +143,11 @@ final class TileScans {
                 .addAllTiles(tiles.stream().map(ModelWire::encode).toList())
                 .build();
         traffic.scan(holder, request, frame -> {
+            node.smallJobRequests().reported(holder, frame.getScansUnderWay());
+            node.largeJobRequests().reported(holder, frame.getScansUnderWay());
+            if (frame.hasProgress()) {
+                return;
+            }
             if (frame.hasTooManyGroups()) {
                 throw new TooManyGroups(plan.job().groupsPerChunk());
             }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -108,6 +109,7 @@ public final class ScanService {
     private final ScanListMemory lists;
     private final ScanParallelism scanParallelism;
     private final DiskTurns diskTurns;
+    private final AtomicInteger underWay = new AtomicInteger();
     private final RecentDiskReads recentDiskReads = new RecentDiskReads();
 
     public ScanService(
@@ -147,11 +149,15 @@ public final class ScanService {
             JobTrafficCounter traffic =
                     new JobTrafficCounter(network, request.getJob().getId());
             traffic.received(request);
-            Consumer<JobFrame.Builder> out = traffic.replyingTo(caller, replies);
+            Consumer<JobFrame.Builder> counted = traffic.replyingTo(caller, replies);
+            Consumer<JobFrame.Builder> out = frame -> counted.accept(frame.setScansUnderWay(underWay.get()));
+            underWay.incrementAndGet();
             try (ProgressSigns signs = ProgressSigns.toPeer(cpu::steps, out)) {
                 Task task = new Task(caller, request, traffic, out);
                 signs.follow(() -> cpu.stepsOf(task.share) + traffic.repliesHeard());
                 run(task);
+            } finally {
+                underWay.decrementAndGet();
             }
         }
     }
