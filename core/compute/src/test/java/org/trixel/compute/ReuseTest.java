@@ -272,9 +272,9 @@ class ReuseTest {
     @Test
     void aStationThatHasMovedIsScannedAgain() {
         Trial trial = plainTrial();
-        assertThat(shareReusedAt(trial, "[10.1, 31.1]")).isZero();
-        assertThat(shareReusedAt(trial, "[10.1, 31.1]")).isPositive();
-        assertThat(shareReusedAt(trial, "[10.7, 31.4]")).isZero();
+        assertThat(shareReusedAt(trial, "[30.1, 31.1]")).isZero();
+        assertThat(shareReusedAt(trial, "[30.1, 31.1]")).isPositive();
+        assertThat(shareReusedAt(trial, "[30.7, 31.4]")).isZero();
     }
 
     private static double shareReusedAt(Trial trial, String place) {
