@@ -48,6 +48,8 @@ public final class Samples {
             dataset("rain", new RectilinearGrid(new int[] {0, 1}, new int[] {0, 1}), Schema.Timing.INSTANTS);
     public static final Dataset SWATH = dataset("swath", new Geometry.Swath(), Schema.Timing.INSTANTS);
     public static final Dataset MONTHLY = dataset("monthly", RAIN.schema().geometry(), Schema.Timing.BOUNDED);
+    public static final Dataset FINE_MONTHLY =
+            dataset("monthly", new Geometry.CurvilinearGrid(200, 200, ""), Schema.Timing.BOUNDED);
     public static final Dataset LAND = dataset("land", RAIN.schema().geometry(), Schema.Timing.TIMELESS);
 
     private Samples() {}

@@ -18,6 +18,7 @@ import org.trixel.catalog.Samples;
 import org.trixel.catalog.view.IngestState;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.mesh.Trixel;
+import org.trixel.model.dataset.Dataset;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
@@ -138,33 +139,47 @@ class IngestRegistryTest {
                 .containsExactly(false, true);
     }
 
-    /** A step with long bounds has pieces in buckets and in timeless tiles, and one node may stand in for both. */
     @Test
-    void aHandoffNodeForATimelessTileTooKeepsItsHintedCopy() {
-        Tile timeless = Trixel.all(TILE.trixel().level()).stream()
+    void aHintedCopyOfAPlacedTimelessTileIsListed() {
+        Tile timeless = timelessTileOfOthers();
+        commitMonths(Samples.FINE_MONTHLY, List.of(timeless, TILE));
+
+        assertThat(ingestRegistry.hintedTiles(handoffNode, new IngestState.Committed(log.view.index()), 0))
+                .containsExactly(timeless, TILE);
+    }
+
+    private Tile timelessTileOfOthers() {
+        return Trixel.all(TILE.trixel().level()).stream()
                 .map(Tile::timeless)
                 .filter(tile -> !log.view.tileMap().holders(tile).contains(handoffNode))
                 .findFirst()
                 .orElseThrow();
-        List<Tile> tiles = List.of(timeless, TILE);
-        log.create("monthly", Samples.MONTHLY);
-        manifest.setDataset(Samples.MONTHLY.name())
+    }
+
+    private void commitMonths(Dataset dataset, List<Tile> tiles) {
+        log.create("monthly", dataset);
+        manifest.setDataset(dataset.name())
                 .setBatches(
                         0,
                         Samples.batch(log.view, new TimeRange(0, 744 * Samples.HOUR), tiles, IntStream.of(0, 1))
                                 .addReceipts(Samples.receipt(log.view, handoffNode, tiles)));
         log.commit(manifest);
+    }
+
+    /** A step with long bounds has pieces in buckets and in timeless tiles, and one node may stand in for both. */
+    @Test
+    void aHandoffNodeForATimelessTileTooKeepsItsHintedCopy() {
+        Tile timeless = timelessTileOfOthers();
+        commitMonths(Samples.MONTHLY, List.of(timeless, TILE));
         IngestRegistry.HintedCopy hintedCopy =
                 new IngestRegistry.HintedCopy(log.view.index(), new BatchId(ingest, 0), List.of(TILE));
         assertThat(ingestRegistry.hintedTiles(handoffNode, new IngestState.Committed(hintedCopy.serial()), 0))
-                .containsExactly(timeless, TILE);
+                .containsExactly(TILE);
 
         ingestRegistry.handoff(handoffNode, log.view.tileMap(), Map.of(hintedCopy, receipts(holders)), SOON);
         StoredBatch batch =
                 log.view.ingestsAfter(0, 1).getFirst().batches().iterator().next();
-        assertThat(hintedCopies())
-                .flatExtracting(IngestRegistry.HintedCopy::tiles)
-                .containsExactly(timeless);
+        assertThat(hintedCopies()).isEmpty();
         assertThat(batch.handoffNodes(TILE)).isEmpty();
         assertThat(batch.handoffNodes(timeless)).containsExactly(handoffNode);
     }
