@@ -109,6 +109,19 @@ final class Scenario {
         play();
     }
 
+    /** Two nodes that are left of a wide site lack most tiles, so their jobs have scans sent to other sites. */
+    void playAndLoseMostOfASite() {
+        play();
+        if (!world.tally().containsKey("worst loss")) {
+            awaitOrder(false);
+            String site = dice.pick(cluster.initialMembers().sites());
+            cluster.machinesAt(site).stream().skip(2).forEach(machine -> machine.stop(false));
+            for (int job = 0; job < 9; job++) {
+                users.run(Question.draw(dice));
+            }
+        }
+    }
+
     void playWithSummaries() {
         cluster.machines().forEach(Machine::keepSummaries);
         users.askAgain();

@@ -12,7 +12,7 @@ public final class WideSites {
         Player.playEach(arguments, director -> {
             Cluster cluster = new Cluster(
                     director, Path.of(arguments[0]), director.world().dice().pick(List.of(8, 12)));
-            new Scenario(cluster, Growth::draw, (nemesis, _) -> nemesis.strike()).play();
+            new Scenario(cluster, Growth::draw, (nemesis, _) -> nemesis.strike()).playAndLoseMostOfASite();
         });
     }
 }
