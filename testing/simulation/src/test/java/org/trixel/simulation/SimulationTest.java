@@ -189,6 +189,7 @@ class SimulationTest {
                 .flatMap(outcome -> outcome.tally().keySet())
                 .contains(
                         "node made up for within its site",
+                        "piece copied in peace",
                         "nodes made up for while a site is lost",
                         "ambush after SWITCH_OVER");
     }

@@ -2,7 +2,9 @@ package org.trixel.simulation.scenario;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.trixel.catalog.placement.TileMap;
@@ -10,11 +12,14 @@ import org.trixel.model.federation.Member;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.CopiedPieces;
+import org.trixel.protocol.v1.CopyRequest;
+import org.trixel.protocol.v1.HaloProto;
 import org.trixel.protocol.v1.HealingSettings;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
 import org.trixel.simulation.oracle.Archive;
 import org.trixel.simulation.oracle.Change;
+import org.trixel.simulation.world.Host;
 import org.trixel.simulation.world.World;
 
 /**
@@ -68,16 +73,25 @@ public final class Healing {
     }
 
     private void healInPeace() {
-        // For so long repair avoids a source whose disk hung in the storm, and rightly turns to another site.
-        // Late compactions also end, whose small halo supplements are copied across sites.
-        InterruptibleWaits.sleep(Duration.ofMinutes(1));
         Machine lost = world.dice().pick(cluster.members());
-        Runnable untap = cluster.sockets()
-                .tap((from, to, _, message) -> world.check(
-                        !(message instanceof CopiedPieces) || from.site().equals(to.site()),
+        // A late compaction's small halo supplements are copied across sites, whether or not a node is down.
+        Set<List<Host>> askedForPieces = new HashSet<>();
+        Runnable untap = cluster.sockets().tap((from, to, _, message) -> {
+            if (message instanceof CopyRequest request
+                    && request.getKeysList().stream()
+                            .anyMatch(key -> key.getSupplement().equals(HaloProto.getDefaultInstance()))) {
+                askedForPieces.add(List.of(from, to));
+            } else if (message instanceof CopiedPieces && askedForPieces.contains(List.of(to, from))) {
+                world.check(
+                        from.site().equals(to.site())
+                                || cluster.machinesAt(to.site()).stream()
+                                        .anyMatch(near -> near.disk().hasJustHung()),
                         "A node was made up for from another site: %s to %s",
                         from,
-                        to));
+                        to);
+                world.count("piece copied in peace");
+            }
+        });
         Runnable restart = lost.stop(true);
         await("the node has no slot", () -> !map().slotsKept().containsKey(lost.member()));
         untap.run();
