@@ -1,5 +1,7 @@
 # Ten years on 180 machines
 
+[A later run](what-waits-on-180.md) found that a fault of the benchmark spoiled the loads and the mix below.
+
 ## The questions
 
 They were written before the run. One machine of 32 cores cannot answer them, since 180 nodes would share its cores, its disk and its memory.
