@@ -70,3 +70,23 @@ At the end, scans had 33% of a node's time, loading and calls on virtual threads
 ## Restarting every node
 
 All had caught up after 70, 59, 36 and 41 s in four restarts, where it had been five minutes. A registration that took over 3 s had been sent again for ever.
+
+## The warm mix, faults and skew
+
+These ran on the last build, with three or four nodes dead throughout.
+
+| run | small p50, s | small p99, s | million cells/s a core | median ingest, s |
+|---|---|---|---|---|
+| Six minutes, beside the loads and jobs of `bench skew` | 0.4, 0.4, 0.5 | 3.0, 2.0, 2.4 | 379, 435, 463 | 2.3, 2.7, 3.7 |
+| Three minutes, while its tiles split | 0.4, 0.5, 0.6 | 2.4, 2.2, 2.3 | 335, 424, 479 | 4.4, 4.0, 12 |
+
+Nothing failed in either, and the first sent 331 MB between sites. `bench skew` turns compaction off while it runs.
+
+**Faults.** In another run one node was cut off, which left the p99 of each 15 s at 1.4 to 2.4 s. Then the third site and two more voters were cut off for two minutes. At the other two sites the p99 was 6.8 and 9.5 s for jobs
+begun in the 15 s before, 6.0 and 7.5 s in the 15 s after, and then 3.1 s. None of their jobs or ingests failed. The third driver's failed by the hundred, through our mistake: it still listed only its own site's nodes,
+and was cut off from them. So moving a lost site's users elsewhere was not tried, and the two sites had only their own load.
+
+**Skew.** `bench skew --scale 6` made 97 splits in 394 s. Its 1,897 answers all agreed, its seven jobs agreed with the reference, and no cell moved for a join. The fullest node went from 5.0 to 3.1 times the median, and the busiest
+was then at 6.6 times. Both miss the target of 1.5. The data was only about 35 MB a node, and its largest tile was still 10 MB.
+
+**Founding** on the final code waited, as it should, for a voter whose machine had been lost. No log said so. All nodes had caught up 26 s after that voter was started.
