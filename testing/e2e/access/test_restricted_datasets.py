@@ -126,12 +126,14 @@ def test_a_saved_result_stays_as_restricted_as_its_input(mirror, owner, guest, g
     assert "restricted" in guest.call("dataset", "show", "derived").failed()
 
 
-def test_a_drop_does_not_lift_the_restriction_from_its_jobs(mirror, cluster, owner, guest, file):
+def test_a_drop_does_not_lift_the_restriction_from_its_jobs_or_the_map(mirror, cluster, owner, guest, granted, file):
     owner.json("dataset", "create", "gone", like=file)
     owner.json("dataset", "restrict", "gone")
     job = owner.json("submit", mirror.write(DAY | {"from": "gone", "compute": {"n": "sum(gone.v)"}}))["job"]
     assert "operator" in owner.call("dataset", "drop", "gone", yes=True).failed()
     cluster.json("dataset", "drop", "gone", yes=True)
+    granted("read")
+    assert "'gone' is restricted" in guest.call("map").failed()
     guest.json("dataset", "create", "gone", like=file)
     with guest.bare() as bare:
         assert refusal(bare.clients.Fetch, client.FetchRequest(job=job, **TIMEOUT))[0] == "FORBIDDEN"
