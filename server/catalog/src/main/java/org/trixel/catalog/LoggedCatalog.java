@@ -84,11 +84,7 @@ public abstract class LoggedCatalog implements Catalog {
                     if (blocked.isOver()) {
                         throw e;
                     }
-                    write(
-                            Command.newBuilder()
-                                    .setAdvancePages(Command.AdvancePages.getDefaultInstance())
-                                    .build(),
-                            timeout);
+                    advanceInstallation(timeout);
                     if (command.hasCommitPages()) {
                         // To give up would throw a whole bulk ingest away.
                         blocked.progressed();
@@ -96,6 +92,25 @@ public abstract class LoggedCatalog implements Catalog {
                 } while (replica().head().hasInstallation());
             }
         }
+    }
+
+    /** A bulk commit that was accepted before a right was withdrawn must not take effect after that is acknowledged. */
+    private long writeAndEndInstallation(Command command, Duration timeout) {
+        long value = write(command, timeout);
+        String earlier = replica().head().getInstallation().getIngest();
+        while (replica().head().hasInstallation()
+                && replica().head().getInstallation().getIngest().equals(earlier)) {
+            advanceInstallation(timeout);
+        }
+        return value;
+    }
+
+    private void advanceInstallation(Duration timeout) {
+        write(
+                Command.newBuilder()
+                        .setAdvancePages(Command.AdvancePages.getDefaultInstance())
+                        .build(),
+                timeout);
     }
 
     @Override
@@ -282,7 +297,7 @@ public abstract class LoggedCatalog implements Catalog {
 
     @Override
     public AccessRegistry access() {
-        return replica().access(this::write);
+        return replica().access(this::writeAndEndInstallation);
     }
 
     @Override
