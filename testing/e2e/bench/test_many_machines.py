@@ -1,13 +1,13 @@
 """The script for many machines, with each machine at a loopback address of its own."""
 
 import re
-import socket
 import subprocess
 import sys
 
 import pytest
 
 from harness.cluster import PATIENCE_SECONDS, REPOSITORY, concurrently, trixel
+from harness.ports import free_node_port
 from harness.room import room, shares_for
 
 HOSTS = {"oslo": "127.0.78.1", "lima": "127.0.78.2"}
@@ -26,8 +26,7 @@ def fleet(tmp_path, monkeypatch):
 
     monkeypatch.setenv("TRIXEL_HEAP", "512m")
     (tmp_path / "hosts").write_text("".join(f"{site} {host}\n" for site, host in HOSTS.items()))
-    with socket.create_server((HOSTS["oslo"], 0)) as free:
-        port = free.getsockname()[1]
+    port = free_node_port()
     federation = tmp_path / "federation"
     trixel("configure", tmp_path / "hosts", "-o", federation, data="data", port=port, allow_small=True).succeeded()
     with room(shares_for(nodes=len(HOSTS))):

@@ -3,7 +3,6 @@
 import re
 import shlex
 import shutil
-import socket
 import subprocess
 import sys
 
@@ -11,6 +10,7 @@ import pytest
 
 from harness.backup import lose_marks
 from harness.cluster import REPOSITORY, concurrently, eventually, trixel
+from harness.ports import free_node_port
 
 
 def test_a_small_federation_starts_only_when_told_to(tmp_path):
@@ -40,8 +40,7 @@ def test_configured_nodes_bootstrap_a_federation_and_another_joins_and_leaves(tm
     addresses = {site: f"127.0.77.{number}" for number, site in enumerate(("oslo", "lima", "perth"), 1)}
     hosts = tmp_path / "hosts"
     hosts.write_text("".join(f"{site} {address}\n" for site, address in addresses.items()))
-    with socket.create_server(("127.0.77.1", 0)) as free:
-        port = free.getsockname()[1]
+    port = free_node_port()
     trixel(
         "configure", hosts, "-o", tmp_path / "out", data="data", port=port, allow_small=True, keep_versions="30d"
     ).succeeded()

@@ -2,7 +2,6 @@
 
 import json
 import re
-import socket
 import subprocess
 from contextlib import contextmanager
 
@@ -13,6 +12,7 @@ import yaml
 
 from harness import notebook_data
 from harness.cluster import REPOSITORY, Cluster, eventually, trixel
+from harness.ports import free_node_port
 from harness.web import Metrics, status
 
 JOB = {
@@ -101,8 +101,7 @@ def running(config):
 
 def test_beyond_loopback_the_port_has_tls(tmp_path):
     (tmp_path / "hosts").write_text("oslo 127.0.0.1\n")
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
+    port = free_node_port()
     trixel(
         "configure", tmp_path / "hosts", "-o", tmp_path / "out", data="data", port=port, allow_small=True
     ).succeeded()

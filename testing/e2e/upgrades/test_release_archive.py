@@ -5,13 +5,13 @@ import json
 import os
 import shlex
 import shutil
-import socket
 import subprocess
 import sys
 
 import numpy as np
 
 from harness.cluster import PATIENCE_SECONDS, eventually, trixel
+from harness.ports import free_node_port
 from harness.room import room, shares_for
 from harness.weather import MAIN_JOB, Weather
 from harness.web import status
@@ -64,8 +64,7 @@ def test_a_release_runs_the_main_job_outside_any_checkout(tmp_path):
         assert release.name == "trixel-" + answer("--version")["version"]
         assert len(list(release.glob("jars/*.aot"))) == 2
         assert b"needs a checkout" in run("demo").stderr
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
+        port = free_node_port()
         answer("configure", "hosts", "-o", "federation", "--data", tmp_path / "data", "--port", port, "--allow-small")
         exports = (tmp_path / "federation/oslo.env").read_text()
         env |= (word.split("=", 1) for word in shlex.split(exports) if "=" in word)
