@@ -90,3 +90,8 @@ and was cut off from them. So moving a lost site's users elsewhere was not tried
 was then at 6.6 times. Both miss the target of 1.5. The data was only about 35 MB a node, and its largest tile was still 10 MB.
 
 **Founding** on the final code waited, as it should, for a voter whose machine had been lost. No log said so. All nodes had caught up 26 s after that voter was started.
+
+**A loss of power.** That federation was loaded with 180 days. Two minutes into the mix all 177 nodes lost power, and with it their unsynced writes, and were started again 3 s later.
+With the clients still calling, nodes joined 25 to 133 s after that, which is far slower than a quiet restart. 105 jobs ended with an error, most often after their minute without data.
+Small jobs' median was back at 1 s after three minutes. All 54 hourly ingests were acknowledged and are in the catalog, but those begun after the loss took two to three minutes each.
+A scan of the 47 hours of rain that had come by then read every cell.
