@@ -200,7 +200,10 @@ public final class ScatterGather<T> {
             Duration quiet = attempt.quiet
                     .elapsed()
                     .dividedBy(Math.round(network.health().factor()));
-            if (stragglerDetector != null && (stragglerDetector.isLate(quiet) || network.isSilent(attempt.node))) {
+            if (stragglerDetector != null
+                    && (stragglerDetector.isLate(quiet)
+                            || (!attempt.isHedge && stragglerDetector.isInTail(quiet))
+                            || network.isSilent(attempt.node))) {
                 boolean mayCross = stragglerDetector.isLate(quiet.dividedBy(CROSS_SITE_HEDGE_FACTOR));
                 List<Item> late = attempt.items.stream()
                         .filter(item -> !item.answered && item.askedBy.getLast() == attempt)

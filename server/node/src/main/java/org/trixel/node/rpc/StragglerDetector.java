@@ -1,5 +1,6 @@
 package org.trixel.node.rpc;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,13 +9,18 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Straggler detection for hedged requests: a task is late when it has taken several times the median of the tasks of
- * its group that have finished. A coordinator uses it for a job's chunks, and a merger for its scans. Thread-safe.
+ * its group that have finished. Of many tasks some are always slow, so their last tenth is late much sooner ({@code
+ * journal/decisions/hedging-the-tail.md}). A coordinator uses it for a job's chunks, and a merger for its scans. Thread-safe.
  */
 public final class StragglerDetector {
     /** Above a cold start or a collector's pause, so that a healthy federation does no work twice. */
     private static final Duration MIN_WAIT = Duration.ofSeconds(3);
 
     private static final int TIMES_THE_MEDIAN = 3;
+
+    private static final int MIN_TASKS_WITH_A_TAIL = 20;
+    private static final int TASKS_A_TAIL_TASK = 10;
+    private static final Duration MIN_TAIL_WAIT = Duration.ofMillis(250);
 
     private final Duration firstWait;
     private final BooleanSupplier allAreSlow;
@@ -42,6 +48,17 @@ public final class StragglerDetector {
     public synchronized void finishedIn(Duration time) {
         int place = Collections.binarySearch(sorted, time);
         sorted.add(place < 0 ? -place - 1 : place, time);
+    }
+
+    /** Whether it is among the last tenth, and has taken a quarter longer than the slowest of the rest. */
+    public synchronized boolean isInTail(Duration waited) {
+        int rest = started - started / TASKS_A_TAIL_TASK;
+        if (started < MIN_TASKS_WITH_A_TAIL || sorted.size() < rest) {
+            return false;
+        }
+        Duration slowest = sorted.get(rest - 1);
+        return waited.minus(slowest).compareTo(Comparators.max(MIN_TAIL_WAIT, slowest.dividedBy(4))) > 0
+                && !allAreSlow.getAsBoolean();
     }
 
     public synchronized boolean isLate(Duration waited) {
