@@ -8,8 +8,13 @@ final class ScrubPace {
     /** With a day's rest, and time for the node to be down or busy, every piece is read within 30 days. */
     static final Duration LONGEST_PASS = Duration.ofDays(20);
 
-    /** About a percent of a core, and a terabyte in three days. */
-    private static final long BYTES_PER_SECOND = 4 << 20;
+    /** Under a percent of a slow core, since every block is decoded. */
+    private static final long BYTES_PER_SECOND = 512 << 10;
+
+    /** A small store is read faster, since its pass is soon over. */
+    private static final long SMALL_STORE_BYTES = 1 << 30;
+
+    private static final long SMALL_STORE_BYTES_PER_SECOND = 4 << 20;
 
     /** A seek is charged as this many bytes. */
     private static final long SEEK_BYTES = 4 << 10;
@@ -18,7 +23,8 @@ final class ScrubPace {
 
     /** The time that some pieces of so many bytes may take, their reading included, on a node that stores so many. */
     static Duration timeFor(long pieces, long bytes, long bytesStored) {
-        Duration slow = Duration.ofSeconds(pieces * SEEK_BYTES + bytes).dividedBy(BYTES_PER_SECOND);
+        long bytesPerSecond = bytesStored <= SMALL_STORE_BYTES ? SMALL_STORE_BYTES_PER_SECOND : BYTES_PER_SECOND;
+        Duration slow = Duration.ofSeconds(pieces * SEEK_BYTES + bytes).dividedBy(bytesPerSecond);
         return bytes == 0
                 ? slow
                 : Comparators.min(slow, LONGEST_PASS.multipliedBy(bytes).dividedBy(Math.max(bytes, bytesStored)));

@@ -18,6 +18,7 @@ class ScrubPaceTest {
 
     @Test
     void aSmallDiskIsReadSlowly() {
-        assertThat(ScrubPace.timeFor(4, 4 << 20, 9L << 30)).isBetween(Duration.ofMillis(1000), Duration.ofMillis(1010));
+        assertThat(ScrubPace.timeFor(4, 4 << 20, 1L << 30)).isBetween(Duration.ofMillis(1000), Duration.ofMillis(1010));
+        assertThat(ScrubPace.timeFor(4, 4 << 20, 9L << 30)).isBetween(Duration.ofMillis(8000), Duration.ofMillis(8080));
     }
 }
