@@ -90,6 +90,17 @@ public final class ScatterGather<T> {
     private IdleTimeout retryDelay = new IdleTimeout(Duration.ZERO);
     private @Nullable StragglerDetector stragglerDetector;
     private ToIntFunction<T> keyOf = _ -> 0;
+    private Trial trial = new Trial("");
+
+    public ScatterGather<T> under(Trial trial) {
+        this.trial = trial;
+        return this;
+    }
+
+    private int cost(int dealt) {
+        return !trial.has("p") ? dealt : dealt > 0 && dealt < 6 ? -2 : dealt / 2;
+    }
+
     private boolean isSpread;
     private OutstandingRequests outstandingRequests = new OutstandingRequests();
     private Function<T, List<T>> partsOf = List::of;
@@ -202,7 +213,7 @@ public final class ScatterGather<T> {
                     .dividedBy(Math.round(network.health().factor()));
             if (stragglerDetector != null
                     && (stragglerDetector.isLate(quiet)
-                            || (!attempt.isHedge && stragglerDetector.isInTail(quiet))
+                            || (!attempt.isHedge && !trial.has("h") && stragglerDetector.isInTail(quiet))
                             || network.isSilent(attempt.node))) {
                 boolean mayCross = stragglerDetector.isLate(quiet.dividedBy(CROSS_SITE_HEDGE_FACTOR));
                 List<Item> late = attempt.items.stream()
@@ -288,7 +299,7 @@ public final class ScatterGather<T> {
                     .choose(
                             keyOf.applyAsInt(item.value),
                             candidates(item, allowed),
-                            node -> shares.getOrDefault(node, List.of()).size())
+                            node -> cost(shares.getOrDefault(node, List.of()).size()))
                     .ifPresent(node ->
                             shares.computeIfAbsent(node, _ -> new ArrayList<>()).add(item));
         }

@@ -66,6 +66,8 @@ final class ChunkDispatcher {
     private Collection<String> otherSites = List.of();
     private double remoteShare;
     private boolean areKept;
+    private org.trixel.node.rpc.Trial trial = new org.trixel.node.rpc.Trial("");
+    ChunkDispatcher under(org.trixel.node.rpc.Trial trial) { this.trial = trial; return this; }
     private boolean isStripe;
     private IntSupplier windowSize = () -> Integer.MAX_VALUE;
 
@@ -155,7 +157,7 @@ final class ChunkDispatcher {
         // Chunks that other nodes merge need memory for their relay, and without it would be computed again here.
         boolean mergesHere = isStripe || placement.owners().equals(List.of(network.self()));
         int ofAnOwner = mergesHere ? Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_A_CHUNK) : 1;
-        long busy = ownersUsed * ofAnOwner + (isStripe ? 2 : 1);
+        long busy = ownersUsed * ofAnOwner + (isStripe && !trial.has("f") ? 2 : 1);
         // This site begins first, and must not take the others' chunks before they have answered.
         long own = chunks.missingCount() - otherSites.size() * chunksOfAnotherSite(chunks);
         return Math.clamp(Math.min(busy, own), 1, MAX_CHUNKS_A_SITE);
@@ -167,7 +169,7 @@ final class ChunkDispatcher {
     }
 
     private void invite(ChunkSlots slots, ChunkSelection chunks) {
-        long maxChunks = chunksOfAnotherSite(chunks);
+        long maxChunks = chunksOfAnotherSite(chunks) * (trial.has("s") ? 2 : 1);
         if (maxChunks > 0) {
             otherSites.forEach(site -> slots.invite(network, site, maxChunks));
         }

@@ -163,6 +163,7 @@ record ChunkStreams(
                         && network.isAtThisSite(placement.owners().getFirst()))
                 .toList();
         return new ChunkDispatcher(network, placement, relayMemory, traffic)
+                .under(org.trixel.node.rpc.Trial.of(plan.record().getUser(), plan.record().getId()))
                 .sharedWith(
                         otherSites, pathOf(plan).remoteShare(), plan.record().getDetached());
     }

@@ -121,6 +121,7 @@ final class TileScans {
                 });
         Duration lateAfter = Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND);
         return new ScatterGather<>(node.network(), replicas, task, new IdleTimeout(timeout), traffic::countRetry)
+                .under(org.trixel.node.rpc.Trial.of(plan.record().getUser(), plan.record().getId()))
                 .hedgedBy(new StragglerDetector(lateAfter, node.cpu()::isOverloaded));
     }
 
