@@ -13,6 +13,7 @@ def parser() -> argparse.ArgumentParser:
     main.add_argument("--federation", type=Path, default="federation", help="from `trixel configure`")
     main.add_argument("--logs", type=Path, default="bench-output", help="for logs and figures")
     main.add_argument("--host", default=socket.gethostname(), help="this machine, as the list of hosts names it")
+    main.add_argument("--driver", default="1/1", help="which of its site's drivers this machine is, as in 2/4")
     commands = main.add_subparsers(dest="command", required=True)
     commands.add_parser("start", help="starts this machine's node, and logs what it uses")
     commands.add_parser("stop", help="stops it")
@@ -38,6 +39,11 @@ def main() -> int:
     options = parser().parse_args()
     folder, logs = options.federation.resolve(), options.logs.resolve()
     logs.mkdir(parents=True, exist_ok=True)
+
+    def driver() -> federation.Driver:
+        number, count = map(int, options.driver.split("/"))
+        return federation.Driver(folder, options.site, number, count)
+
     match options.command:
         case "start":
             nodes.start(federation.node_at(folder, options.host), logs)
@@ -46,13 +52,12 @@ def main() -> int:
         case "chill":
             nodes.chill(federation.node_at(folder, options.host), logs)
         case "settle":
-            return steps.settle(folder, options.site, logs, options.name, options.seconds)
+            return steps.settle(driver(), logs, options.name, options.seconds)
         case "idle":
-            return steps.idle(options.site, logs, options.name, options.seconds)
+            return steps.idle(driver(), logs, options.name, options.seconds)
         case "run":
-            part = federation.part_of(folder, options.site)
-            arguments = [part if word == "PART" else word for word in options.arguments]
-            return steps.run(folder, options.site, logs, options.name, arguments)
+            arguments = [driver().part() if word == "PART" else word for word in options.arguments]
+            return steps.run(driver(), logs, options.name, arguments)
         case "report":
             print(*report.lines(logs), sep="\n")
     return 0

@@ -30,16 +30,31 @@ def sites(federation: Path) -> list[str]:
     return sorted(path.stem for path in federation.glob("*.env") if path.name != "operator.token.env")
 
 
-def part_of(federation: Path, site: str) -> str:
-    """The share of the load that a site's driver makes, as `--part` takes it."""
-    names = sites(federation)
-    if site not in names:
-        raise SystemExit(f"{federation} has the sites {', '.join(names)}, but not {site}.")
-    return f"{names.index(site) + 1}/{len(names)}"
+@dataclass(frozen=True)
+class Driver:
+    """The `number`-th, from 1, of the `count` machines that make the load at each site."""
 
+    federation: Path
+    site: str
+    number: int
+    count: int
 
-def client_environment(federation: Path, site: str) -> dict[str, str]:
-    """That of an operator at the site."""
-    text = (federation / f"{site}.env").read_text() + (federation / "operator.token.env").read_text()
-    settings = [word.partition("=") for word in shlex.split(text, comments=True) if word != "export"]
-    return os.environ | {name: value for name, _, value in settings}
+    @property
+    def name(self) -> str:
+        return self.site if self.count == 1 else f"{self.site}-{self.number}"
+
+    def part(self) -> str:
+        """Its share of the whole load, as `--part` takes it."""
+        names = sites(self.federation)
+        if self.site not in names:
+            raise SystemExit(f"{self.federation} has the sites {', '.join(names)}, but not {self.site}.")
+        return f"{(self.number - 1) * len(names) + names.index(self.site) + 1}/{len(names) * self.count}"
+
+    def environment(self) -> dict[str, str]:
+        """That of an operator at its site. Its own share of the site's nodes is listed first."""
+        text = "".join((self.federation / f"{name}.env").read_text() for name in (self.site, "operator.token"))
+        settings = dict(word.split("=", 1) for word in shlex.split(text, comments=True) if word != "export")
+        urls = settings["TRIXEL_URL"].split(",")
+        near = len(urls) // len(sites(self.federation))
+        first = near * (self.number - 1) // self.count
+        return os.environ | settings | {"TRIXEL_URL": ",".join(urls[first:near] + urls[:first] + urls[near:])}

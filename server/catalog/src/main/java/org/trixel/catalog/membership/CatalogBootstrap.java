@@ -67,6 +67,7 @@ final class CatalogBootstrap {
 
     private List<Member> unasked = List.of();
     private final IdleTimeout timeToBeCalled = new IdleTimeout(TIME_TO_BE_CALLED);
+    private final IdleTimeout timeToComplain = new IdleTimeout(Duration.ofMinutes(1));
     private final CatalogNodeContext node;
     private final BootstrapPermit permit;
     private final List<Member> voters;
@@ -195,7 +196,7 @@ final class CatalogBootstrap {
         if (2 * differing.size() >= voters.size()) {
             checkFederation(differing.getFirst());
         }
-        if (!mayBootstrap() || answers.size() < voters.size() - 1 || !differing.isEmpty()) {
+        if (!mayBootstrap() || lacksVoters(answers.keySet()) || !differing.isEmpty()) {
             return Optional.empty();
         }
         if (!unasked.isEmpty()) {
@@ -234,6 +235,18 @@ final class CatalogBootstrap {
                 .addSeats(node.identity().seat().id());
         answers.forEach((member, answer) -> bootstrap.addSeats(new VoterSeat(member.name(), answer.getDisk()).id()));
         return Optional.of(bootstrap.build());
+    }
+
+    private boolean lacksVoters(Set<Member> answering) {
+        List<Member> silent = voters.stream()
+                .skip(1)
+                .filter(voter -> !answering.contains(voter))
+                .toList();
+        if (!silent.isEmpty() && timeToComplain.isOver()) {
+            LOG.warn("A new federation needs all its first voters, and {} waits for {}.", node.self(), silent);
+            timeToComplain.progressed();
+        }
+        return !silent.isEmpty();
     }
 
     private void checkNoLog(Collection<Description> answers) {
