@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,12 +90,7 @@ class GarbageCollectionTest {
     @ValueSource(longs = {0, 180_000_000_000_000L})
     void versionsGoOnExpiringAcrossTheGapThatARecoveryLeaves(long clockVersion) {
         long kept = log.commit(steps(log.view, 0));
-        log.replica.apply(Entry.newBuilder()
-                .setTerm(++log.term)
-                .setIndex(log.replica.index() + 1)
-                .setRecovery(1)
-                .setClockVersion(clockVersion)
-                .build());
+        recover(clockVersion);
         long next = log.commit(steps(log.view, 0));
         assertRefused(ErrorCode.UNKNOWN_SNAPSHOT, () -> retentionRegistry.check(pinned("lost", kept + 1)));
         retentionRegistry.check(pinned("kept", kept));
@@ -332,6 +329,43 @@ class GarbageCollectionTest {
     }
 
     @Test
+    void aDatasetKeepsItsOlderVersionsThoughAnEarlierOneOfItsNameWasRestoredMeanwhile() {
+        long ofFirst = log.commit(steps(log.view, 0));
+        long firstDrop = dropRain();
+        log.create("second", RAIN);
+        long secondDrop = dropRain();
+        long firstAgain = retentionRegistry.restore(restoring(firstDrop), WAIT);
+        long nameFreed = dropRain();
+        long secondAgain = retentionRegistry.restore(restoring(secondDrop), WAIT);
+        long lastDrop = dropRain();
+        var _ = retentionRegistry.restore(restoring(lastDrop), WAIT);
+
+        LongConsumer read = version -> retentionRegistry.check(pinned("job", version).toBuilder()
+                .setDatasets(0, log.view.dataset("rain").orElseThrow().id().toString())
+                .build());
+        LongStream.of(firstDrop, secondAgain).forEach(read);
+        LongStream.of(ofFirst, secondDrop, firstAgain, nameFreed, lastDrop)
+                .forEach(version -> assertRefused(ErrorCode.EXPIRED_SNAPSHOT, () -> read.accept(version)));
+    }
+
+    /** A backup's own copy of the state has its first entry, and lacks its second. */
+    @Test
+    void aCatalogThatWasRecoveredFromABackupGoesOnHoldingItsBatches() {
+        keep(HOUR_LONG, HOUR_LONG);
+        BackupRegistry backups = log.replica.backups((command, _) -> log.append(command.toBuilder()));
+        log.commit(steps(log.view, 0));
+        backups.noteBegun(UUID.randomUUID(), WAIT);
+        recover(0);
+        log.commit(steps(log.view, 0));
+        List<StoredBatch> batches = allBatches();
+        dropRain();
+
+        pass(Duration.ofHours(2));
+        assertThat(allBatches()).isEmpty();
+        assertThat(batches).map(batch -> isHeld(backups, batch)).containsExactly(true, false);
+    }
+
+    @Test
     void theBatchesThatABackupNamesAreHeldForSevenDaysAndNoOthers() {
         keep(HOUR_LONG, HOUR_LONG);
         BackupRegistry backups = log.replica.backups((command, _) -> log.append(command.toBuilder()));
@@ -342,11 +376,7 @@ class GarbageCollectionTest {
         backups.noteTaken(backup, WAIT);
         log.commit(steps(log.view, 0));
         List<StoredBatch> batches = allBatches();
-        Predicate<StoredBatch> isHeld = batch -> backups.heldAt(
-                        log.view.federation().members().getFirst(),
-                        log.view.tileMap(),
-                        new IngestState.Committed(batch.serial()))
-                .test(new PieceKey(batch.id(), Samples.tile(0)));
+        Predicate<StoredBatch> isHeld = batch -> isHeld(backups, batch);
         dropRain();
 
         assertRefused(ErrorCode.WRITE_CONFLICT, () -> backups.release(0, WAIT));
@@ -548,6 +578,23 @@ class GarbageCollectionTest {
             log.leaderMillis += Duration.ofMinutes(10).toMillis();
             collectAll();
         }
+    }
+
+    private void recover(long clockVersion) {
+        log.replica.apply(Entry.newBuilder()
+                .setTerm(++log.term)
+                .setIndex(log.replica.index() + 1)
+                .setRecovery(1)
+                .setClockVersion(clockVersion)
+                .build());
+    }
+
+    private boolean isHeld(BackupRegistry backups, StoredBatch batch) {
+        return backups.heldAt(
+                        log.view.federation().members().getFirst(),
+                        log.view.tileMap(),
+                        new IngestState.Committed(batch.serial()))
+                .test(new PieceKey(batch.id(), Samples.tile(0)));
     }
 
     private long dropRain() {

@@ -206,6 +206,7 @@ public final class CatalogStateMachine {
         Head.Builder head = before.toBuilder().setTerm(entry.getTerm()).setIndex(entry.getIndex());
         if (entry.getRecovery() > 0) {
             VersionGaps.open(head, entry);
+            BackupHolds.takeOpen(head);
         }
         if (entry.getSeatsCount() > 0) {
             head.clearSeats().addAllSeats(entry.getSeatsList());

@@ -75,6 +75,13 @@ public final class BackupHolds {
         return 0;
     }
 
+    /** For a recovery. The state that it keeps may be a backup's own, which was copied before the second entry. */
+    public static void takeOpen(Head.Builder head) {
+        if (isOpen(head)) {
+            head.getBackupsBuilder().clearOpen().setThroughSerial(head.getIndex());
+        }
+    }
+
     private static void keepOpen(Backups.Builder backups, Stream<String> ids) {
         List<String> kept = ids.toList();
         backups.clearOpen().addAllOpen(kept);

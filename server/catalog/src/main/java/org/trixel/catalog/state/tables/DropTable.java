@@ -43,14 +43,14 @@ public final class DropTable {
     public static long add(StateTransition transition, Dataset dataset, Command.Create created, Command.Drop drop) {
         long version = transition.nextVersion();
         PendingWrites pendingWrites = transition.pendingWrites();
-        pendingWrites.put(
-                keyOf(dataset.id()),
-                DropRecord.newBuilder()
-                        .setId(dataset.id().toString())
-                        .setVersion(version)
-                        .setIsRestorable(
-                                transition.head().getFormat() >= FIRST_FORMAT_THAT_RESTORES && !drop.getPurge())
-                        .build());
+        DropRecord.Builder record =
+                DropRecord.newBuilder().setId(dataset.id().toString()).setVersion(version);
+        if (transition.head().getFormat() >= FIRST_FORMAT_THAT_RESTORES && !drop.getPurge()) {
+            StoreReader store = transition.store();
+            record.setIsRestorable(true)
+                    .setFirstVersion(firstVersionOf(store, dataset, restorationsOf(store, dataset.id())));
+        }
+        pendingWrites.put(keyOf(dataset.id()), record.build());
         pendingWrites.put(
                 CatalogTable.UNCLEARED_DROPS.key.and(dataset.id()),
                 dataset.id().toString().getBytes(UTF_8));
@@ -96,6 +96,7 @@ public final class DropTable {
                 restorationsOf(transition.store(), id).toBuilder()
                         .addDroppedIn(drop.getVersion())
                         .addRestoredIn(version)
+                        .setFirstVersion(drop.getFirstVersion())
                         .build());
         pendingWrites.put(requestKey(id.name(), request), version);
         return transition
@@ -159,9 +160,15 @@ public final class DropTable {
         return Math.max(previous.getVersion(), previous.getNameFreedIn());
     }
 
+    /** While a dataset was dropped, the previous one may have been restored, and dropped again. */
+    private static long firstVersionOf(StoreReader store, Dataset dataset, RestorationRecord gaps) {
+        return gaps.getDroppedInCount() > 0 ? gaps.getFirstVersion() : firstVersionOf(store, dataset);
+    }
+
     /** Refuses to read a dataset at a version in which its name stood for another, since that would read as empty. */
     public static void checkExistedAt(StoreReader store, Dataset dataset, long snapshot) {
-        long since = firstVersionOf(store, dataset);
+        RestorationRecord gaps = restorationsOf(store, dataset.id());
+        long since = firstVersionOf(store, dataset, gaps);
         if (snapshot < since) {
             throw new TrixelException(
                     ErrorCode.EXPIRED_SNAPSHOT,
@@ -170,7 +177,6 @@ public final class DropTable {
                     since,
                     snapshot);
         }
-        RestorationRecord gaps = restorationsOf(store, dataset.id());
         for (int gap = 0; gap < gaps.getDroppedInCount(); gap++) {
             if (gaps.getDroppedIn(gap) <= snapshot && snapshot < gaps.getRestoredIn(gap)) {
                 throw new TrixelException(
