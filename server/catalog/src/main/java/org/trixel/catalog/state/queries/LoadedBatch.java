@@ -14,6 +14,8 @@ import org.trixel.catalog.v1.Head;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.BatchId;
 import org.trixel.model.tile.OwnedTimes;
@@ -185,7 +187,7 @@ public final class LoadedBatch implements StoredBatch {
 
     @Override
     public List<Long> stepsIn(TimeRange wanted, long snapshot) {
-        BatchRecord record = view.findRecord(serial, id.number()).orElse(BatchRecord.getDefaultInstance());
+        BatchRecord record = recordToList();
         return IntStream.range(0, record.getStepsCount())
                 .filter(place -> wanted.contains(record.getSteps(place)) && isVisible(units[place], snapshot))
                 .mapToObj(record::getSteps)
@@ -194,7 +196,7 @@ public final class LoadedBatch implements StoredBatch {
 
     @Override
     public List<IngestUnit.Step> boundedStepsIn(TimeRange wanted, long snapshot) {
-        BatchRecord record = view.record(serial, id.number());
+        BatchRecord record = recordToList();
         return IntStream.range(0, record.getStepsCount())
                 .filter(place -> wanted.contains(record.getSteps(place)) && isVisible(units[place], snapshot))
                 .mapToObj(place -> {
@@ -207,7 +209,7 @@ public final class LoadedBatch implements StoredBatch {
 
     @Override
     public List<Unit> unitsAt(long snapshot) {
-        BatchRecord record = view.record(serial, id.number());
+        BatchRecord record = recordToList();
         return IntStream.range(0, units.length)
                 .filter(place -> isVisible(units[place], snapshot))
                 .mapToObj(place -> new Unit(
@@ -219,6 +221,13 @@ public final class LoadedBatch implements StoredBatch {
                                 : (cells + place) / units.length,
                         VersionGaps.atOrAfter(view.head(), addedAt.length == 0 ? version : addedAt[place])))
                 .toList();
+    }
+
+    /** Its units are in a compacted batch by now, if the record has gone. Clients repeat a call that fails so. */
+    private BatchRecord recordToList() {
+        return view.findRecord(serial, id.number())
+                .orElseThrow(() -> new TrixelException(
+                        ErrorCode.OVERLOADED, "The dataset was compacted while its steps were listed. Try again."));
     }
 
     /** The places, among the batch's units, of the visible ones that may have cells in a tile or its halo. */

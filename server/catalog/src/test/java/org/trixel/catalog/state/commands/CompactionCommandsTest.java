@@ -171,6 +171,18 @@ class CompactionCommandsTest {
     }
 
     @Test
+    void aSourceThatOutlivesItsRecordListsNoUnitsButHasItsCallerTryAgain() {
+        ingest(1, 0);
+        ingest(1, 1);
+        StoredBatch stale = allBatches().getFirst();
+        commit(plan(allBatches(), 0));
+
+        assertRefused(ErrorCode.OVERLOADED, () -> stale.stepsIn(TimeRange.ALWAYS, 2));
+        assertRefused(ErrorCode.OVERLOADED, () -> stale.boundedStepsIn(TimeRange.ALWAYS, 2));
+        assertRefused(ErrorCode.OVERLOADED, () -> stale.unitsAt(2));
+    }
+
+    @Test
     void aCompactionDoesNotHideAWriteFromALateIngest() {
         Command.Builder late = Command.newBuilder().setCommit(Samples.steps(log.view, 0));
         ingest(1, 0);
