@@ -1,21 +1,11 @@
 package org.trixel.catalog.state.queries;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
-import com.google.common.util.concurrent.Striped;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -31,12 +21,10 @@ import org.trixel.catalog.placement.VoterSeat;
 import org.trixel.catalog.state.limits.DatasetCheck;
 import org.trixel.catalog.state.limits.EntryBudget;
 import org.trixel.catalog.state.tables.BatchTable;
-import org.trixel.catalog.state.tables.BucketStatisticsTable;
 import org.trixel.catalog.state.tables.BulkIngestTable;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.DatasetTable;
 import org.trixel.catalog.state.tables.DiskTable;
-import org.trixel.catalog.state.tables.DropTable;
 import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.MemberRegistry;
 import org.trixel.catalog.state.tables.SnapshotNames;
@@ -45,7 +33,6 @@ import org.trixel.catalog.state.tables.TileMapTable;
 import org.trixel.catalog.state.tables.TimeIndex;
 import org.trixel.catalog.state.tables.UserTable;
 import org.trixel.catalog.state.tables.VersionGaps;
-import org.trixel.catalog.state.tables.VersionHorizon;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.BatchRecord;
@@ -67,10 +54,7 @@ import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
 import org.trixel.model.result.SnapshotName;
 import org.trixel.model.tile.Tile;
-import org.trixel.model.tile.Tiling;
 import org.trixel.model.time.TimeRange;
-import org.trixel.model.work.MemoryAccount;
-import org.trixel.model.work.MemoryUse;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.JobRecord;
@@ -78,20 +62,11 @@ import org.trixel.protocol.v1.JobRecord;
 /**
  * The {@link CatalogView} of a replica: snapshot reads of the store, which do not wait for the thread that applies
  * entries. After each entry, {@code CatalogReplica} publishes the head, the datasets, the members and the tile map here
- * as one immutable value. Batches are read from the store on demand, and cached. Thread-safe.
+ * as one immutable value. Batches are read from the store on demand, by {@link BatchSearches}. Thread-safe.
  *
- * <p>The store may be a little ahead of the published head, so every answer is cut to a version. What is true of a
- * version stays true, so no cache is ever invalidated. A compaction changes only which batches hold a version's cells,
- * and answers that were cached before it are not used after it.
+ * <p>The store may be a little ahead of the published head, so every answer is cut to a version.
  */
 public final class StateView implements CatalogView {
-    private static final long CACHED_BATCH_BYTES = 48 << 20;
-    private static final long CACHED_ANSWER_BYTES = 48 << 20;
-    private static final int FIXED_ANSWER_BYTES = 200;
-    private static final int MAX_PAGE_BATCHES = 1024;
-    private static final int CACHED_PAGES = 4096;
-    private static final int SEARCH_STRIPES = 256;
-
     /**
      * How many job records are read at once. A record may have tens of megabytes, however small the request that names
      * it.
@@ -105,46 +80,12 @@ public final class StateView implements CatalogView {
             MemberRegistry memberRegistry,
             TileMap tileMap) {}
 
-    private record Place(long serial, int number) {
-        static final Comparator<Place> ORDER =
-                Comparator.comparingLong(Place::serial).thenComparingInt(Place::number);
-    }
-
-    private record Search(DatasetId dataset, TimeRange times, long snapshot, long lastCompaction) {}
-
-    private record Answer(List<StoredBatch> batches, long heapBytes) {}
-
-    private record Paging(DatasetId dataset, TimeRange times, long version) {}
-
     private final KeyValueStore store;
     private final Federation initialMembers;
     private final TileMap firstMap;
     private final CompactionReadGuard compactionReadGuard =
             new CompactionReadGuard(() -> storedHead().getLastCompaction());
-    private final Cache<Place, LoadedBatch> batches = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .softValues()
-            .maximumWeight(CACHED_BATCH_BYTES)
-            .weigher((Place _, LoadedBatch batch) -> batch.heapBytes())
-            .build();
-    /** Caffeine would turn a large new answer away; Guava keeps the latest. */
-    private final com.google.common.cache.Cache<Search, Answer> answers = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .softValues()
-            .maximumWeight(CACHED_ANSWER_BYTES)
-            .weigher((Search _, Answer answer) -> Ints.saturatedCast(answer.heapBytes()))
-            .build();
-    /**
-     * Many scans of a job make the same search at once. A loading cache would pass one scan's lack of memory on to the
-     * others.
-     */
-    private final Striped<Lock> searches = Striped.lock(SEARCH_STRIPES);
-    /** Pages may end with any bucket, so one that is out of date does no harm. */
-    private final com.google.common.cache.Cache<Paging, TimeRange> firstPages = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumSize(CACHED_PAGES)
-            .build();
-
+    private final BatchSearches searches;
     private final Semaphore jobReads = new Semaphore(MAX_JOB_READS);
 
     private volatile Published published;
@@ -155,6 +96,7 @@ public final class StateView implements CatalogView {
 
     public StateView(KeyValueStore store, Federation initialMembers) {
         this.store = store;
+        this.searches = new BatchSearches(store, this);
         this.initialMembers = initialMembers;
         this.firstMap = TileMap.of(initialMembers);
         StateFormat.check(storedHead());
@@ -419,62 +361,22 @@ public final class StateView implements CatalogView {
 
     @Override
     public List<StoredBatch> batches(DatasetId dataset, TimeRange times, long snapshot) {
-        VersionHorizon.checkKept(store, headAt(snapshot), snapshot);
-        if (datasetById(dataset).isEmpty()) {
-            DropTable.checkNotCondemned(store, dataset);
-        }
-        Search search = new Search(dataset, times, snapshot, head().getLastCompaction());
-        Answer known = answers.getIfPresent(search);
-        Answer answer = known != null ? known : searchOnce(search);
-        MemoryAccount.current().raiseTo(MemoryUse.BATCHES, answer.heapBytes());
-        return answer.batches();
+        return searches.batches(dataset, times, snapshot);
     }
 
     @Override
     public void visitBatches(DatasetId dataset, TimeRange times, Predicate<StoredBatch> visitor) {
-        long version = version();
-        long mapIndex = tileMap().index();
-        AtomicBoolean goesOn = new AtomicBoolean(true);
-        TimeIndex.search(store, dataset, times, version, (serial, number) -> {
-            TrixelException.throwIfInterrupted();
-            if (goesOn.get()) {
-                findRecord(serial, number)
-                        .map(record -> new LoadedBatch(this, version, mapIndex, record))
-                        .ifPresent(batch -> goesOn.set(visitor.test(batch)));
-            }
-        });
+        searches.visitBatches(dataset, times, visitor);
     }
 
     @Override
     public TimeRange firstPage(DatasetId dataset, TimeRange times) {
-        Tiling tiling = federation().tiling();
-        TimeRange kept = times.intersection(TimeRange.ALWAYS);
-        if (kept.length() <= tiling.bucketMillis()) {
-            return times;
-        }
-        Paging paging = new Paging(dataset, times, version());
-        TimeRange page = firstPages.getIfPresent(paging);
-        if (page == null) {
-            long full = TimeIndex.startAfter(store, dataset, kept, MAX_PAGE_BATCHES);
-            long end = full == kept.end()
-                    ? times.end()
-                    : Math.max(
-                            tiling.bucketOf(full).start(),
-                            tiling.bucketOf(kept.start()).end());
-            page = new TimeRange(times.start(), end);
-            firstPages.put(paging, page);
-        }
-        return page;
+        return searches.firstPage(dataset, times);
     }
 
     @Override
     public List<BucketStatistics> bucketStatistics(DatasetId dataset, TimeRange times, long snapshot, int limit) {
-        VersionHorizon.checkKept(store, headAt(snapshot), snapshot);
-        List<BucketStatistics> statistics = BucketStatisticsTable.search(store, dataset, times, snapshot, limit);
-        if (!statistics.isEmpty()) {
-            checkNotCollected(dataset, snapshot);
-        }
-        return statistics;
+        return searches.bucketStatistics(dataset, times, snapshot, limit);
     }
 
     @Override
@@ -525,65 +427,6 @@ public final class StateView implements CatalogView {
             return summary(name);
         }
         return new Summary(totals.getUnits(), times, totals.getCells(), totals.getBytes());
-    }
-
-    private Answer searchOnce(Search search) {
-        Lock turn = searches.get(search);
-        turn.lock();
-        try {
-            Answer answer = answers.getIfPresent(search);
-            if (answer == null) {
-                answer = compactionReadGuard.read(() -> search(search));
-                answers.put(search, answer);
-            }
-            return answer;
-        } finally {
-            turn.unlock();
-        }
-    }
-
-    private Answer search(Search search) {
-        MemoryAccount account = MemoryAccount.current();
-        List<Place> places = new ArrayList<>();
-        TimeIndex.search(store, search.dataset(), search.times(), search.snapshot(), (serial, number) -> {
-            places.add(new Place(serial, number));
-            account.raiseTo(MemoryUse.BATCHES, (long) places.size() * LoadedBatch.FIXED_HEAP_BYTES);
-        });
-        places.sort(Place.ORDER);
-        try {
-            List<StoredBatch> found = new ArrayList<>(places.size());
-            long heapBytes = FIXED_ANSWER_BYTES;
-            for (Place place : places) {
-                // If the batches do not fit the cache, each tile's search parses them again. That can take long, and
-                // the caller may not check for cancellation between tiles.
-                TrixelException.throwIfInterrupted();
-                LoadedBatch batch = load(place);
-                found.add(batch);
-                heapBytes += batch.heapBytes();
-                account.raiseTo(MemoryUse.BATCHES, heapBytes);
-            }
-            return new Answer(Collections.unmodifiableList(found), heapBytes);
-        } finally {
-            checkNotCollected(search.dataset(), search.snapshot());
-        }
-    }
-
-    /**
-     * Asked of the store, and only after the search: an entry that removes a batch says so in the same write, so a
-     * search that has missed one is refused, and never reads as empty.
-     */
-    private void checkNotCollected(DatasetId dataset, long snapshot) {
-        VersionHorizon.checkKept(store, storedHead(), snapshot);
-        DropTable.checkNotCondemned(store, dataset);
-    }
-
-    private LoadedBatch load(Place place) {
-        return batches.get(place, _ -> {
-            // In this order: the store is never behind the view's version.
-            long completeThrough = version();
-            long mapIndex = tileMap().index();
-            return new LoadedBatch(this, completeThrough, mapIndex, record(place.serial(), place.number()));
-        });
     }
 
     private Optional<TimeRange> liveTimes(Dataset dataset) {
