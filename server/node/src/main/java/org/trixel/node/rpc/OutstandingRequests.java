@@ -31,27 +31,21 @@ public final class OutstandingRequests {
     /** A peer that is avoided gives no news, so its wait is forgotten by half in this time. */
     private static final double HALF_LIFE_NANOS = 4e9;
 
-    private record Wait(double nanos, Stopwatch age) {
-        double remembered() {
-            return nanos * Math.pow(0.5, age.elapsed().toNanos() / HALF_LIFE_NANOS);
-        }
-    }
-
     /** About as many as take a holder {@link #NANOS_AN_ITEM}. */
     private static final double SCANS_AN_ITEM = 10;
 
     /** Longer than that of a wait, since a node of a busy site may merge only a few chunks a minute. */
     private static final double BACKLOG_HALF_LIFE_NANOS = 15e9;
 
-    private record Backlog(int scans, Stopwatch age) {
+    private record Decaying(double amount, double halfLifeNanos, Stopwatch age) {
         double remembered() {
-            return scans * Math.pow(0.5, age.elapsed().toNanos() / BACKLOG_HALF_LIFE_NANOS);
+            return amount * Math.pow(0.5, age.elapsed().toNanos() / halfLifeNanos);
         }
     }
 
-    private final Map<Member, Backlog> backlogs = new ConcurrentHashMap<>();
+    private final Map<Member, Decaying> backlogs = new ConcurrentHashMap<>();
     private final Multiset<Member> outstanding = ConcurrentHashMultiset.create();
-    private final Map<Member, Wait> waits = new ConcurrentHashMap<>();
+    private final Map<Member, Decaying> waits = new ConcurrentHashMap<>();
     private final Map<Member, IdleTimeout> avoided = new ConcurrentHashMap<>();
 
     /** For so long from now on, the node is chosen only if all other holders are avoided too. */
@@ -82,8 +76,8 @@ public final class OutstandingRequests {
     }
 
     private double itemsForWait(Member node) {
-        Wait wait = waits.get(node);
-        Backlog backlog = backlogs.get(node);
+        Decaying wait = waits.get(node);
+        Decaying backlog = backlogs.get(node);
         double byOwnWaits = wait == null ? 0 : wait.remembered() / NANOS_AN_ITEM;
         double byItsWord = backlog == null ? 0 : backlog.remembered() / SCANS_AN_ITEM;
         return Math.floor(Math.max(byOwnWaits, byItsWord));
@@ -91,14 +85,15 @@ public final class OutstandingRequests {
 
     /** Notes how many scans a holder says that it has. That tells of a long wait before it is over. */
     public void reported(Member node, int scans) {
-        backlogs.put(node, new Backlog(scans, new Stopwatch()));
+        backlogs.put(node, new Decaying(scans, BACKLOG_HALF_LIFE_NANOS, new Stopwatch()));
     }
 
     /** Notes the time from a request to its first answer. */
     void waited(Member node, Duration time) {
         waits.compute(
                 node,
-                (_, old) -> new Wait((time.toNanos() + (old == null ? 0 : old.remembered())) / 2, new Stopwatch()));
+                (_, old) -> new Decaying(
+                        (time.toNanos() + (old == null ? 0 : old.remembered())) / 2, HALF_LIFE_NANOS, new Stopwatch()));
     }
 
     void asked(Member node, int items) {
