@@ -10,12 +10,15 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.raft.LogRetention;
 import org.trixel.catalog.state.CatalogReplica;
 import org.trixel.catalog.state.RecentEntries;
+import org.trixel.catalog.store.DurableFile;
+import org.trixel.catalog.v1.Head;
 
 class LogSizeTest {
     private static final int ENTRIES_KEPT = 256;
@@ -55,6 +58,20 @@ class LogSizeTest {
             nodes.stop("b1");
             assertThat(nodes.ingest("c1", 0)).isEqualTo(1);
             assertThat(nodes.catalog("c1").view().job(Samples.jobId("job0"))).isPresent();
+        }
+    }
+
+    @Test
+    void aVoterTakesACheckpointEvery500EntriesThoughItsLogIsNotPurged(@TempDir Path root) throws Exception {
+        try (TestFederation nodes = new TestFederation(root, 1)) {
+            nodes.found();
+            RatisCatalog catalog = nodes.catalog("a1");
+            while (catalog.view().index() < 510) {
+                catalog.access().note(UUID.randomUUID().toString(), TIMEOUT);
+            }
+
+            DurableFile file = new DurableFile(nodes.folder("a1").resolve("raft", catalog.disk(), "checkpoint"));
+            assertThat(file.read(Head.parser()).orElseThrow().getIndex()).isBetween(490L, 510L);
         }
     }
 

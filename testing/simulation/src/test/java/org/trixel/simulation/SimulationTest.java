@@ -23,6 +23,7 @@ import org.trixel.simulation.scenario.Analyses;
 import org.trixel.simulation.scenario.BackupSchedules;
 import org.trixel.simulation.scenario.BulkIngests;
 import org.trixel.simulation.scenario.Census;
+import org.trixel.simulation.scenario.Detours;
 import org.trixel.simulation.scenario.Healing;
 import org.trixel.simulation.scenario.HungDisks;
 import org.trixel.simulation.scenario.Outcome;
@@ -109,6 +110,7 @@ class SimulationTest {
             Map.entry("overlaps", Overlaps.class),
             Map.entry("analyses", Analyses.class),
             Map.entry("summaries", Summaries.class),
+            Map.entry("detours", Detours.class),
             Map.entry("wide", WideSites.class),
             Map.entry("shared", SharedEntries.class),
             Map.entry("bulk", BulkIngests.class),
@@ -253,6 +255,17 @@ class SimulationTest {
         assertThat(outcomes)
                 .flatMap(outcome -> outcome.tally().keySet())
                 .contains("forwarded Scan", "forwarded Ping", "worst loss");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void requestsDoWithoutAStripeOrAHeadThatLetsThemDown() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, Detours.class).play(seeds(System.getProperty("seeds", "1")), 1);
+        assertThat(outcomes).extracting(Outcome::failure).containsOnly("");
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains("stripe refused", "stripe fell silent", "head cut off from its branch");
     }
 
     @Test

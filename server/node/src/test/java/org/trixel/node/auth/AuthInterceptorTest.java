@@ -200,19 +200,24 @@ class AuthInterceptorTest {
                         TrixelException.class, e -> assertThat(e.code()).isEqualTo(code));
     }
 
-    /** Whether the method refuses the caller. An empty request that gets past that may fail in other ways. */
-    private <Q, R> boolean refuses(MethodDescriptor<Q, R> method, NodeConnection caller) {
+    /** Whether the method refuses the caller so. An empty request that gets past that may fail in other ways. */
+    private <Q, R> boolean refuses(MethodDescriptor<Q, R> method, NodeConnection caller, ErrorCode code) {
         try {
             caller.stream(method, method.parseRequest(InputStream.nullInputStream()), _ -> {});
             return false;
         } catch (TrixelException e) {
-            return e.code() == ErrorCode.BAD_TOKEN || e.code() == ErrorCode.FORBIDDEN;
+            return e.code() == code;
         }
     }
 
     private List<MethodDescriptor<?, ?>> methodsThatAdmit(ChannelCredentials who) {
         try (NodeConnection caller = new NodeConnection("self", HOST, self.port(), Dialer.with(who), () -> {})) {
-            return allMethods().filter(method -> !refuses(method, caller)).toList();
+            boolean isKnown = !refuses(ClientsGrpc.getPingMethod(), caller, ErrorCode.BAD_TOKEN);
+            ErrorCode ofWrites = isKnown ? ErrorCode.FORBIDDEN : ErrorCode.BAD_TOKEN;
+            return allMethods()
+                    .filter(method ->
+                            !refuses(method, caller, expectedRoleOf(method) == WRITER ? ofWrites : ErrorCode.BAD_TOKEN))
+                    .toList();
         }
     }
 

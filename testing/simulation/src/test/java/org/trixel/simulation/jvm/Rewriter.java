@@ -63,6 +63,7 @@ final class Rewriter {
             "org/trixel/job/group/Grouping.groupsPerChunk",
             "org/trixel/compute/ChunkMerge.bands",
             "org/trixel/node/query/coordinator/ResultPath.gainsFor",
+            "org/trixel/node/query/coordinator/ResultPath.stripesPayAmong",
             "org/trixel/catalog/rebalance/RebalancePlanner.nextRound",
             "org/trixel/catalog/placement/TileMap.of");
 

@@ -115,6 +115,11 @@ public final class Substitutes {
                 : new ResultPath(/* packs= */ false, /* hasStripes= */ false, 0);
     }
 
+    /** No simulated job is large, so a script says when a node finds its site busy. */
+    public static boolean stripesPayAmong(int largeJobs, CostEstimate job) {
+        return !Host.current().feelsBusy();
+    }
+
     public static List<Chunk> bands(ChunkMerge merge, int minSpaceGroups) {
         return merge.bands(
                 Math.min(minSpaceGroups, Host.current().world().knobs().groupsPerBand()));

@@ -63,6 +63,9 @@ public final class DiskAudit {
             return;
         }
         List<StoredBatch> batches = copies.batches().toList();
+        if (!batches.stream().map(StoredBatch::id).allMatch(committed::containsKey)) {
+            copies.ingests().forEach(this::checkPlacement);
+        }
         live = batches.stream().map(StoredBatch::id).collect(Collectors.toSet());
         List<HintedCopy> hintedBefore = hintedCopies;
         hintedCopies = batches.stream().flatMap(this::hintedCopiesOf).toList();
@@ -96,6 +99,15 @@ public final class DiskAudit {
                     .forEach(part -> copies.checkRule(moment, part, copies::hasUnlessLost));
         }
         map = catalog.tileMap();
+    }
+
+    /** The other checks take a batch's word for where its timeless tiles belong. */
+    private void checkPlacement(CatalogView.Ingest ingest) {
+        boolean isLarge = world.knobs().placesMasks()
+                && List.of(Archive.LAND, Archive.MEANS).contains(Archive.ofId(ingest.dataset()));
+        for (StoredBatch batch : ingest.batches()) {
+            world.check(batch.isPlaced() == isLarge, "Batch %s of %s is misplaced", batch.id(), ingest.dataset());
+        }
     }
 
     private Stream<HintedCopy> hintedCopiesOf(StoredBatch batch) {

@@ -2,18 +2,17 @@ package org.trixel.simulation.scenario;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.dataset.Halo;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.PieceKey;
+import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
-import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.CopyRequest;
-import org.trixel.protocol.v1.HaloProto;
 import org.trixel.protocol.v1.HealingSettings;
 import org.trixel.simulation.machine.Cluster;
 import org.trixel.simulation.machine.Machine;
@@ -74,22 +73,13 @@ public final class Healing {
 
     private void healInPeace() {
         Machine lost = world.dice().pick(cluster.members());
-        // A late compaction's small halo supplements are copied across sites, whether or not a node is down.
-        Set<List<Host>> askedForPieces = new HashSet<>();
         Runnable untap = cluster.sockets().tap((from, to, _, message) -> {
-            if (message instanceof CopyRequest request
-                    && request.getKeysList().stream()
-                            .anyMatch(key -> key.getSupplement().equals(HaloProto.getDefaultInstance()))) {
-                askedForPieces.add(List.of(from, to));
-            } else if (message instanceof CopiedPieces && askedForPieces.contains(List.of(to, from))) {
-                world.check(
-                        from.site().equals(to.site())
-                                || cluster.machinesAt(to.site()).stream()
-                                        .anyMatch(near -> near.disk().hasJustHung()),
-                        "A node was made up for from another site: %s to %s",
-                        from,
-                        to);
-                world.count("piece copied in peace");
+            if (message instanceof CopyRequest request) {
+                // A late compaction's small halo supplements are copied across sites, whether or not a node is down.
+                request.getKeysList().stream()
+                        .map(ModelWire::decode)
+                        .filter(key -> key.supplement().equals(Halo.NONE))
+                        .forEach(key -> checkSource(key, from, to, lost));
             }
         });
         Runnable restart = lost.stop(true);
@@ -98,6 +88,20 @@ public final class Healing {
         world.count("node made up for within its site");
         restart.run();
         await("the node has slots again", () -> map().slotsKept().containsKey(lost.member()));
+    }
+
+    /** Repair rightly turns to another site only if the disk of the piece's other holder here has just hung. */
+    private void checkSource(PieceKey key, Host asker, Host source, Machine lost) {
+        world.check(
+                asker.site().equals(source.site())
+                        || cluster.machinesAt(asker.site()).stream()
+                                .filter(near -> near != lost && map().holds(near.member(), key.tile()))
+                                .anyMatch(near -> near.disk().hasJustHung()),
+                "A node was made up for from another site: %s asked %s for %s",
+                asker,
+                source,
+                key);
+        world.count("piece copied in peace");
     }
 
     /** The first node is one of those that the promise allows to go. The rest go while its slots are moving. */

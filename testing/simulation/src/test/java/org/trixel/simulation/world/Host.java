@@ -41,6 +41,7 @@ public final class Host {
     private Duration lag = USUAL_LAG;
     private int freezes;
     private boolean alive = true;
+    private boolean feelsBusy;
 
     public Host(World world, String name, String site) {
         this.world = world;
@@ -68,6 +69,16 @@ public final class Host {
 
     public String site() {
         return site;
+    }
+
+    /** Has its node take its site for busy with large jobs. Returns what undoes that. */
+    public Runnable feelBusy() {
+        feelsBusy = true;
+        return () -> feelsBusy = false;
+    }
+
+    public boolean feelsBusy() {
+        return feelsBusy;
     }
 
     public Thread start(Runnable task) {

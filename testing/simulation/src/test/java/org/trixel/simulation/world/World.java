@@ -36,7 +36,7 @@ public final class World {
     private final Map<String, Integer> tally = new TreeMap<>();
     private final long seed;
     private final Dice dice;
-    private final Knobs knobs;
+    private Knobs knobs;
     private final long salt;
     private final Trace trace;
     private long posted;
@@ -58,6 +58,11 @@ public final class World {
 
     public Dice dice() {
         return dice;
+    }
+
+    /** Before any job has run. */
+    public void enlargeResults() {
+        knobs = new Knobs(knobs.cores(), 1, knobs.groupsPerBand(), knobs.sweepAfter(), knobs.removalDelay(), true);
     }
 
     public Knobs knobs() {

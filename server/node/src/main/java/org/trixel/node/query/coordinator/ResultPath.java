@@ -40,7 +40,7 @@ public record ResultPath(boolean packs, boolean hasStripes, double remoteShare) 
     }
 
     /** At a busy site a job gets only its share of the cores, so one node can pass on as many times more. */
-    static boolean stripesPayAmong(int largeJobs, CostEstimate job) {
+    public static boolean stripesPayAmong(int largeJobs, CostEstimate job) {
         return largeJobs < SiteOffload.BUSY || job.resultBytes() / largeJobs >= MIN_BYTES_FOR_STRIPES;
     }
 
