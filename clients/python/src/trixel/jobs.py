@@ -47,9 +47,9 @@ class _Result:
             return Download(self._federation, self._job, on_progress=bar.reached).run().report()
 
     def lazily(self, job_id: str) -> xr.Dataset:
-        def fetch(chunks: Sequence[int], accept: Callable[[BlockProto], None]) -> None:
+        def fetch(chunks: Sequence[int], accept: Callable[[Sequence[BlockProto]], None]) -> None:
             with closing(ProgressBar()) as bar:
-                Download(self._federation, job_id, only=chunks, on_block=accept, on_progress=bar.reached).run()
+                Download(self._federation, job_id, only=chunks, on_blocks=accept, on_progress=bar.reached).run()
 
         layouts: list[LayoutProto] = []
         chunking = Download(self._federation, self._job, only=(), on_layout=layouts.append).run().chunking
@@ -61,7 +61,11 @@ class _Result:
     def _into(self, assembly: Assembly) -> dict[str, Any]:
         with closing(ProgressBar()) as bar:
             download = Download(
-                self._federation, self._job, on_layout=assembly.begin, on_block=assembly.accept, on_progress=bar.reached
+                self._federation,
+                self._job,
+                on_layout=assembly.begin,
+                on_blocks=assembly.accept,
+                on_progress=bar.reached,
             ).run()
         assembly.finish()
         return download.report()

@@ -1,19 +1,23 @@
 """Turns the blocks of a result, which come in any order and perhaps twice, into writes of consecutive groups."""
 
 import math
+import os
 import tempfile
 import threading
 from collections import defaultdict
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from typing import IO, Protocol
 
 import numpy as np
-import zstandard
 
 from trixel.errors import Refused
+from trixel.result.blocks import runs_of, values_of
 from trixel.result.header import Header, Values
 from trixel.v1.result_pb2 import BlockProto, LayoutProto
+
+_WRITERS = min(8, os.cpu_count() or 1)
 
 
 class Table(Protocol):
@@ -46,30 +50,18 @@ def is_sparse(layout: LayoutProto) -> bool:
     return any(axis.HasField("trixel_level") for axis in layout.axes)
 
 
-def values_of(block: BlockProto) -> list[Values]:
-    if not block.packed_groups:
-        return [np.frombuffer(values, "<f8") for values in block.values]
-    return [_unpacked(*entry, block.packed_groups) for entry in zip(block.values, block.packings, strict=True)]
-
-
-def _unpacked(packed: bytes, packing: BlockProto.Packing, groups: int) -> Values:
-    if packing == BlockProto.CONSTANT:
-        return np.frombuffer(packed, "<f8").repeat(groups)
-    plain = zstandard.decompress(packed, 8 * groups)
-    if packing == BlockProto.ZSTD:
-        return np.frombuffer(plain, "<f8")
-    planes = np.frombuffer(plain, np.uint8).reshape(4, groups)
-    return np.stack(tuple(planes), axis=1).view("<i4").reshape(groups).astype(np.float64)
-
-
 class Assembly(ExitStack):
-    """Use it in `with`, which removes what it had to keep on disk."""
+    """Use it in `with`, which ends its threads and removes what it had to keep on disk."""
 
     def __init__(self, table: Table, scratch: str | None = None) -> None:
         super().__init__()
         self._table = table
         self._scratch = scratch
         self._sparse: _SparseGroups | None = None
+        self._writers = ThreadPoolExecutor(_WRITERS, "trixel-writer")
+        self._room = threading.Semaphore(2 * _WRITERS)
+        self._failure: BaseException | None = None
+        self.callback(self._writers.shutdown)
 
     def begin(self, layout: LayoutProto) -> None:
         if is_sparse(layout):
@@ -77,15 +69,34 @@ class Assembly(ExitStack):
         else:
             self._table.begin(Header.of(layout))
 
-    def accept(self, block: BlockProto) -> None:
+    def accept(self, blocks: Sequence[BlockProto]) -> None:
+        """For any thread. It waits while the writers are behind, and raises the failure of any earlier write."""
         if self._sparse:
-            self._sparse.add(block)
+            for block in blocks:
+                self._sparse.add(block)
         else:
-            self._table.write(block.first_group, values_of(block))
+            self._raise_failure()
+            self._room.acquire()
+            self._writers.submit(self._write, blocks)
 
     def finish(self) -> None:
+        self._writers.shutdown()
+        self._raise_failure()
         if self._sparse:
             self._sparse.write_to(self._table)
+
+    def _write(self, blocks: Sequence[BlockProto]) -> None:
+        try:
+            for first_group, entries in runs_of(blocks):
+                self._table.write(first_group, entries)
+        except BaseException as failure:
+            self._failure = failure
+        finally:
+            self._room.release()
+
+    def _raise_failure(self) -> None:
+        if self._failure:
+            raise self._failure
 
 
 class _SparseGroups:
@@ -101,7 +112,7 @@ class _SparseGroups:
 
     def add(self, block: BlockProto) -> None:
         groups = np.empty(len(block.trixels), self._record)
-        groups["id"], groups["values"] = block.trixels, np.transpose(values_of(block))
+        groups["id"], groups["values"] = block.trixels, np.transpose(values_of([block]))
         periods = np.array(block.periods)
         order = np.argsort(periods)
         numbers, starts = np.unique(periods[order], return_index=True)

@@ -13,13 +13,13 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from trixel.result.assembly import values_of
+from trixel.result.blocks import groups_in, values_of
 from trixel.result.header import Header, Values
 from trixel.v1.fetch_pb2 import Chunking
 from trixel.v1.result_pb2 import BlockProto, LayoutProto
 
 Indices: TypeAlias = NDArray[np.int64]
-Fetch: TypeAlias = Callable[[Sequence[int], Callable[[BlockProto], None]], None]
+Fetch: TypeAlias = Callable[[Sequence[int], Callable[[Sequence[BlockProto]], None]], None]
 
 _CACHED_BYTES = 256 << 20
 _CHUNKS_AT_ONCE = 32
@@ -92,13 +92,18 @@ class _Chunks:
             place = np.unravel_index(index, self._counts)
             return [edges[i + 1] - edges[i] for edges, i in zip(self._edges, place, strict=True)]
 
-        def accept(block: BlockProto) -> None:
-            group = np.unravel_index(block.first_group, self._lengths)
+        def accept(blocks: Sequence[BlockProto]) -> None:
+            entries, sizes = values_of(blocks), [groups_in(block) for block in blocks]
+            for block, size, end in zip(blocks, sizes, itertools.accumulate(sizes), strict=True):
+                put(block.first_group, [values[end - size : end] for values in entries])
+
+        def put(first_group: int, entries: list[Values]) -> None:
+            group = np.unravel_index(first_group, self._lengths)
             place = [edges.searchsorted(at, "right") - 1 for edges, at in zip(self._edges, group, strict=True)]
             chunk = chunks[int(np.ravel_multi_index(place, self._counts))]
             within = [at - edges[i] for edges, i, at in zip(self._edges, place, group, strict=True)]
             start = np.ravel_multi_index(within, chunk.shape[1:])
-            for whole, part in zip(chunk, values_of(block), strict=True):
+            for whole, part in zip(chunk, entries, strict=True):
                 whole.reshape(-1)[start : start + len(part)] = part
 
         chunks = {index: np.empty((self._entries, *extent(index))) for index in indices}

@@ -18,8 +18,8 @@ _LOCKS = 64
 class _Slab:
     def __init__(self, first: int, size: int, entries: int) -> None:
         self.first = first
-        self.values = np.empty((entries, size))
-        self.has_come = np.zeros(size, bool)
+        self.values = np.empty((entries, size), "<f8")
+        self.has_come = bytearray(size)
 
 
 class SlabTable:
@@ -51,8 +51,11 @@ class SlabTable:
             offset = within % self._size
             size = min(self._size, self._stretch - within + offset)
             count = min(size - offset, len(entries[0]) - done)
-            due = self._add(first_group + done - offset, size, offset, [each[done : done + count] for each in entries])
-            if due:
+            parts = [each[done : done + count] for each in entries]
+            if count == size:
+                with self._write_lock(first_group + done):
+                    self._target.write(first_group + done, parts)
+            elif due := self._add(first_group + done - offset, size, offset, parts):
                 self._write(due)
             done += count
 
@@ -66,16 +69,20 @@ class SlabTable:
         with self._lock:
             slab = self._waiting.pop(first, None) or _Slab(first, size, len(parts))
             place = slice(offset, offset + len(parts[0]))
+            # numpy would hand over the interpreter's lock, to threads that then only queue for this one.
             for whole, part in zip(slab.values, parts, strict=True):
-                whole[place] = part
-            slab.has_come[place] = True
-            if slab.has_come.all():
+                whole[place].data.cast("B")[:] = part.data.cast("B")
+            slab.has_come[place] = b"\1" * len(parts[0])
+            if 0 not in slab.has_come:
                 return slab
             self._waiting[first] = slab
             return self._waiting.pop(next(iter(self._waiting))) if len(self._waiting) > self._max_waiting else None
 
     def _write(self, slab: _Slab) -> None:
-        edges = np.flatnonzero(np.diff(slab.has_come, prepend=False, append=False))
-        with self._write_locks[slab.first // self._size % _LOCKS]:
+        edges = np.flatnonzero(np.diff(np.frombuffer(slab.has_come, bool), prepend=False, append=False))
+        with self._write_lock(slab.first):
             for start, end in edges.reshape(-1, 2).tolist():
                 self._target.write(slab.first + start, list(slab.values[:, start:end]))
+
+    def _write_lock(self, first: int) -> threading.Lock:
+        return self._write_locks[first // self._size % _LOCKS]

@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 import zarr
-import zstandard
+from numcodecs import zstd
 from zarr.codecs import ZstdCodec
 
 from trixel.boxes import box_shape, parts_of
@@ -60,4 +60,4 @@ class ZarrTable:
             index = tuple(edge.start // side for edge, side in zip(box, array.chunks, strict=True))
             path = self._path / array.path / array.metadata.encode_chunk_key(index)
             path.parent.mkdir(parents=True, exist_ok=True)
-            path.write_bytes(zstandard.compress(values.astype("<f8", copy=False).data, _ZSTD_LEVEL))
+            path.write_bytes(zstd.compress(values.astype("<f8", copy=False).data, _ZSTD_LEVEL))

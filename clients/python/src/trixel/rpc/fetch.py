@@ -7,6 +7,7 @@ from contextlib import closing
 from typing import Any, Self
 
 from trixel.errors import Error, Unavailable
+from trixel.result.blocks import groups_in
 from trixel.rpc.failover import Federation, IdleTimeout
 from trixel.rpc.node import Node
 from trixel.rpc.stripes import Stripes
@@ -19,6 +20,7 @@ from trixel.v1.result_pb2 import BlockProto, LayoutProto
 # Signs of progress come a second or two late, and a node's own error says more than the client's.
 _GRACE_SECONDS = 5
 _CUT_OFF_CHECK_SECONDS = 3
+_BATCH_VALUES = 1 << 19
 
 
 class Download:
@@ -31,7 +33,7 @@ class Download:
         *,
         only: Sequence[int] | None = None,
         on_layout: Callable[[LayoutProto], None] | None = None,
-        on_block: Callable[[BlockProto], None] = lambda _: None,
+        on_blocks: Callable[[Sequence[BlockProto]], None] = lambda _: None,
         on_progress: Callable[[float], None] = lambda _: None,
     ) -> None:
         """`only` names the chunks that are wanted; None is all. Blocks come in any order, and perhaps twice."""
@@ -40,7 +42,7 @@ class Download:
         self._job = job if isinstance(job, str) else job.id
         self._unconfirmed = None if isinstance(job, str) else job
         self._only = only
-        self._on_layout, self._on_block, self._on_progress = on_layout, on_block, on_progress
+        self._on_layout, self._on_blocks, self._on_progress = on_layout, on_blocks, on_progress
         self._began = time.monotonic()
         # The first bounds the search for a node, and only new work restarts it. Any sign of life restarts the second.
         self._advance = IdleTimeout(federation.timeout_seconds)
@@ -68,18 +70,19 @@ class Download:
 
     def _fetch(self, node: Node) -> None:
         def accept(frame: ResultFrame) -> None:
-            self._accept(frame)
+            receive(frame)
             for stripe in frame.stripes:
                 request = self._request(node, part=FetchRequest.STRIPE, only=stripe.chunks, omit_layout=True)
                 stripes.open(stripe, request)
 
-        with closing(Stripes(self._federation.trust, self._accept, lambda: self._check_time(node))) as stripes:
+        receive = self._receiver()
+        with closing(Stripes(self._federation.trust, self._receiver, lambda: self._check_time(node))) as stripes:
             node.stream("Fetch", self._first_request(node), ResultFrame, accept, lambda: self._check(node))
             outcomes = stripes.outcomes()
         if outcomes:
             self._tally.resumptions += outcomes.count(False)
             last = self._request_for_rest(node, part=FetchRequest.LAST, omit_layout=True)
-            node.stream("Fetch", last, ResultFrame, self._accept, lambda: self._check(node))
+            node.stream("Fetch", last, ResultFrame, self._receiver(), lambda: self._check(node))
 
     def _first_request(self, node: Node) -> FetchRequest:
         request = self._request_for_rest(
@@ -110,10 +113,24 @@ class Download:
             **fields,
         )
 
+    def _receiver(self) -> Callable[[ResultFrame], None]:
+        """Takes the frames of one call. Its blocks are handed on in batches, and before any chunk counts as done."""
+        batch: list[BlockProto] = []
+        values = 0
+
+        def receive(frame: ResultFrame) -> None:
+            nonlocal batch, values
+            if frame.HasField("block"):
+                batch.append(frame.block)
+                values += groups_in(frame.block) * len(frame.block.values)
+            if batch and (values >= _BATCH_VALUES or frame.HasField("done")):
+                self._on_blocks(batch)
+                batch, values = [], 0
+            self._accept(frame)
+
+        return receive
+
     def _accept(self, frame: ResultFrame) -> None:
-        """For any stripe's thread. They unpack their blocks side by side."""
-        if frame.HasField("block"):
-            self._on_block(frame.block)
         with self._lock:
             self._note(frame)
 

@@ -33,6 +33,8 @@ _OPTIONS = [
     # Pings get a socket of their own, so that they do not queue behind megabytes on a slow link.
     ("grpc.use_local_subchannel_pool", 1),
 ]
+# A call's own thread reads its replies, which halves their cost. A ping is not read to its end, so it cannot have this.
+_WORK_OPTIONS = [*_OPTIONS, ("SingleThreadedUnaryStream", 1)]
 _ERRORS = {
     grpc.StatusCode.INVALID_ARGUMENT: Refused,
     grpc.StatusCode.UNAUTHENTICATED: Refused,
@@ -115,7 +117,8 @@ class Node:
         is_ping = method == "Ping"
         if is_ping not in self._channels:
             credentials = self._trust.credentials(self._host, self._port, _PING_SECONDS)
-            self._channels.setdefault(is_ping, grpc.secure_channel(self.address, credentials, _OPTIONS))
+            options = _OPTIONS if is_ping else _WORK_OPTIONS
+            self._channels.setdefault(is_ping, grpc.secure_channel(self.address, credentials, options))
         channel = self._channels[is_ping]
         kind: Any = channel.unary_stream if isinstance(request, Message) else channel.stream_stream
         start = kind(f"/trixel.v1.Clients/{method}", methodcaller("SerializeToString"), reply.FromString)

@@ -34,7 +34,7 @@ class Save(Download):
                 age_millis=timed.age_millis,
             )
             try:
-                return node.stream("Save", request, ResultFrame, self._accept, lambda: self._check(node))
+                return node.stream("Save", request, ResultFrame, self._receiver(), lambda: self._check(node))
             except Error as error:
                 if error.code != "WRITE_CONFLICT" or conflicts.left() <= 0:
                     raise

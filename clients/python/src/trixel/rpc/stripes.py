@@ -16,8 +16,10 @@ _MAX_AT_ONCE = 32
 class Stripes:
     """A stripe whose node fails or cannot be reached is given up. The download's last call gets its chunks."""
 
-    def __init__(self, trust: Trust, accept: Callable[[ResultFrame], None], check: Callable[[], None]) -> None:
-        self._trust, self._accept, self._check = trust, accept, check
+    def __init__(
+        self, trust: Trust, receiver: Callable[[], Callable[[ResultFrame], None]], check: Callable[[], None]
+    ) -> None:
+        self._trust, self._receiver, self._check = trust, receiver, check
         self._pool = ThreadPoolExecutor(_MAX_AT_ONCE, "trixel-stripe")
         self._outcomes: list[Future[bool]] = []
         self._is_closed = threading.Event()
@@ -42,9 +44,10 @@ class Stripes:
             self._check()
 
         def accept(frame: ResultFrame) -> None:
-            self._accept(frame)
+            receive(frame)
             check()
 
+        receive = self._receiver()
         try:
             with closing(node):
                 node.stream("Fetch", request, ResultFrame, accept, check)
