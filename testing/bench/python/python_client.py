@@ -80,6 +80,8 @@ def large_result(store: tx.Store, folder: Path) -> None:
         "open, then load": lambda: lazy.open().load(),
         "the command, Zarr": lambda: run("command.zarr"),
         "download, Zarr": lambda: lazy.download(folder / "python.zarr"),
+        "the command, CSV": lambda: run("result.csv"),
+        "download, CSV": lambda: lazy.download(folder / "result.csv"),
     }
     compare("a result of 498 MB", 3, ways)
     xr.testing.assert_identical(xr.open_dataset(folder / "python.nc"), xr.open_dataset(folder / "command.nc"))

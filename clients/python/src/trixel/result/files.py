@@ -1,27 +1,17 @@
 """Writes a result of any size as NetCDF, Zarr or CSV. The file appears only when it is whole."""
 
 import os
-import re
 import tempfile
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
-from typing import Any
 
-import numpy as np
-import pandas as pd
-import xarray as xr
-
-from trixel.boxes import boxes
 from trixel.errors import Error, bad_argument
 from trixel.result.assembly import Assembly, Table
 from trixel.result.netcdf import NetcdfTable
 from trixel.result.slabs import SlabTable
 
-_GROUPS_AT_ONCE = 1 << 19
 _ZARR_MARKS = ("zarr.json", ".zgroup")
-# How a formula may begin, with the full-width signs that East Asian spreadsheets take too.
-_FORMULA = re.compile(r"[\t\r\n]|\W*?[-=+@\uff0d\uff1d\uff0b\uff20]")
 
 
 @contextmanager
@@ -58,29 +48,6 @@ def _table_at(path: Path) -> Iterator[Table]:
     with closing(NetcdfTable(path.with_suffix(".nc"))) as table:
         yield table
         if path.suffix == ".csv":
-            _copy_as_csv(table, path)
+            from trixel.result.csv_file import copy_as_csv
 
-
-def _copy_as_csv(table: NetcdfTable, path: Path) -> None:
-    header = table.header
-    given = {name: each for name, each in header.coordinates.items() if each.dims and {*each.dims} <= {*header.sizes}}
-    labels = xr.decode_cf(xr.Dataset(coords=given), decode_times=xr.coders.CFDatetimeCoder(use_cftime=True))
-    for name in given:
-        if labels[name].dtype.kind in "OU":
-            labels.coords[name] = labels[name].dims, np.array([*map(_as_text, labels[name].values)], object)
-    with path.open("w", encoding="utf-8", newline="") as file:
-        file.write(",".join([*given, *header.entries]) + "\n")
-        for box in boxes(header.shape, _GROUPS_AT_ONCE):
-            entries = {name: (tuple(header.sizes), values) for name, values in table.read(box).items()}
-            part = labels.isel(dict(zip(header.sizes, box, strict=True))).assign(entries)
-            model = part[next(iter(entries))]
-            lines = pd.DataFrame({name: part[name].broadcast_like(model).values.ravel() for name in [*given, *entries]})
-            lines = lines.astype(dict.fromkeys(header.counts, np.int64))
-            lines.to_csv(file, header=False, index=False, na_rep="NaN", lineterminator="\n")
-
-
-def _as_text(label: Any) -> str:
-    """Quotation marks do not stop a spreadsheet from computing a field, but an apostrophe before it does."""
-    if not isinstance(label, str):
-        return str(label.isoformat(timespec="milliseconds")).removesuffix(".000")
-    return "'" + label if _FORMULA.match(label) else label
+            copy_as_csv(table, path)
