@@ -306,6 +306,8 @@ final class BenchCommand extends StagedCommand {
         MixReport report =
                 stage("Running the mix for %d s".formatted(warmUp.plus(duration).toSeconds()), mix::run);
         TimedRequest.writeLog(mix.requests(), output.resolve("jobs-" + share.number() + ".csv"));
+        // Checking a long series can take many minutes.
+        terminal().note("Not yet checked: " + BenchReportText.of(report));
         mix.requests().forEach(request -> request.answer().ifPresent(answers::add));
         return report;
     }
