@@ -75,12 +75,18 @@ def test_users_are_listed_and_held_to_their_quotas(cluster, loader, analyst, rai
         "user add x --expires 0s",
         "user add x --expires soon",
         "user add x --datasets -1",
+        "user renew analyst",
+        "user renew analyst --expires 0s",
+        "user renew nobody --expires 1d",
+        "user renew shared --new-token",
         "user revoke nobody",
         "user revoke shared",
         "dataset grant rain nobody read",
         "dataset grant rain analyst none",
         "dataset grant absent analyst read",
         "dataset restrict absent",
+        "dataset transfer rain nobody",
+        "dataset transfer rain analyst",
         "tag add 17",
         "tag add late --snapshot 99",
         "tag remove absent",
@@ -184,6 +190,30 @@ def test_a_tag_keeps_its_version_whatever_the_retention(mirror, cluster, loader,
     cluster.json("tag", "remove", "Paper_1")
     assert readable() == [newest]
     assert "no such tag" in analyst.call("explain", mirror.write(JOB), snapshot="Paper_1").failed()
+
+
+def test_a_user_who_has_expired_or_lost_the_token_is_renewed_and_can_be_given_a_dataset(cluster, loader):
+    heir = User.add(cluster, "heir", expires="1s")
+    eventually(lambda: "expired" in heir.call("versions").stderr, "the token has expired")
+    assert "--expires" in cluster.call("user", "renew", "heir", new_token=True).failed()
+    cluster.json("user", "renew", "heir", expires="30d")
+    eventually(lambda: heir.call("versions").status == 0, "the same token is good again", seconds=5)
+
+    lost, heir = heir, User(cluster, "heir", cluster.json("user", "renew", "heir", new_token=True)["token"])
+    for node in cluster.names():
+        with heir.bare(node) as new, lost.bare(node) as old:
+            new.clients.Ping(client.Empty())
+            assert refusal(old.clients.Ping, client.Empty())[0] == "BAD_TOKEN"
+
+    delete = "delete", "rain", "--time", "2017-01-01", "2017-01-02"
+    assert "operator" in loader.call("dataset", "transfer", "rain", "heir").failed()
+    User.add(cluster, "poor", datasets=0)
+    assert "quota" in cluster.call("dataset", "transfer", "rain", "poor").failed()
+    cluster.json("dataset", "transfer", "rain", "heir")
+    assert "its owner, 'heir'" in loader.call(*delete).failed()
+    heir.json(*delete)
+    actions = [event["action"] for event in cluster.json("audit")["events"]]
+    assert actions[-5:] == ["user renew", "user renew", "user add", "dataset transfer", "delete"]
 
 
 def test_the_federations_own_token_can_be_revoked_for_good(cluster, loader):

@@ -35,13 +35,25 @@ public final class AccessClient {
 
     /** Returns the user's token. It is drawn here, and the federation keeps only its hash, so it cannot be had again. */
     public AccessToken addUser(String name, User.Role role, Optional<Duration> expiresAfter, OptionalInt maxDatasets) {
-        AccessToken token = ownToken.orElseThrow(() -> new IllegalStateException("This client was given no token"))
-                .drawForUser();
+        AccessToken token = drawToken();
         UserChange.Add.Builder add = UserChange.Add.newBuilder().setRole(role).setTokenSha256(token.sha256());
         expiresAfter.map(Duration::toMillis).ifPresent(add::setExpiresAfterMillis);
         maxDatasets.ifPresent(add::setMaxDatasets);
         return token.withIndex(
                 change(UserChange.newBuilder().setName(name).setAdd(add)).getAddedAt());
+    }
+
+    /** Makes a user's token good for so long from now, even if it has expired. */
+    public void renewUser(String name, Duration expiresAfter) {
+        renew(name, UserChange.Renew.newBuilder().setExpiresAfterMillis(expiresAfter.toMillis()));
+    }
+
+    /** Gives another user a new token in place of the old. Unless a time is given, it expires when that would have. */
+    public AccessToken replaceToken(String name, Optional<Duration> expiresAfter) {
+        AccessToken token = drawToken();
+        UserChange.Renew.Builder renewal = UserChange.Renew.newBuilder().setTokenSha256(token.sha256());
+        expiresAfter.map(Duration::toMillis).ifPresent(renewal::setExpiresAfterMillis);
+        return token.withIndex(renew(name, renewal).getAddedAt());
     }
 
     /** For good: the name is never used again. The user's datasets stay. */
@@ -74,6 +86,27 @@ public final class AccessClient {
 
     public void unrestrict(String dataset) {
         change(RightsChange.newBuilder().setDataset(dataset).setRestricted(false));
+    }
+
+    /** Gives a dataset to another owner. Its grants stay, and the former owner gets none. */
+    public void transfer(String dataset, String newOwner) {
+        change(RightsChange.newBuilder().setDataset(dataset).setNewOwner(newOwner));
+    }
+
+    private AccessToken drawToken() {
+        return ownToken.orElseThrow(() -> new IllegalStateException("This client was given no token"))
+                .drawForUser();
+    }
+
+    private UserReply renew(String name, UserChange.Renew.Builder renewal) {
+        renewal.setId(UUID.randomUUID().toString());
+        return nodes.writeAtIndex(
+                ClientsGrpc.getChangeUserMethod(),
+                (millis, seen) -> UserRequest.newBuilder()
+                        .setChange(UserChange.newBuilder().setName(name).setRenew(renewal.setSeenIndex(seen)))
+                        .setTimeoutMillis(millis)
+                        .build(),
+                timeout);
     }
 
     private UserReply change(UserChange.Builder change) {

@@ -53,7 +53,7 @@ public final class AccessRegistry {
         return page;
     }
 
-    /** Returns the index of the entry that added the user. */
+    /** Returns the index of the entry that added the user's token. */
     public long change(UserChange change, Duration timeout) {
         return log.write(Command.newBuilder().setChangeUser(change).build(), timeout);
     }

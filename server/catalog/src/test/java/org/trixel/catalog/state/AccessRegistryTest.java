@@ -107,6 +107,48 @@ class AccessRegistryTest {
     }
 
     @Test
+    void aRenewalThatComesLateOrTwiceBringsNoOldTokenBack() {
+        Command.Builder repeated = renew(UserChange.Renew.newBuilder().setTokenSha256("second"));
+        Command.Builder givenUp = renew(UserChange.Renew.newBuilder().setTokenSha256("given up"));
+        long second = log.append(repeated);
+        log.append(renew(UserChange.Renew.newBuilder().setTokenSha256("third")));
+
+        assertThat(log.append(repeated)).isEqualTo(second);
+        assertRefused(ErrorCode.WRITE_CONFLICT, () -> log.append(givenUp));
+        assertThat(List.of("of ada", "second", "given up", "third"))
+                .filteredOn(token -> access.users().withToken(token).isPresent())
+                .containsExactly("third");
+        assertThat(actions()).containsExactly("user add", "user renew", "user renew");
+
+        log.append(revoke("ada"));
+        assertRefused(
+                ErrorCode.BAD_ARGUMENT,
+                () -> log.append(renew(UserChange.Renew.newBuilder().setExpiresAfterMillis(1))));
+    }
+
+    @Test
+    void aWriteThatWasRefusedStaysSoAfterARenewalOrATransfer() {
+        Command.Builder beforeTransfer = by("ada", "ingest").setCommit(steps(log.view, 0));
+        Command.Builder transfer = grant(Right.NONE);
+        transfer.getChangeRightsBuilder().setNewOwner("ada");
+        assertRefused(ErrorCode.FORBIDDEN, () -> log.append(transfer));
+        transfer.getAuthorBuilder().setIsOperator(true);
+        log.append(transfer);
+        assertRefused(ErrorCode.FORBIDDEN, () -> log.append(beforeTransfer));
+        assertRefused(
+                ErrorCode.FORBIDDEN, () -> log.append(by("shared", "ingest").setCommit(steps(log.view, 0))));
+
+        log.append(renew(UserChange.Renew.newBuilder().setExpiresAfterMillis(0)));
+        Command.Builder whileExpired = by("ada", "ingest").setCommit(steps(log.view, 0));
+        assertRefused(ErrorCode.BAD_TOKEN, () -> log.append(whileExpired));
+        log.append(renew(UserChange.Renew.newBuilder().setExpiresAfterMillis(1000)));
+        assertRefused(ErrorCode.BAD_TOKEN, () -> log.append(whileExpired));
+
+        log.append(by("ada", "ingest").setCommit(steps(log.view, 0)));
+        assertThat(log.view.version()).isOne();
+    }
+
+    @Test
     void theAuditKeepsTheLastHundredThousandEvents() {
         for (int note = 0; note < 100_002; note++) {
             log.append(by("shared", "note").setNote("id" + note));
@@ -129,6 +171,12 @@ class AccessRegistryTest {
     private Command.Builder addUser(String name, UserChange.Add.Builder add) {
         return by("shared", "user add")
                 .setChangeUser(UserChange.newBuilder().setName(name).setAdd(add.setTokenSha256("of " + name)));
+    }
+
+    private Command.Builder renew(UserChange.Renew.Builder renewal) {
+        renewal.setId(UUID.randomUUID().toString()).setSeenIndex(log.view.index());
+        return by("shared", "user renew")
+                .setChangeUser(UserChange.newBuilder().setName("ada").setRenew(renewal));
     }
 
     private Command.Builder revoke(String name) {

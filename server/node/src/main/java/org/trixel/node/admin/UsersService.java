@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static org.trixel.node.auth.AccessRole.OPERATOR;
 import static org.trixel.node.auth.AccessRole.WRITER;
 
+import com.google.common.base.Ascii;
 import java.time.Duration;
 import java.util.regex.Pattern;
 import org.trixel.catalog.Catalog;
@@ -31,7 +32,9 @@ record UsersService(Catalog catalog, Witnesses witnesses) {
         routes.unary(ClientsGrpc.getChangeUserMethod(), OPERATOR, this::changeUser)
                 .checkedBy(UsersService::check)
                 .audited(
-                        request -> request.getChange().hasAdd() ? "user add" : "user revoke",
+                        request -> "user "
+                                + Ascii.toLowerCase(
+                                        request.getChange().getKindCase().name()),
                         request -> request.getChange().getName());
         routes.unary(ClientsGrpc.getChangeRightsMethod(), WRITER, this::changeRights)
                 .checkedBy(UsersService::check)
@@ -44,7 +47,7 @@ record UsersService(Catalog catalog, Witnesses witnesses) {
 
     private UserReply changeUser(UserRequest request) {
         Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
-        catalog.requireFormat(UserTable.FIRST_FORMAT, "Adding or revoking a user", timeout);
+        catalog.requireFormat(UserTable.FIRST_FORMAT, "Adding or changing a user", timeout);
         long addedAt = witnesses.confirm(timeout, () -> catalog.access().change(request.getChange(), timeout));
         return UserReply.newBuilder().setAddedAt(addedAt).build();
     }
@@ -71,7 +74,7 @@ record UsersService(Catalog catalog, Witnesses witnesses) {
 
     private static String wordsOf(RightsRequest request) {
         if (!request.getChange().hasGrant()) {
-            return "dataset restrict";
+            return request.getChange().hasNewOwner() ? "dataset transfer" : "dataset restrict";
         }
         return request.getChange().getGrant().getRight() == RightsChange.Right.NONE
                 ? "dataset revoke"
@@ -83,14 +86,34 @@ record UsersService(Catalog catalog, Witnesses witnesses) {
         UserNames.check(request.getChange().getName());
         if (request.getChange().hasAdd()) {
             UserChange.Add add = request.getChange().getAdd();
-            checkArgument(
-                    SHA_256.matcher(add.getTokenSha256()).matches(), "'token_sha256' must be 64 hexadecimal digits");
-            RequestChecks.checkDuration("--expires", add.getExpiresAfterMillis());
-            checkArgument(
-                    !add.hasExpiresAfterMillis() || add.getExpiresAfterMillis() > 0,
-                    "--expires must be longer than 0s");
+            checkToken(add.getTokenSha256());
+            if (add.hasExpiresAfterMillis()) {
+                checkExpiry(add.getExpiresAfterMillis());
+            }
             checkArgument(add.getMaxDatasets() >= 0, "--datasets cannot be negative");
+        } else if (request.getChange().hasRenew()) {
+            check(request.getChange().getRenew());
         }
+    }
+
+    private static void check(UserChange.Renew renewal) {
+        RequestChecks.checkId("id", renewal.getId());
+        checkArgument(renewal.hasExpiresAfterMillis() || renewal.hasTokenSha256(), "it renews nothing");
+        if (renewal.hasTokenSha256()) {
+            checkToken(renewal.getTokenSha256());
+        }
+        if (renewal.hasExpiresAfterMillis()) {
+            checkExpiry(renewal.getExpiresAfterMillis());
+        }
+    }
+
+    private static void checkToken(String sha256) {
+        checkArgument(SHA_256.matcher(sha256).matches(), "'token_sha256' must be 64 hexadecimal digits");
+    }
+
+    private static void checkExpiry(long millis) {
+        RequestChecks.checkDuration("--expires", millis);
+        checkArgument(millis > 0, "--expires must be longer than 0s");
     }
 
     private static void check(RightsRequest request) {
@@ -99,6 +122,8 @@ record UsersService(Catalog catalog, Witnesses witnesses) {
         RequestChecks.checkName("dataset", request.getChange().getDataset());
         if (request.getChange().hasGrant()) {
             UserNames.check(request.getChange().getGrant().getUser());
+        } else if (request.getChange().hasNewOwner()) {
+            UserNames.check(request.getChange().getNewOwner());
         }
     }
 }

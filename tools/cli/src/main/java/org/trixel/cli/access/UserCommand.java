@@ -10,19 +10,34 @@ import org.jspecify.annotations.Nullable;
 import org.trixel.cli.command.Choices;
 import org.trixel.cli.command.ClientCommand;
 import org.trixel.cli.terminal.HumanFormat;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.model.error.TrixelException;
+import org.trixel.protocol.security.AccessToken;
 import org.trixel.protocol.v1.User;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code trixel user}: adds, revokes and lists users. */
+/** {@code trixel user}: adds, renews, revokes and lists users. */
 @Command(
         name = "user",
-        description = "Adds, revokes and lists users. For operators.",
-        subcommands = {UserCommand.Add.class, UserCommand.Revoke.class, UserCommand.ListAll.class})
+        description = "Adds, renews, revokes and lists users. For operators.",
+        subcommands = {
+            UserCommand.Add.class,
+            UserCommand.Renew.class,
+            UserCommand.Revoke.class,
+            UserCommand.ListAll.class
+        })
 public final class UserCommand {
+    abstract static class TokenCommand extends ClientCommand {
+        final void show(String user, AccessToken token) {
+            terminal().note("This is the TRIXEL_TOKEN of %s. It cannot be shown again.".formatted(user));
+            terminal().answer(Map.of("token", token.text()), token::text);
+        }
+    }
+
     @Command(name = "add", description = "Adds a user, and prints the token. It is shown only once.")
-    static final class Add extends ClientCommand {
+    static final class Add extends TokenCommand {
         @Parameters(paramLabel = "NAME", description = "One that no user has had.")
         String name;
 
@@ -50,11 +65,41 @@ public final class UserCommand {
             User.Role chosen =
                     Choices.parse("role", role, List.of(User.Role.READ, User.Role.WRITE, User.Role.OPERATOR));
             OptionalInt quota = datasets.stream().mapToInt(Integer::intValue).findAny();
-            String token = request(
-                            "Adding " + name, (client, _) -> client.access().addUser(name, chosen, expires, quota))
-                    .text();
-            terminal().note("This is the TRIXEL_TOKEN of %s. It cannot be shown again.".formatted(name));
-            terminal().answer(Map.of("token", token), () -> token);
+            show(name, request("Adding " + name, (client, _) -> client.access().addUser(name, chosen, expires, quota)));
+        }
+    }
+
+    @Command(name = "renew", description = "Extends a user's token, or replaces one that was lost.")
+    static final class Renew extends TokenCommand {
+        @Parameters(paramLabel = "NAME", description = "The user, who may have expired.")
+        String name;
+
+        @Option(
+                names = "--expires",
+                paramLabel = "T",
+                description = "How long the token is good from now, such as 365d (default: as before).")
+        Optional<Duration> expires = Optional.empty();
+
+        @Option(names = "--new-token", description = "Print a new token, and refuse the old one.")
+        boolean newToken;
+
+        @Override
+        public void run() {
+            if (newToken) {
+                show(
+                        name,
+                        request(
+                                "Renewing " + name,
+                                (client, _) -> client.access().replaceToken(name, expires)));
+                return;
+            }
+            Duration time = expires.orElseThrow(
+                    () -> new TrixelException(ErrorCode.BAD_ARGUMENT, "Give --expires, --new-token or both."));
+            var _ = request("Renewing " + name, (client, _) -> {
+                client.access().renewUser(name, time);
+                return true;
+            });
+            terminal().answer(Map.of("renewed", name), () -> "Renewed " + name + ".");
         }
     }
 

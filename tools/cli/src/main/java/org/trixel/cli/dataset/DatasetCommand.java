@@ -31,6 +31,7 @@ import picocli.CommandLine.Option;
             RightsChangeCommands.Grant.class,
             RightsChangeCommands.Revoke.class,
             RightsChangeCommands.Restrict.class,
+            RightsChangeCommands.Transfer.class,
             DatasetListCommand.class,
             DatasetCommand.Show.class
         })

@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code trixel dataset grant}, {@code revoke} and {@code restrict}, which are for a dataset's owner and for operators. */
+/** {@code trixel dataset grant}, {@code revoke}, {@code restrict} and {@code transfer}, which say who may use a dataset. */
 final class RightsChangeCommands {
     private RightsChangeCommands() {}
 
@@ -57,6 +57,19 @@ final class RightsChangeCommands {
                     .answer(
                             ImmutableMap.of("dataset", name, "user", user),
                             () -> "%s has no grant to %s.".formatted(user, name));
+        }
+    }
+
+    @Command(name = "transfer", description = "Gives a dataset to another owner. For operators.")
+    static final class Transfer extends RightsChangeCommand {
+        @Parameters(index = "1", paramLabel = "USER", description = "The new owner.")
+        String user;
+
+        @Override
+        public void run() {
+            change(access -> access.transfer(name, user));
+            terminal()
+                    .answer(ImmutableMap.of("dataset", name, "owner", user), () -> "%s owns %s.".formatted(user, name));
         }
     }
 

@@ -48,6 +48,10 @@ final class RightsCommands {
     void checkAuthor() {
         if (command.hasAuthor() && !command.hasJoin()) {
             var _ = users.active(author.getUser(), author.getTimeMillis());
+            if (users.require(author.getUser()).getRevivedAt() > Math.max(0, author.getSeenIndex())) {
+                throw new TrixelException(
+                        ErrorCode.BAD_TOKEN, "The token had expired when this request was made. Repeat it.");
+            }
         }
         if (transition.hasUsers() && !author.getIsOperator()) {
             datasetWritten().ifPresent(dataset -> rights.checkWrite(author.getUser(), dataset, author.getSeenIndex()));
@@ -76,17 +80,20 @@ final class RightsCommands {
         if (!transition.hasUsers()) {
             return;
         }
-        User user = users.require(author.getUser()).getUser();
+        checkQuota(users.require(author.getUser()).getUser());
+        put(created, OwnerRecord.newBuilder().setOwner(author.getUser()));
+    }
+
+    private void checkQuota(User user) {
         if (user.hasMaxDatasets()
                 && datasets.byName().size() >= user.getMaxDatasets()
                 && ownedBy(user) >= user.getMaxDatasets()) {
             throw new TrixelException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "User '%s' has a quota of %d datasets, and owns that many. Ask an operator to drop one.",
+                    "User '%s' has a quota of %d datasets, and owns that many. Ask an operator to drop or transfer one.",
                     user.getName(),
                     user.getMaxDatasets());
         }
-        put(created, OwnerRecord.newBuilder().setOwner(user.getName()));
     }
 
     private long ownedBy(User user) {
@@ -111,12 +118,32 @@ final class RightsCommands {
             switch (change.getKindCase()) {
                 case GRANT -> grant(dataset, change.getGrant());
                 case RESTRICTED -> owner.setIsRestricted(change.getRestricted());
+                case NEW_OWNER -> transfer(owner, change.getNewOwner());
                 case KIND_NOT_SET -> throw new IllegalArgumentException("it changes nothing");
             }
             put(dataset, owner);
             transition.noteAccessChanged();
             return 0;
         });
+    }
+
+    /** An owner who could do this could escape a quota, and use up another's. */
+    private void transfer(OwnerRecord.Builder owner, String name) {
+        if (!author.getIsOperator()) {
+            throw new TrixelException(ErrorCode.FORBIDDEN, "Only an operator may give a dataset to another owner.");
+        }
+        User user = users.require(name).getUser();
+        if (user.getIsRevoked() || user.getRole() == User.Role.READ) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "User '%s' %s, and so cannot own a dataset.",
+                    name,
+                    user.getIsRevoked() ? "has been revoked" : "may only read");
+        }
+        if (!owner.getOwner().equals(name)) {
+            checkQuota(user);
+            owner.setOwner(name).setTransferredAt(transition.head().getIndex());
+        }
     }
 
     private void grant(DatasetId dataset, RightsChange.Grant grant) {

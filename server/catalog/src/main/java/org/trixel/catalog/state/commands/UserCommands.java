@@ -15,8 +15,8 @@ import org.trixel.protocol.v1.User;
 import org.trixel.protocol.v1.UserChange;
 
 /**
- * Applies the commands that add and revoke users. A name is used once and a revocation is final, so neither needs a request
- * id, and neither can undo a later one.
+ * Applies the commands that add, renew and revoke users. A name is used once and a revocation is final, so only a renewal
+ * needs a request id, or could undo a later command.
  */
 record UserCommands(StateTransition transition, UserTable users, Author author) {
     private static final int DEFAULT_MAX_DATASETS = 100;
@@ -24,10 +24,13 @@ record UserCommands(StateTransition transition, UserTable users, Author author) 
     /** Every node keeps them in memory, the revoked ones too. */
     private static final int MAX_USERS = 20_000;
 
-    /** Returns the index of the entry that added the user. */
+    /** Returns the index of the entry that added the user's token. */
     long change(UserChange change) {
         return switch (change.getKindCase()) {
             case ADD -> add(change.getName(), change.getAdd());
+            case RENEW ->
+                RequestIds.once(
+                        transition, change.getRenew().getId(), () -> renew(change.getName(), change.getRenew()));
             case REVOKE -> revoke(change.getName());
             case KIND_NOT_SET -> throw new IllegalArgumentException("it changes nothing");
         };
@@ -62,6 +65,49 @@ record UserCommands(StateTransition transition, UserTable users, Author author) 
                 .setUser(user)
                 .setTokenSha256(add.getTokenSha256())
                 .setAddedAt(transition.head().getIndex()));
+    }
+
+    private long renew(String name, UserChange.Renew renewal) {
+        UserRecord.Builder record = users.require(name).toBuilder();
+        checkRenewal(record.build(), renewal);
+        long index = transition.head().getIndex();
+        if (renewal.hasExpiresAfterMillis()) {
+            if (UserTable.hasExpired(record.getUser(), author.getTimeMillis())) {
+                record.setRevivedAt(index);
+            }
+            record.getUserBuilder()
+                    .setExpiresMillis(Math.addExact(author.getTimeMillis(), renewal.getExpiresAfterMillis()));
+        }
+        if (renewal.hasTokenSha256()) {
+            checkArgument(users.withToken(renewal.getTokenSha256()).isEmpty(), "its token is in use");
+            record.setTokenSha256(renewal.getTokenSha256()).setAddedAt(index);
+        }
+        return put(record.setRenewedAt(index));
+    }
+
+    private void checkRenewal(UserRecord record, UserChange.Renew renewal) {
+        String name = record.getUser().getName();
+        if (record.getUser().getIsRevoked()) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "User '%s' has been revoked for good. Add a user of another name.", name);
+        }
+        if (name.equals(UserNames.SHARED)) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT,
+                    "The token of 'shared' never expires. docs/operations.md says how to change it.");
+        }
+        // If the reply were lost, the repeat would be refused, and nobody would have the new token.
+        if (renewal.hasTokenSha256() && name.equals(author.getUser())) {
+            throw new TrixelException(
+                    ErrorCode.BAD_ARGUMENT, "You cannot replace your own token. Have another operator do it.");
+        }
+        if (!renewal.hasExpiresAfterMillis() && UserTable.hasExpired(record.getUser(), author.getTimeMillis())) {
+            throw new TrixelException(ErrorCode.BAD_ARGUMENT, "User '%s' has expired. Give --expires too.", name);
+        }
+        if (record.getRenewedAt() > renewal.getSeenIndex()) {
+            throw new TrixelException(
+                    ErrorCode.WRITE_CONFLICT, "User '%s' was renewed meanwhile. Repeat the command if need be.", name);
+        }
     }
 
     private long revoke(String name) {

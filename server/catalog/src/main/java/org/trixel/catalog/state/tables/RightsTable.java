@@ -71,9 +71,10 @@ public record RightsTable(StoreReader store) {
         }
     }
 
-    /** @param index of the last log entry whose grant counts */
+    /** @param index of the last log entry whose grant or transfer counts */
     public void checkWrite(String user, DatasetId dataset, long index) {
-        if (!ownerOf(dataset).getOwner().equals(user)
+        OwnerRecord owner = ownerOf(dataset);
+        if (!(owner.getOwner().equals(user) && owner.getTransferredAt() <= index)
                 && grantOf(dataset, user)
                         .filter(row -> row.getGrant().getRight() == Right.WRITE && row.getSince() <= index)
                         .isEmpty()) {

@@ -84,14 +84,14 @@ public final class UserTable {
         if (hasExpired(user, timeMillis)) {
             throw new TrixelException(
                     ErrorCode.BAD_TOKEN,
-                    "The token of user '%s' expired at %s. Ask the operator for a new one.",
+                    "The token of user '%s' expired at %s. Ask an operator to renew it.",
                     name,
                     Instant.ofEpochMilli(user.getExpiresMillis()));
         }
         return user;
     }
 
-    private static boolean hasExpired(User user, long timeMillis) {
+    public static boolean hasExpired(User user, long timeMillis) {
         return user.hasExpiresMillis() && user.getExpiresMillis() <= timeMillis;
     }
 }
