@@ -44,9 +44,8 @@ check_java_format() {
     step "Java format (./mvnw spotless:apply mends it)" maven --quiet --fail-at-end spotless:check
 }
 
-check_java() {
-    check_java_format
-    step "Java compilation and static checks" maven --quiet --threads 1C --fail-at-end test-compile
+compile_java() {
+    maven --quiet --threads 1C --fail-at-end test-compile
 }
 
 test_java() {
@@ -55,7 +54,8 @@ test_java() {
         step "Java static checks and tests" \
             maven --threads "$(test_workers 20)" --fail-at-end -Dmaven.test.redirectTestOutputToFile verify "$@"
     else
-        check_java
+        check_java_format
+        step "Java compilation and static checks" compile_java
         ensure_python
         step "Java tests" run_scheduled -m java
     fi
@@ -65,17 +65,7 @@ test_java() {
 run_scheduled() {
     find_maven
     TRIXEL_MAVEN=$mvn_found TRIXEL_TEST_SHARES=$(test_shares) \
-        "$venv/bin/python" -m pytest --numprocesses "$(test_workers 7)" "$@"
-}
-
-# For the background. Offline, since two Mavens that fetch one library may spoil it. await_python_tests repeats what fails.
-prepare_python_tests() {
-    local maven_offline=true
-    mkdir -p "$root/.build"
-    exec >"$root/.build/prepare.log" 2>&1
-    ensure_python &
-    ensure_build
-    wait
+        "$venv/bin/python" -m pytest --numprocesses "$(test_workers 6)" "$@"
 }
 
 check_python() {
@@ -90,13 +80,31 @@ check_python_types() {
         "$venv/bin/python" -m mypy --strict testing/bench/python/fleet.py
 }
 
-await_python_tests() {
-    local began=$SECONDS
-    wait
+# Java's tests wait for this lock (testing/java/test_modules.py), and the others start without them.
+check_java() {
+    local status=0
+    with_lock tests compile_java || status=1
+    maven --quiet --fail-at-end spotless:check && return $status
+}
+
+test_all() {
+    local log=$root/.build/java-checks.log java_checks launcher began=$SECONDS
+    mkdir -p "$root/.build"
+    check_java >"$log" 2>&1 &
+    java_checks=$!
+    # Offline, since two Mavens that fetch one library may spoil it. If it lacks one, it is repeated after the other.
+    maven_offline=true ensure_build >"$root/.build/prepare.log" 2>&1 &
+    launcher=$!
     ensure_python
-    ensure_build
-    note_time "waiting for the Python environment and the launcher's build" "$began"
+    note_time "the Python environment" "$began"
     check_python
+    began=$SECONDS
+    wait "$launcher" || with_lock tests true
+    ensure_build
+    note_time "waiting for the launcher's build" "$began"
+    step "Java and Python tests" run_scheduled -m ''
+    step "Java compilation, static checks and format (./mvnw spotless:apply mends that)" wait "$java_checks"
+    cat "$log"
 }
 
 # The checks for every edit. None starts a federation or needs the launcher's build, so Python runs beside Java.
@@ -131,12 +139,7 @@ test_coverage() {
 run_tests() {
     cd "$root"
     case ${1:-} in
-        '')
-            prepare_python_tests &
-            check_java
-            await_python_tests
-            step "Java and Python tests" run_scheduled -m ''
-            ;;
+        '') test_all ;;
         order)
             cp .build/order.txt testing/e2e/order.txt
             return
@@ -148,7 +151,9 @@ run_tests() {
             ;;
         java) test_java "${@:2}" ;;
         python)
-            await_python_tests
+            ensure_python
+            ensure_build
+            check_python
             step "Python tests" run_scheduled "${@:2}"
             ;;
         *)

@@ -5,6 +5,8 @@ import pytest
 
 from harness.files import Stored, write_grid
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 LAT, LON = np.arange(-25, 30, 10), np.arange(-35, 40, 10)
 MEAN, POINT = {"cell_methods": "time: mean"}, {"cell_methods": "time: point"}
 MONTHS = {"time": ["2016-01-01", "2016-04-01"], "group": {"time": "month"}}

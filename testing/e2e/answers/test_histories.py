@@ -11,6 +11,8 @@ from harness.mirror import each_of
 from harness.random_jobs import assert_telling, random_jobs
 from harness.world import MIDNIGHTS, World
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 
 @pytest.fixture(scope="module")
 def cluster_options():

@@ -5,6 +5,8 @@ import pytest
 
 from harness.files import write_grid
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 # Across the antimeridian, in steps that are no whole number of microdegrees.
 LAT, LON = -2 + (np.arange(36) + 0.5) / 9, 178 + (np.arange(48) + 0.5) / 9
 

@@ -8,6 +8,8 @@ import xarray as xr
 
 from harness.mirror import each_of
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 DAYS = {"units": "days since 2016-01-01", "standard_name": "time"}
 NORTH, EAST = {"units": "degrees_north"}, {"units": "degrees_east"}
 

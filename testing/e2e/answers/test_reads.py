@@ -1,8 +1,11 @@
 """A job reads the stored bytes that it needs, and says how many those were."""
 
 import numpy as np
+import pytest
 
 from harness.files import Stored, write_grid
+
+pytestmark = pytest.mark.usefixtures("one_jvm")
 
 LEVELS = 12
 

@@ -8,6 +8,8 @@ from harness.files import write_swath
 from harness.mirror import each_of
 from trixel_reference import Refused
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 MILLISECONDS = "milliseconds since 2016-01-01"
 
 

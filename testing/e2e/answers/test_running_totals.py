@@ -7,6 +7,8 @@ import xarray as xr
 from harness.files import Stored, write_grid, write_swath
 from harness.mirror import each_of
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 JOB = {"from": "land", "time": ["2016-01-01", "2016-01-04"]}
 HOURLY = np.tile([0.25, 0, 3, 1], 12)
 

@@ -7,6 +7,8 @@ import pytest
 
 from harness.files import write_grid, write_swath
 
+pytestmark = pytest.mark.usefixtures("one_jvm")
+
 JOB = {"from": "alps", "time": ["2016-01-01", "2016-01-20"], "compute": {"n": "count(lat)"}}
 
 

@@ -7,6 +7,7 @@ import shlex
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -18,6 +19,8 @@ from .room import room, shares_for
 REPOSITORY = Path(__file__).resolve().parents[3]
 # Only so that a hang ends. No test depends on how long anything takes.
 PATIENCE_SECONDS = 600
+# With -p, Linux's ps would read about every process.
+PS_ONE_PID = "-q" if sys.platform == "linux" else "-p"
 # Set by the fixture `one_jvm`.
 lasting_jvms: one_jvm.LastingJvms | None = None
 
@@ -201,7 +204,7 @@ class Cluster:
 
     def is_running(self, name):
         """Checks the command line too, since the pid of a dead node may have gone to another process."""
-        listing = ["ps", "-ww", "-o", "args=", "-p", str(self.node(name)["pid"])]
+        listing = ["ps", "-ww", "-o", "args=", PS_ONE_PID, str(self.node(name)["pid"])]
         return str(self.folder) in subprocess.run(listing, capture_output=True, text=True).stdout
 
     def kill(self, *names):

@@ -6,6 +6,7 @@ A unit goes to one worker. It is a test that needs only its own folder, or else 
 import os
 from collections import defaultdict
 from collections.abc import Generator
+from itertools import groupby
 from pathlib import Path
 
 import pytest
@@ -22,6 +23,8 @@ HEADING = (
     "# The seconds that each unit of tests took. `./trixel test order` writes this file; a new test needs no entry.\n"
 )
 SHORTEST_REPORTED_SECONDS = 10
+# Every module has these, and they hold nothing that its tests share.
+SETTING_FIXTURES = {"keeps_summaries", "summary_limit"}
 
 
 class LateScheduling(LoadGroupScheduling):
@@ -45,7 +48,9 @@ def pytest_configure(config: pytest.Config) -> None:
 def unit_of(test: pytest.Function) -> str:
     fixtures = test._fixtureinfo.name2fixturedefs
     is_alone = "tmp_path" in fixtures and all(
-        fixture.scope in ("function", "session") for overrides in fixtures.values() for fixture in overrides
+        fixture.scope in ("function", "session")
+        for name in fixtures.keys() - SETTING_FIXTURES
+        for fixture in fixtures[name]
     )
     return test.nodeid if is_alone else test.nodeid.partition("::")[0]
 
@@ -55,14 +60,23 @@ def recorded_seconds() -> dict[str, float]:
     return {unit: float(seconds) for seconds, unit in entries}
 
 
+def expected_seconds(units: list[str]) -> dict[str, float]:
+    """An unrecorded unit may be long, so it goes early. Those of one file are spread out, as they are equally heavy."""
+    recorded, expected = recorded_seconds(), {}
+    for file, group in groupby(units, key=lambda unit: unit.partition("::")[0]):
+        siblings = list(group)
+        for place, unit in enumerate(siblings):
+            expected[unit] = recorded.get(unit, max(100, recorded.get(file, 0) * (1 - place / len(siblings))))
+    return expected
+
+
 @pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
-    """Keeps the order within each unit. One that is not recorded may be long, so it goes early."""
+    """Keeps the order within each unit."""
     if not hasattr(config, "workerinput"):
         return
-    recorded = recorded_seconds()
-    units = dict.fromkeys(map(unit_of, items))
-    expected = {unit: recorded.get(unit, recorded.get(unit.partition("::")[0], 100)) for unit in units}
+    units = list(dict.fromkeys(map(unit_of, items)))
+    expected = expected_seconds(units)
     ranks = {unit: rank for rank, unit in enumerate(sorted(units, key=lambda unit: -expected[unit]))}
     items.sort(key=lambda test: ranks[unit_of(test)])
     for test in items:

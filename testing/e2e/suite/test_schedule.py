@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 from harness.cluster import REPOSITORY
+from harness.schedule import unit_of
 
 TESTS = """
 import pathlib, time
@@ -36,6 +37,10 @@ def test_more_than_there_is_and_then_more(tmp_path):
     with room.room(50), room.room(50):
         note("nested")
 """
+
+
+def test_no_fixture_that_all_tests_have_makes_a_whole_file_one_unit(request, tmp_path):
+    assert unit_of(request.node) == request.node.nodeid
 
 
 def test_tests_that_share_a_fixture_stay_together_and_the_others_share_the_machine(tmp_path):
