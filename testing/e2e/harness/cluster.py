@@ -211,6 +211,11 @@ class Cluster:
         self._signal(names, signal.SIGKILL)
         eventually(lambda: not any(map(self.is_running, names)), f"{names} are dead")
 
+    def stop(self, name):
+        """As a supervisor would."""
+        self._signal([name], signal.SIGTERM)
+        eventually(lambda: not self.is_running(name), f"{name} has stopped")
+
     def freeze(self, *names):
         self._signal(names, signal.SIGSTOP)
 
