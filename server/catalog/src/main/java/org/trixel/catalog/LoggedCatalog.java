@@ -24,6 +24,7 @@ import org.trixel.catalog.state.RetentionRegistry;
 import org.trixel.catalog.state.TileMapWriter;
 import org.trixel.catalog.state.VersionRegistry;
 import org.trixel.catalog.state.limits.FormatGate;
+import org.trixel.catalog.state.tables.RegionFileTable;
 import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.v1.Command;
@@ -149,13 +150,24 @@ public abstract class LoggedCatalog implements Catalog {
     @Override
     public JobRecord confirm(JobRecord job, OptionalLong snapshot, Duration timeout) {
         Command.Job entry = Command.Job.newBuilder()
-                .setRecord(job.toBuilder().setSnapshot(snapshot.orElse(0)))
+                .setRecord(RegionFileTable.withChecksum(job, view().format()).toBuilder()
+                        .setSnapshot(snapshot.orElse(0)))
                 .setPinned(snapshot.isPresent())
                 .build();
         requireFormatOf(entry, timeout);
         replica().checkRoom(entry.getRecord());
-        jobWriteBatcher.write(Optional.of(entry), timeout);
-        return view().job(new JobId(job.getId())).orElseThrow(() -> {
+        JobId id = new JobId(job.getId());
+        boolean hasRegions = jobs().hasRegionsOf(entry.getRecord());
+        if (hasRegions) {
+            Command.Job.Builder brief = entry.toBuilder();
+            brief.getRecordBuilder().clearRegions();
+            jobWriteBatcher.write(Optional.of(brief.build()), timeout);
+        }
+        // The file's last job may have been forgotten meanwhile.
+        if (!hasRegions || !jobs().isKept(id)) {
+            jobWriteBatcher.write(Optional.of(entry), timeout);
+        }
+        return view().job(id).orElseThrow(() -> {
             JobRecord refused = job.toBuilder()
                     .setSnapshot(snapshot.orElseGet(view()::version))
                     .build();

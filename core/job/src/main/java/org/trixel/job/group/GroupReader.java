@@ -2,9 +2,11 @@ package org.trixel.job.group;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -25,10 +27,19 @@ import org.trixel.model.time.TimeRange;
  * sets the size of the chunks: the more state the aggregates need for each group, the fewer groups a chunk has.
  */
 public final class GroupReader {
-    private static final int MAX_GROUPS_PER_CHUNK = 1 << 18;
+    static final int MAX_GROUPS_PER_CHUNK = 1 << 18;
 
     /** The cost of a group up to which chunks have their largest size. A count costs 1. */
     private static final int ORDINARY_COST = 6;
+
+    private record RegionsKey(String sha256, Optional<String> label, boolean poleLiesNorth) {}
+
+    /** Jobs with the same file share its index. Held weakly, so that none outlasts the plans whose memory it is counted in. */
+    private static final Map<RegionsKey, SpaceGroups.Regions> REGIONS_IN_USE = CacheBuilder.newBuilder()
+            .weakValues()
+            .maximumSize(64)
+            .<RegionsKey, SpaceGroups.Regions>build()
+            .asMap();
 
     private final JobField group;
     private final Dataset driver;
@@ -146,15 +157,21 @@ public final class GroupReader {
 
     private SpaceGroups regions(String regions, String fileContent, Optional<String> label, Box region) {
         String geoJson = RegionFile.isInline(regions) ? regions : fileContent;
-        String sha256 = Hashing.sha256().hashString(geoJson, UTF_8).toString();
+        String sha256 = Hashing.sha256().hashBytes(geoJson.getBytes(UTF_8)).toString();
         if (group.get("regrid").isPresent()) {
             RegridMethod method = method("nearest", "bilinear");
             return new Stations(
                     regriddedDriver(), RegionFile.readPoints(regions, fileContent, label), sha256, region, method);
         }
-        RegionFile file = RegionFile.read(regions, fileContent, label);
-        return new SpaceGroups.Regions(
-                file.names(), poleLiesNorth ? file.index().withPoleToTheNorth() : file.index(), sha256);
+        RegionsKey key = new RegionsKey(sha256, label, poleLiesNorth);
+        SpaceGroups.Regions known = REGIONS_IN_USE.get(key);
+        if (known == null) {
+            RegionFile file = RegionFile.read(regions, fileContent, label);
+            known = new SpaceGroups.Regions(
+                    file.names(), poleLiesNorth ? file.index().withPoleToTheNorth() : file.index(), sha256);
+            REGIONS_IN_USE.put(key, known);
+        }
+        return known;
     }
 
     private SpaceGroups regridded(SpaceGroups target) {

@@ -9,12 +9,14 @@ import java.util.Queue;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.JobListing;
+import org.trixel.catalog.state.tables.RegionFileTable;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.StoreKey;
 import org.trixel.catalog.v1.Command;
 import org.trixel.model.federation.Member;
 import org.trixel.model.result.JobId;
 import org.trixel.protocol.v1.JobList;
+import org.trixel.protocol.v1.JobRecord;
 
 /**
  * Lists the jobs that a user has submitted, and cancels jobs. Reads may be behind the log. Writes behave as those of
@@ -51,6 +53,11 @@ public final class JobRegistry {
 
     public boolean isKept(JobId job) {
         return store.firstKey(CatalogTable.JOBS.key.and(job)).isPresent();
+    }
+
+    /** See {@link RegionFileTable#hasFileOf}. */
+    public boolean hasRegionsOf(JobRecord job) {
+        return RegionFileTable.hasFileOf(store, job);
     }
 
     /** Does nothing to a job that has been forgotten, or cancelled before. */

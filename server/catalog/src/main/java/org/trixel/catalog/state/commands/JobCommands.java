@@ -89,17 +89,20 @@ public final class JobCommands {
     static long confirm(StateTransition transition, Map<String, Dataset> datasets, Command.Confirm confirm) {
         Head.Builder head = transition.head();
         Set<JobId> named = new HashSet<>();
+        SharedRegions regions = new SharedRegions(transition);
         for (Command.Job job : confirm.getJobsList()) {
             if (!JobId.isValid(job.getRecord().getId())) {
                 continue;
             }
             JobId id = new JobId(job.getRecord().getId());
-            JobRecord record = job.getPinned()
+            JobRecord sent = job.getPinned()
                     ? job.getRecord()
                     : job.getRecord().toBuilder().setSnapshot(head.getVersion()).build();
             if (named.add(id)
                     && JobTable.named(transition.store(), id).isEmpty()
-                    && isAllowed(transition, datasets, record)) {
+                    && regions.areAtHandFor(sent)
+                    && isAllowed(transition, datasets, sent)) {
+                JobRecord record = regions.retain(sent);
                 transition.pendingWrites().put(CatalogTable.JOBS.key.and(id), record);
                 JobListing.add(transition, record);
                 head.setBytesOfLargeJobs(head.getBytesOfLargeJobs() + bytesIfLarge(record));
@@ -119,7 +122,7 @@ public final class JobCommands {
                 });
             }
         }
-        forgetOld(transition, named, named.size() + FORGOTTEN_AT_ONCE);
+        forgetOld(transition, regions, named, named.size() + FORGOTTEN_AT_ONCE);
         return head.getVersion();
     }
 
@@ -134,10 +137,11 @@ public final class JobCommands {
 
     /** Forgets expired jobs, up to a limit. Returns whether any job was due. */
     static boolean forgetOld(StateTransition transition, int limit) {
-        return forgetOld(transition, Set.of(), limit);
+        return forgetOld(transition, new SharedRegions(transition), Set.of(), limit);
     }
 
-    private static boolean forgetOld(StateTransition transition, Collection<JobId> spared, int limit) {
+    private static boolean forgetOld(
+            StateTransition transition, SharedRegions regions, Collection<JobId> spared, int limit) {
         Head.Builder head = transition.head();
         RetentionPolicy policy = VersionHorizon.policy(head);
         long keptFrom =
@@ -165,7 +169,8 @@ public final class JobCommands {
                     .get(CatalogTable.JOB_RENEWALS.key.and(id))
                     .map(Longs::fromByteArray)
                     .filter(renewed -> renewed >= keptFrom)
-                    .ifPresentOrElse(renewed -> queue(transition, id, renewed, place), () -> forget(transition, id));
+                    .ifPresentOrElse(
+                            renewed -> queue(transition, id, renewed, place), () -> forget(transition, regions, id));
             head.setForgottenMillis(age.numberFromEnd(2));
             return met.get() < limit && !transition.budget().isMaintenanceShareSpent();
         });
@@ -195,8 +200,9 @@ public final class JobCommands {
         transition.pendingWrites().put(age, id.toString().getBytes(UTF_8));
     }
 
-    private static void forget(StateTransition transition, JobId id) {
+    private static void forget(StateTransition transition, SharedRegions regions, JobId id) {
         JobTable.named(transition.store(), id).ifPresent(job -> {
+            regions.release(job);
             pins(job).forEach(transition.pendingWrites()::remove);
             Stream.of(JobListing.keyOf(job), CatalogTable.CANCELLED_JOBS.key.and(id))
                     .filter(row -> transition.head().getFormat() >= 7

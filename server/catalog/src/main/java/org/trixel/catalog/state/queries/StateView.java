@@ -27,6 +27,7 @@ import org.trixel.catalog.state.tables.DatasetTable;
 import org.trixel.catalog.state.tables.DiskTable;
 import org.trixel.catalog.state.tables.JobTable;
 import org.trixel.catalog.state.tables.MemberRegistry;
+import org.trixel.catalog.state.tables.RegionFileTable;
 import org.trixel.catalog.state.tables.SnapshotNames;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.state.tables.TileMapTable;
@@ -295,7 +296,9 @@ public final class StateView implements CatalogView {
     public Optional<JobRecord> job(JobId id) {
         InterruptibleWaits.acquire(jobReads, 1);
         try {
-            return JobTable.named(store, id).filter(job -> job.getSnapshot() <= version());
+            return JobTable.named(store, id)
+                    .filter(job -> job.getSnapshot() <= version())
+                    .flatMap(job -> RegionFileTable.whole(store, job));
         } finally {
             jobReads.release();
         }

@@ -76,6 +76,10 @@ public enum CatalogTable {
     LISTED_JOBS(45),
     /** Job id → nothing, for each cancelled job that is kept. */
     CANCELLED_JOBS(46),
+    /** SHA-256 → the text of a large regions file, while a job that is kept names it. */
+    REGION_FILES(47),
+    /** SHA-256 → {@code RegionFileUse}. */
+    REGION_FILE_USES(48),
     /** Dataset, start of a bucket → {@code BucketStatisticsRecord}. */
     BUCKET_STATISTICS(50),
     /** Dataset, version → the {@code DeleteRequest}'s units. See {@code WriteConflicts}. */

@@ -144,8 +144,11 @@ public final class JobPlanner {
 
     public MemoryPool.Hold hold(Checked checked) {
         // A record grows by a few bytes when it is given its snapshot, and the pool wants one size for one job.
-        JobRecord record = checked.record().toBuilder().clearSnapshot().build();
-        return memory.hold(checked.job(), bytesOf(record, checked.job()));
+        int ofSnapshot = JobRecord.newBuilder()
+                .setSnapshot(checked.record().getSnapshot())
+                .build()
+                .getSerializedSize();
+        return memory.hold(checked.job(), bytesOf(checked.record(), checked.job()) - 2L * ofSnapshot);
     }
 
     /**
