@@ -21,6 +21,7 @@ import org.trixel.job.expression.RunningValue;
 import org.trixel.job.expression.SetReader;
 import org.trixel.job.group.GroupReader;
 import org.trixel.job.group.Grouping;
+import org.trixel.job.group.PatchBands;
 import org.trixel.job.group.StampRule;
 import org.trixel.job.group.TimeGroupReader;
 import org.trixel.job.group.ValueGroupReader;
@@ -93,9 +94,7 @@ final class JobBinder {
                         dataset -> Optional.ofNullable(inputs.get(dataset.name()))
                                 .map(stage -> stage.job().grouping()))
                 .read(spec.get("time"), spec.get("region"), regionsGeoJson, by, formulas, stamps);
-        if (!spec.formats().mayCutSpaceFirst()) {
-            grouping = grouping.cutInTimeFirst();
-        }
+        grouping = spec.formats().mayCutSpaceFirst() ? PatchBands.align(grouping, driver) : grouping.cutInTimeFirst();
         if (!formulas.running().isEmpty()) {
             grouping = grouping.withRestarts(TimeGroupReader.restarts(
                     spec.get("restart"), driver, grouping.time().range()));

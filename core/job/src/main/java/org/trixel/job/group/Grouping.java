@@ -73,6 +73,10 @@ public record Grouping(
         return new Grouping(time, by, space, region, groupsPerChunk, stamps, Optional.of(periods), mayCutSpaceFirst);
     }
 
+    Grouping withGroupsPerChunk(int groups) {
+        return new Grouping(time, by, space, region, groups, stamps, restarts, mayCutSpaceFirst);
+    }
+
     public Grouping cutInTimeFirst() {
         return new Grouping(time, by, space, region, groupsPerChunk, stamps, restarts, false);
     }
