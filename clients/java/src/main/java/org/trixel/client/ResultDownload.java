@@ -128,10 +128,11 @@ final class ResultDownload {
     private void fetch(FailoverNodes nodes, NodeTry node, ProgressDeadline deadline) {
         boolean isResumed = mayHaveBegun;
         FetchRequest.Part first = only.isPresent() ? FetchRequest.Part.WHOLE : FetchRequest.Part.FIRST;
-        try (ResultStripes stripes = new ResultStripes(nodes, timeout)) {
+        try (ResultStripes stripes = new ResultStripes(nodes, timeout);
+                BlockDecoder decoder = new BlockDecoder((frame, block) -> accept(frame, block, deadline))) {
             node.call(ClientsGrpc.getFetchMethod(), request(first, isResumed, node.waitMillis()), frame -> {
                 stripes.check();
-                accept(frame, deadline);
+                decoder.accept(frame);
                 for (Stripe stripe : frame.getStripesList()) {
                     FetchRequest request = newRequest(FetchRequest.Part.STRIPE, node.waitMillis())
                             .setOnly(stripe.getChunks())
@@ -178,7 +179,7 @@ final class ResultDownload {
 
     /** For any stripe's thread. They unpack their blocks side by side. */
     private void accept(ResultFrame frame, ProgressDeadline deadline) {
-        accept(frame, frame.hasBlock() ? Optional.of(ResultWire.decode(frame.getBlock())) : Optional.empty(), deadline);
+        accept(frame, BlockDecoder.blockOf(frame), deadline);
     }
 
     private synchronized void accept(ResultFrame frame, Optional<ResultBlock> block, ProgressDeadline deadline) {
