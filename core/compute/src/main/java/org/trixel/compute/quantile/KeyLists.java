@@ -9,7 +9,7 @@ import org.trixel.model.work.MemoryUse;
 /** The keys of each group in a plain list, for as long as a scan is in the middle of that group's cells in one tile. Not thread-safe. */
 final class KeyLists {
     private static final long[] NONE = {};
-    private static final int FIRST_LENGTH = 16;
+    private static final int FIRST_LENGTH = 2 * KeyLoops.SLACK;
     private static final int MAX_LENGTH = 1 << 14;
 
     private final long maxBytes;
@@ -28,10 +28,17 @@ final class KeyLists {
         lengths = Arrays.copyOf(lengths, capacity);
     }
 
+    /** Adds keys from one index up to another, until one needs {@link #add} or has no group. Returns the index that it has reached. */
+    int addSome(int[] groups, long[] keys, int from, int to, boolean areInRuns) {
+        return areInRuns
+                ? KeyLoops.best().append(groups, keys, from, to, lists, lengths)
+                : KeyLoops.appendEach(groups, keys, from, to, lists, lengths);
+    }
+
     /** Returns false if there is no room. */
     boolean add(int group, long key) {
         int length = lengths[group];
-        if (length == lists[group].length && !lengthen(group)) {
+        if (length + KeyLoops.SLACK >= lists[group].length && !lengthen(group)) {
             return false;
         }
         lists[group][length] = key;
@@ -40,7 +47,7 @@ final class KeyLists {
     }
 
     private boolean lengthen(int group) {
-        int length = lengths[group];
+        int length = lists[group].length;
         if (length == 0 && !spares.isEmpty()) {
             lists[group] = spares.pop();
             return true;

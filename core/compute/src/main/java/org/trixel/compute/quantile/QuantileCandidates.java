@@ -7,6 +7,8 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.state.ValueState;
 import org.trixel.compute.wire.WireWriter;
+import org.trixel.model.work.MemoryAccount;
+import org.trixel.model.work.MemoryUse;
 
 /**
  * The scan's side of one quantile in one pass: for each group, a {@link KeyHistogram} of the values that lie in the
@@ -21,11 +23,14 @@ public final class QuantileCandidates implements ValueState {
     private static final long LIST_BYTES = 8 << 20;
 
     private static final long NO_KEY = Long.MIN_VALUE;
+    private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
 
     private final LongUnaryOperator rankOfCount;
     private final boolean mayShareValues;
     private final GroupHistograms histograms;
     private final KeyLists lists;
+    private final QuickSelect selector = new QuickSelect();
+    private long[] keys = {};
     private final BitSet answered = new BitSet();
     private boolean isListing;
 
@@ -81,7 +86,7 @@ public final class QuantileCandidates implements ValueState {
             long place = rankOfCount.applyAsLong(length + copies) - 1;
             histograms.replace(
                     group,
-                    QuickSelect.select(lists.take(group), length, histograms.onlyKey(group), copies, place),
+                    selector.select(lists.take(group), length, histograms.onlyKey(group), copies, place),
                     length + copies);
         } else if (length > 0) {
             histograms.histogramOf(group, leastShift(group)).addAll(lists.take(group), length);
@@ -97,14 +102,39 @@ public final class QuantileCandidates implements ValueState {
             addInRanges(groupIndexes, values, count);
             return;
         }
-        for (int i = 0; i < count; i++) {
+        boolean listsMany = isListing && findKeys(values, count);
+        boolean areInRuns = listsMany && areInRuns(groupIndexes, count);
+        for (int i = 0; (i = listsMany ? lists.addSome(groupIndexes, keys, i, count, areInRuns) : i) < count; i++) {
             int group = groupIndexes[i];
-            if (group != NO_GROUP
-                    && !Double.isNaN(values[i])
-                    && !(isListing && lists.add(group, KeyRange.keyOf(values[i])))) {
+            if (group != NO_GROUP && !Double.isNaN(values[i]) && !(isListing && lists.add(group, keys[i]))) {
                 addRepeated(group, values[i], 1);
             }
         }
+    }
+
+    /** Returns false if a value is missing. */
+    private boolean findKeys(double[] values, int count) {
+        if (keys.length < count + KeyLoops.SLACK) {
+            MemoryAccount.current().add(MemoryUse.FORMULAS, (long) Long.BYTES * values.length);
+            keys = new long[values.length + KeyLoops.SLACK];
+        }
+        long[] found = keys;
+        long beyondFinite = 0;
+        for (int i = 0; i < count; i++) {
+            found[i] = KeyRange.keyOf(values[i]);
+            beyondFinite |= INFINITY_BITS - (Double.doubleToRawLongBits(values[i]) & Long.MAX_VALUE);
+        }
+        return beyondFinite >= 0;
+    }
+
+    /** Whether most of a sample have the group of the one before. */
+    private static boolean areInRuns(int[] groupIndexes, int count) {
+        int sample = Math.min(count, Integer.SIZE);
+        int changes = 0;
+        for (int i = 1; i < sample; i++) {
+            changes += Math.min(1, Math.abs(groupIndexes[i] - groupIndexes[i - 1]));
+        }
+        return 2 * changes < sample;
     }
 
     /** Few are, so they are tested in a loop of their own. */
