@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,15 @@ import org.trixel.testing.RandomSearch;
 /** Windows, offsets, {@code nearest} and {@code radius} between rectilinear grids give the general path's bits. */
 class GridJoinsTest {
     private static final List<String> MATCHES = List.of("nearest", "radius", "window", "offset");
+
+    private static final String SUMS = """
+            from: d
+            time: [2020-02-28, 2020-02-29T12:00:00]
+            join: {p: {%s}}
+            where: %s
+            group: {%s}
+            compute: {%s}
+            """;
 
     static IntStream seeds() {
         return RandomSearch.seeds(12);
@@ -90,6 +100,65 @@ class GridJoinsTest {
                                     "sum(atan2(p.b, -1))",
                                     "quantile(p.b, 0.5)"),
                             pick(random, "", "", "region: {south: 20.1, north: 90, west: 171.3, east: -171}"));
+            compare(text, archives, random);
+        }
+    }
+
+    /** Of plain floats, sparse and dense, as a {@code BoxReducer} takes them. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void smallWindowsAndOffsetsGiveTheSameAnswers(int seed) {
+        Random random = new Random(seed);
+        RandomArchives draw = new RandomArchives(random);
+        Map<String, Archive> archives =
+                Map.of("d", draw.gridOf("d", draw.showers(), () -> (float) random.nextGaussian(280, 10)));
+        for (String match : List.of(
+                "window, rows: %d, columns: %d, reduce: %s"
+                        .formatted(random.nextInt(7), random.nextInt(7), pick(random, "sum", "mean")),
+                "window, rows: 1, columns: 1, reduce: mean",
+                "offset, rows: %d, columns: %d".formatted(random.nextInt(-5, 6), random.nextInt(-5, 6)))) {
+            String text = SUMS.formatted(
+                    "dataset: d, match: " + match,
+                    pick(random, "1", "not missing(d.b)", "d.b > 275"),
+                    pick(random, "grid: d", "degrees: 3, time: day"),
+                    pick(
+                            random,
+                            "x: sum(p.a), y: mean(p.b)",
+                            "x: sum(abs(p.a - d.a)), y: count(d.b)",
+                            "x: mean(p.a)",
+                            "x: sum(p.b - d.a)"));
+            compare(text, archives, random);
+        }
+    }
+
+    /** Of few classes, of more, and with a stray value, as a {@code ClassFilter} takes or declines them. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void masksWithinARadiusKeepTheSameCells(int seed) {
+        Random random = new Random(seed);
+        RandomArchives draw = new RandomArchives(random);
+        int classes = List.of(2, 4, 4, 8, 9).get(random.nextInt(5));
+        double stray = List.of(0.0, 0.0, 7.0, 0.5, -1.0).get(random.nextInt(5));
+        DoubleSupplier mask = () -> random.nextInt(20_000) == 0 ? stray : random.nextInt(classes);
+        Map<String, Archive> archives = Map.of("d", draw.gridOf("d", () -> 1, mask), "q", draw.gridOf("q", mask, mask));
+        for (String reduce : List.of("mean", "sum", "count")) {
+            String text = SUMS.formatted(
+                    "dataset: %s, match: radius, km: %s, reduce: %s%s"
+                            .formatted(
+                                    pick(random, "d", "q"),
+                                    pick(random, "20", "30", "60", "400"),
+                                    reduce,
+                                    pick(random, "", ", within: 30m")),
+                    pick(
+                            random,
+                            "p.b < 1",
+                            "p.b >= 1.5",
+                            "p.b == 2",
+                            "p.b != 1",
+                            "missing(p.b) or p.b > 4",
+                            "p.b == 1 or p.b == 3"),
+                    "grid: d",
+                    "x: sum(lat + 100)");
             compare(text, archives, random);
         }
     }

@@ -77,6 +77,22 @@ final class RandomArchives {
         return grid(name, timing);
     }
 
+    /** A grid whose values come from two suppliers, cell after cell. */
+    Archive gridOf(String name, DoubleSupplier a, DoubleSupplier b) {
+        chosenKinds.addAll(List.of(a, b));
+        return grid(name, Schema.Timing.INSTANTS);
+    }
+
+    /** Floats in runs, with long dry stretches between them. */
+    DoubleSupplier showers() {
+        int gap = List.of(10, 200, 3000).get(random.nextInt(3));
+        boolean[] isWet = {false};
+        return () -> {
+            isWet[0] ^= random.nextInt(isWet[0] ? 4 : gap) == 0;
+            return isWet[0] ? (float) random.nextGaussian() : 0;
+        };
+    }
+
     Archive curvilinear(String name) {
         Geometry geometry = new Geometry.CurvilinearGrid(50, 60, "0".repeat(64));
         return stepped(name, geometry, Schema.Timing.INSTANTS, 60, latitudes(3000), longitudes(3000));

@@ -59,8 +59,11 @@ public final class PartnerGrid {
 
     /** Takes the cells that one patch has of a row bitmap. */
     public interface ShareConsumer {
-        /** @param firstStep the number that the patch's step 0 has */
-        void accept(IndexedLayer layer, int firstStep, long[] cells);
+        /**
+         * @param number tells the patch from the tile's others
+         * @param firstStep the number that the patch's step 0 has
+         */
+        void accept(int number, GridPatch patch, int firstStep, long[] cells);
     }
 
     private record Source(int number, GridPatch patch, long[] rows) {}
@@ -323,7 +326,7 @@ public final class PartnerGrid {
 
     /** Divides some cells of a block among its patches at a step. Returns the next step at which those patches are others. */
     @SuppressWarnings("ReferenceEquality") // Steps share the very same part where they can.
-    public int divide(int block, int step, int layer, long[] cells, ShareConsumer shares) {
+    public int divide(int block, int step, long[] cells, ShareConsumer shares) {
         Part[] byStep = partsOf(block);
         long[] open = cells.clone();
         for (Part part = byStep[step]; !RowBitmaps.isEmpty(open); part = part.next) {
@@ -333,11 +336,7 @@ public final class PartnerGrid {
             Source source = part.source;
             if (RowBitmaps.intersect(open, source.rows, some) > 0) {
                 RowBitmaps.subtract(open, some, NO_CELLS, open, 0);
-                shares.accept(
-                        indexedLayers.get(
-                                new LayerKey(source.number, layer, 0), _ -> new IndexedLayer(source.patch, layer)),
-                        part.firstStep,
-                        some.clone());
+                shares.accept(source.number, source.patch, part.firstStep, some.clone());
             }
         }
         int end = step + 1;
@@ -345,6 +344,11 @@ public final class PartnerGrid {
             end++;
         }
         return end;
+    }
+
+    /** A layer of a patch that {@link #divide} has given. */
+    public IndexedLayer indexed(int number, GridPatch patch, int layer) {
+        return indexedLayers.get(new LayerKey(number, layer, 0), _ -> new IndexedLayer(patch, layer));
     }
 
     public Match match() {
@@ -356,6 +360,11 @@ public final class PartnerGrid {
             throw haloIsIncomplete();
         }
         return value;
+    }
+
+    /** See {@link TestedBlock#passed}. */
+    public long[] passed(int block, LayerCondition test, int[] asked, int from, int to, long[] needed) {
+        return tested(block, test).passed(asked, from, to, needed);
     }
 
     TestedBlock tested(int block, LayerCondition test) {

@@ -22,6 +22,7 @@ public final class LayerCondition {
     private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
 
     private final Expression condition;
+    private final Expression.Value value;
     private final int layer;
     private final ExpressionProgram program;
     private final double[] values;
@@ -47,6 +48,7 @@ public final class LayerCondition {
 
     public LayerCondition(Expression condition, Expression.Value value) {
         this.condition = condition;
+        this.value = value;
         layer = value.layer();
         program = ExpressionProgram.of(List.of(condition));
         values = program.inputs().getFirst().values();
@@ -95,6 +97,14 @@ public final class LayerCondition {
         BlockBounds known = patch.bounds(layer);
         return !(known.mayHaveZero() && whenZero != 0)
                 && !ValueRange.of(condition, _ -> ValueRange.of(known)).mayBeTrue();
+    }
+
+    public Expression.Value value() {
+        return value;
+    }
+
+    public boolean holdsFor(double number) {
+        return wordFor(condition, number) != 0;
     }
 
     public boolean holdsForMissing() {

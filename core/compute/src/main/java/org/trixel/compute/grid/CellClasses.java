@@ -81,6 +81,18 @@ final class CellClasses {
         return (place & -GridPatch.COLUMNS) + Long.numberOfTrailingZeros(later);
     }
 
+    /** Takes the total of each listed class out of sums that lie by place in the first row of each band. */
+    void drain(double[] sums, int[] places, int count, double[] totals) {
+        for (int i = 0; i < count; i++) {
+            double total = 0;
+            for (int place = places[i], end = endOfClass(place); place < end; place++) {
+                total += sums[place];
+                sums[place] = 0;
+            }
+            totals[i] = total;
+        }
+    }
+
     /** The first column of each class of the band that starts at a row. A class ends where the next starts. */
     long startsIn(int row) {
         return classStarts[row];

@@ -27,7 +27,7 @@ interface GridCollector {
     /**
      * Makes the collectors for some aggregates. Arguments that read only one driver layer and the position share a
      * {@link SparseCollector} for that layer. Each product of a driver layer gets a {@link ProductCollector}, and all
-     * other arguments share a {@link CellCollector}, behind a {@link CommonZerosCollector}. Each is wrapped in a {@link DenseCollector} unless it serves a
+     * other arguments share a {@link CellCollector}, behind a {@link BoxCollector} and a {@link CommonZerosCollector}. Each is wrapped in a {@link DenseCollector} unless it serves a
      * quantile. Aggregates of pairs share a {@link CellCollector} of their own.
      */
     static List<GridCollector> of(
@@ -46,7 +46,7 @@ interface GridCollector {
         byLayer.forEach((value, served) -> collectors.add(
                 DenseCollector.before(new SparseCollector(value, served, router), value, served, router)));
         if (!rest.isEmpty()) {
-            collectors.add(CommonZerosCollector.of(rest, router));
+            collectors.add(BoxCollector.before(CommonZerosCollector.of(rest, router), rest, router));
         }
         if (!pairs.isEmpty()) {
             collectors.add(new CellCollector(List.of(), pairs, router));

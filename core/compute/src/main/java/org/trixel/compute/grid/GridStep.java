@@ -13,6 +13,8 @@ import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.VisitCursor;
 import org.trixel.compute.state.CellCounts;
 import org.trixel.compute.stencil.PlacedValues;
+import org.trixel.compute.stencil.Stencil;
+import org.trixel.compute.stencil.StripSource;
 import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.piece.GridPatch;
@@ -152,6 +154,16 @@ final class GridStep {
     /** Writes a row bitmap for each step in the chunk: the section's cells whose partners pass a test. */
     void findPassing(int join, LayerCondition test, long[] bitmaps) {
         if (!layout.partners().hasRowMap(join)) {
+            if (stencilValues.findPassing(
+                    test,
+                    requireNonNull(layout.partners().stencil(join)),
+                    partners.get(join),
+                    join,
+                    stepMatches,
+                    section,
+                    bitmaps)) {
+                return;
+            }
             for (int at = stepMatches.first(); at < stepMatches.end(); at++) {
                 test.findPassing(reduce(join, at, test.layer()).values(), section, bitmaps, at * GridPatch.ROWS);
             }
@@ -177,6 +189,15 @@ final class GridStep {
     /** The values of a join that {@link #hasStencil}, until another step's are asked for. */
     double[] byPlace(Expression.Value value) {
         return reduce(value.join(), step, visit.layerOf(value)).values();
+    }
+
+    /** Likewise, where they can be had a strip at a time. Otherwise null. */
+    @Nullable
+    StripSource strips(Expression.Value value) {
+        int join = value.join();
+        return layout.partners().stencil(join) instanceof Stencil stencil
+                ? stencilValues.strips(step, join, visit.layerOf(value), stencil, partners.get(join), stepMatches)
+                : null;
     }
 
     /** Writes those of some cells at which a value is +0. Returns false if there are none, or if they cannot be told at once. */

@@ -67,6 +67,16 @@ record StepMatches(int[] periods, int[][] partnerSteps, int[][][] reducedSteps, 
         return false;
     }
 
+    /** Whether no step of a join counts but those in {@link #partnerSteps}. */
+    boolean hasSingleSteps(int join) {
+        for (int step = 0; step < reducedSteps[join].length; step++) {
+            if (reducedSteps[join][step].length != (partnerSteps[join][step] == PartnerGrid.NO_STEP ? 0 : 1)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** All the steps of a join that count for a driving step. */
     int[] stepsOf(int join, int step) {
         if (reducedSteps[join].length > 0) {

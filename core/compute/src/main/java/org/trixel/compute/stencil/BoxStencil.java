@@ -1,9 +1,11 @@
 package org.trixel.compute.stencil;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.job.join.Match;
@@ -16,13 +18,22 @@ import org.trixel.piece.GridPatch;
  * rectangle, which may reach past the grid's edges, and it is swept down the columns and then along the rows.
  */
 public final class BoxStencil implements Stencil {
+    private static final int MAX_RIM_DEPTH = 4;
+
     private final int height;
     private final int width;
     private final CanvasLayout layout;
     private final List<CanvasLayout.Source> sources;
-    private final double[] counts = new double[GridPatch.MAX_CELLS];
+    /** Worked out when they are first asked for. */
+    private double[] counts = {};
+
     private final long[] unmatched = new long[GridPatch.ROWS];
     private final int rows;
+    private final int rowsUnmatched;
+    /** The box, from the cell's own row and column. */
+    private final Span down;
+
+    private final Span across;
     /** The rows and the columns of the canvas that lie in the grid. */
     private final Span rowsInGrid;
 
@@ -71,7 +82,53 @@ public final class BoxStencil implements Stencil {
                 ? allColumns
                 : new Span(-firstColumn, grid.columns() - firstColumn).within(allColumns);
         sources = layout.sourcesOf(partnersOf(cells.rows()), grid);
-        count(cells.rows());
+        findUnmatched(cells.rows());
+        rowsUnmatched = RowBitmaps.rowsWithCells(unmatched);
+        this.down = down;
+        this.across = across;
+    }
+
+    int height() {
+        return height;
+    }
+
+    int width() {
+        return width;
+    }
+
+    /** Those of a patch's cells that may be partners of cells outside it. None, if they would be most of it. */
+    long[] rimOf(long[] cells) {
+        long[] rim = new long[GridPatch.ROWS];
+        boolean isThin = Ints.max(-down.from, down.to - 1, -across.from, across.to - 1) <= MAX_RIM_DEPTH;
+        for (int row = 0; isThin && row < GridPatch.ROWS; row++) {
+            long inside = -1;
+            for (int driving = row + 1 - down.to; driving <= row - down.from; driving++) {
+                inside &= driving >= 0 && driving < GridPatch.ROWS ? cells[driving] : 0;
+            }
+            for (int east = across.from; east < across.to; east++) {
+                rim[row] |= cells[row] & ~(east < 0 ? inside >>> -east : inside << east);
+            }
+        }
+        return rim;
+    }
+
+    /** The driving rows that may have partners in some rows of the canvas, or have a cell without any partner. */
+    int rowsReaching(long marked) {
+        int reaching = rowsUnmatched;
+        for (int row = 0; row < height; row++) {
+            reaching |= (int) (marked >>> row);
+        }
+        return reaching & rows;
+    }
+
+    /** Gives the indexes of the canvas that lie past the grid's edges. */
+    void forEachOutsideGrid(PlacedValues.StretchConsumer action) {
+        boolean isInGrid = rowsInGrid.length() == layout.rows() && columnsInGrid.length() == layout.widest();
+        for (int row = 0; !isInGrid && row < layout.rows(); row++) {
+            Span kept = row >= rowsInGrid.from && row < rowsInGrid.to ? columnsInGrid : new Span(0, 0);
+            action.accept(layout.start(row), layout.start(row) + kept.from);
+            action.accept(layout.start(row) + kept.to, layout.start(row + 1));
+        }
     }
 
     private BitSet partnersOf(long[] cells) {
@@ -91,21 +148,22 @@ public final class BoxStencil implements Stencil {
         return partners;
     }
 
-    private void count(long[] cells) {
-        double[] across = new double[GridPatch.COLUMNS];
+    private void findUnmatched(long[] cells) {
         long matched = 0;
         for (int column = 0; column < GridPatch.COLUMNS; column++) {
-            across[column] =
-                    new Span(column, column + width).within(columnsInGrid).length();
-            matched |= across[column] > 0 ? 1L << column : 0;
+            matched |= columnsOfBox(column) > 0 ? 1L << column : 0;
         }
         for (int row = 0; row < GridPatch.ROWS; row++) {
-            int down = new Span(row, row + height).within(rowsInGrid).length();
-            for (int column = 0; column < GridPatch.COLUMNS; column++) {
-                counts[row * GridPatch.COLUMNS + column] = down * across[column];
-            }
-            unmatched[row] = down == 0 ? cells[row] : cells[row] & ~matched;
+            unmatched[row] = rowsOfBox(row) == 0 ? cells[row] : cells[row] & ~matched;
         }
+    }
+
+    private int rowsOfBox(int row) {
+        return new Span(row, row + height).within(rowsInGrid).length();
+    }
+
+    private int columnsOfBox(int column) {
+        return new Span(column, column + width).within(columnsInGrid).length();
     }
 
     @Override
@@ -120,6 +178,17 @@ public final class BoxStencil implements Stencil {
 
     @Override
     public double[] counts() {
+        if (counts.length == 0) {
+            counts = new double[GridPatch.MAX_CELLS];
+            double[] widths = IntStream.range(0, GridPatch.COLUMNS)
+                    .mapToDouble(this::columnsOfBox)
+                    .toArray();
+            for (int row = 0; row < GridPatch.ROWS; row++) {
+                for (int column = 0, tall = rowsOfBox(row); column < GridPatch.COLUMNS; column++) {
+                    counts[row * GridPatch.COLUMNS + column] = tall * widths[column];
+                }
+            }
+        }
         return counts;
     }
 
@@ -157,12 +226,7 @@ public final class BoxStencil implements Stencil {
 
     @Override
     public void greatest(double[] terms, int rows, double[] scratch, double[] out) {
-        boolean isInGrid = rowsInGrid.length() == layout.rows() && columnsInGrid.length() == layout.widest();
-        for (int row = 0; !isInGrid && row < layout.rows(); row++) {
-            Span kept = row >= rowsInGrid.from && row < rowsInGrid.to ? columnsInGrid : new Span(0, 0);
-            Arrays.fill(terms, layout.start(row), layout.start(row) + kept.from, Double.NEGATIVE_INFINITY);
-            Arrays.fill(terms, layout.start(row) + kept.to, layout.start(row + 1), Double.NEGATIVE_INFINITY);
-        }
+        forEachOutsideGrid((from, to) -> Arrays.fill(terms, from, to, Double.NEGATIVE_INFINITY));
         StencilLoops loops = StencilLoops.best();
         loops.slideGreatest(terms, down(), rows, scratch);
         loops.slideGreatest(scratch, across(), rows, out);
@@ -198,6 +262,6 @@ public final class BoxStencil implements Stencil {
     public long bytesHeld() {
         return layout.bytesHeld()
                 + (long) CanvasLayout.Source.BYTES * sources.size()
-                + (long) Double.BYTES * counts.length;
+                + (long) Double.BYTES * GridPatch.MAX_CELLS;
     }
 }

@@ -33,11 +33,10 @@ final class CanvasPlan {
             int end = partner.divide(
                     source.block(),
                     step,
-                    layer,
                     source.cells(),
-                    (indexed, firstStep, cells) -> shares.add(new Share(
+                    (number, patch, firstStep, cells) -> shares.add(new Share(
                             source,
-                            indexed,
+                            partner.indexed(number, patch, layer),
                             firstStep,
                             cells,
                             RowBitmaps.rowsWithCells(cells),

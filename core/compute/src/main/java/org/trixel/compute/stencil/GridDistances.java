@@ -2,6 +2,7 @@ package org.trixel.compute.stencil;
 
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.mesh.Distance;
 import org.trixel.mesh.Microdegrees;
@@ -93,6 +94,12 @@ final class GridDistances {
 
     int columns() {
         return longitudes.length;
+    }
+
+    /** Whether its columns go right round the globe, all exactly as far apart. */
+    boolean isEvenRing() {
+        return IntStream.range(0, columns())
+                .allMatch(column -> (long) eastward[column] * columns() == (long) Microdegrees.FULL_TURN * column);
     }
 
     Angle latitude(int row) {

@@ -5,7 +5,8 @@ import org.trixel.piece.GridPatch;
 
 /** A {@link StencilLine} with indexes into a canvas in place of columns. A column that is no cell repeats its neighbour's run. Immutable. */
 final class IndexedLine {
-    static final int BYTES = 80 + 2 * Integer.BYTES * GridPatch.COLUMNS;
+    /** With its share of the {@link ByteRuns}. */
+    static final int BYTES = 80 + 2 * (Integer.BYTES + 1) * GridPatch.COLUMNS;
 
     final int row;
     final int canvasRow;

@@ -1,5 +1,7 @@
 package org.trixel.compute.stencil;
 
+import static org.trixel.compute.stencil.StripSource.STRIP_WIDTH;
+
 import java.util.Arrays;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
@@ -8,6 +10,7 @@ import org.trixel.piece.GridPatch;
 /** A join's value for each cell of a driving rectangle at one step, which a {@link StencilReducer} writes. */
 public final class PlacedValues {
     final double[] values = new double[GridPatch.MAX_CELLS];
+    private final double[] column = new double[GridPatch.ROWS * STRIP_WIDTH];
     private final long[] notZero = new long[GridPatch.ROWS];
     /** All other rows are zeros. */
     private int rowsWritten;
@@ -31,6 +34,26 @@ public final class PlacedValues {
             knowsZeros = true;
         }
         return notZero;
+    }
+
+    /** Takes all the values of a source. */
+    public void fill(StripSource source) {
+        int rows = 0;
+        for (int strip = 0; strip < StripSource.STRIPS; strip++) {
+            rows |= source.rowsNotZero(strip);
+        }
+        clearAllBut(rows);
+        for (int strip = 0; strip < StripSource.STRIPS; strip++) {
+            source.write(strip, rows, column, 0);
+            for (int left = rows, at = 0; left != 0; left &= left - 1, at += STRIP_WIDTH) {
+                System.arraycopy(
+                        column,
+                        at,
+                        values,
+                        Integer.numberOfTrailingZeros(left) * GridPatch.COLUMNS + strip * STRIP_WIDTH,
+                        STRIP_WIDTH);
+            }
+        }
     }
 
     /** Makes all rows zeros, but for some that are about to be written. */

@@ -1,7 +1,9 @@
 package org.trixel.compute.stencil;
 
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.trixel.compute.eval.RowBitmaps;
@@ -21,6 +23,9 @@ public final class RunStencil implements Stencil {
     private final int rows;
     private int maxTerms;
     private int longestRun;
+    private final int mostPartners;
+    private Optional<ByteRuns> inBytes = Optional.empty();
+    private int byteLanes;
 
     /** Empty if it would be too large. */
     public static Optional<Stencil> of(RectilinearGrid partner, long[] cells, List<StencilLine> lines) {
@@ -36,6 +41,7 @@ public final class RunStencil implements Stencil {
         lines = new IndexedLine[found.size()];
         Arrays.setAll(
                 lines, i -> new IndexedLine(found.get(i), cells[found.get(i).row()], layout));
+        Arrays.sort(lines, Comparator.comparingInt(line -> line.row));
         BitSet partners = new BitSet(layout.size());
         int[] terms = new int[GridPatch.ROWS];
         maxTerms = layout.widest();
@@ -46,7 +52,22 @@ public final class RunStencil implements Stencil {
             longestRun = Math.max(longestRun, longest);
             maxTerms = Math.max(maxTerms, terms[line.row]);
         }
+        mostPartners = Ints.max(terms);
         sources = layout.sourcesOf(partners, partner);
+    }
+
+    /** No cell has more. */
+    int mostPartners() {
+        return mostPartners;
+    }
+
+    /** Its runs for vectors of so many bytes, which are worked out when they are first asked for. */
+    Optional<ByteRuns> inBytes(int lanes) {
+        if (lanes != byteLanes) {
+            inBytes = ByteRuns.of(lines, lanes);
+            byteLanes = lanes;
+        }
+        return inBytes;
     }
 
     /** Returns the length of the line's longest run. */

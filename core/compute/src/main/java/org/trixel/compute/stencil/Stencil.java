@@ -5,7 +5,7 @@ import org.trixel.piece.GridPatch;
 
 /**
  * A sparse matrix from the cells of a partner's grid to those of one driving rectangle. Both grids are fixed, so it is found once and
- * serves every step. A {@link StencilReducer} applies it. Immutable.
+ * serves every step. A {@link StencilReducer} applies it. Not thread-safe.
  *
  * <p>Its <i>sweeps</i> take an array of terms that is laid out as its {@link Canvas}, and write a plain double for each place of some
  * driving rows, which are given as bits. Their scratch space is as long as the terms.

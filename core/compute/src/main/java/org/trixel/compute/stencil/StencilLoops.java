@@ -78,6 +78,37 @@ class StencilLoops {
         }
     }
 
+    /** What {@link #findPassing} needs its runs to be made for. No cell may have so many partners. */
+    int byteLanes() {
+        return PassingSums.COUNTS;
+    }
+
+    /** Writes a row bitmap from index {@code at} on: those of some cells whose partners in a {@link ClassCanvas} pass. */
+    void findPassing(
+            byte[] prefixSums,
+            byte[] prefixCounts,
+            ByteRuns runs,
+            PassingSums passing,
+            long[] asked,
+            long[] bitmaps,
+            int at) {
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            long found = 0;
+            for (long left = asked[row]; left != 0; left &= left - 1) {
+                int sum = 0;
+                int count = 0;
+                for (int line = runs.firstLines[row]; line < runs.firstLines[row + 1]; line++) {
+                    int run = line * GridPatch.COLUMNS + Long.numberOfTrailingZeros(left);
+                    int base = runs.bases[run >> Integer.numberOfTrailingZeros(runs.partWidth)];
+                    sum += prefixSums[base + runs.to[run]] - prefixSums[base + runs.from[run]];
+                    count += prefixCounts[base + runs.to[run]] - prefixCounts[base + runs.from[run]];
+                }
+                found |= passing.pass(count & 0xFF, sum) ? left & -left : 0;
+            }
+            bitmaps[at + row] = found;
+        }
+    }
+
     /** Turns sums into means, by place. Without values, that is zero over zero. Adding zero mends a minus zero. */
     void divide(double[] sums, double[] counts, int rows) {
         for (; rows != 0; rows &= rows - 1) {
@@ -116,8 +147,12 @@ class StencilLoops {
         steep.set(1, 0, 5);
         CanvasLayout layout = CanvasLayout.around(List.of(steep)).orElseThrow();
         IndexedLine[] lines = {new IndexedLine(steep, 1, layout), new IndexedLine(steep, -1, layout)};
+        ByteRuns runs = ByteRuns.of(lines, loops.byteLanes() / 2).orElseThrow();
+        byte[] bytes = new byte[2 * PassingSums.COUNTS];
+        PassingSums passing = new PassingSums(bytes, bytes);
         return () -> {
             for (int turn = 0; turn < slides.length; turn++) {
+                loops.findPassing(bytes, bytes, runs, passing, cells, found, 0);
                 loops.spread(numbers, index, Packing.NONE, cells, 7 * turn, starts, out);
                 loops.slideSum(in, slides[turn], 7, out);
                 loops.slideGreatest(in, slides[turn], 7, out);

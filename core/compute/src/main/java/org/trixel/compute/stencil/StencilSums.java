@@ -12,7 +12,7 @@ import org.trixel.piece.GridPatch;
  * {@link ExactSums}. So do the totals of several steps. Not thread-safe.
  */
 final class StencilSums {
-    private static final double MAX_QUANTA = 0x1p52;
+    static final double MAX_QUANTA = 0x1p52;
     /** Adding this many quanta rounds a value to a whole number of them. */
     private static final double SPLITTER = 0x1.8p52;
     /** Keeps splitters and sums well within the range of doubles. */

@@ -2,11 +2,14 @@ package org.trixel.compute.stencil;
 
 import static jdk.incubator.vector.VectorOperators.F2D;
 import static jdk.incubator.vector.VectorOperators.NE;
+import static jdk.incubator.vector.VectorOperators.ULT;
+import static org.trixel.piece.simd.PreferredSpecies.BYTES;
 import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
 import static org.trixel.piece.simd.PreferredSpecies.HALF_FLOATS;
 import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
 import java.util.stream.IntStream;
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.LongVector;
@@ -157,6 +160,52 @@ final class VectorStencilLoops extends StencilLoops {
             DoubleVector.fromArray(DOUBLES, out, at + column)
                     .add(after.sub(before))
                     .intoArray(out, at + column);
+        }
+    }
+
+    @Override
+    int byteLanes() {
+        return BYTES.length();
+    }
+
+    @Override
+    void findPassing(
+            byte[] prefixSums,
+            byte[] prefixCounts,
+            ByteRuns runs,
+            PassingSums passing,
+            long[] asked,
+            long[] bitmaps,
+            int at) {
+        ByteVector firsts = ByteVector.fromArray(BYTES, passing.firsts(), 0);
+        ByteVector lengths = ByteVector.fromArray(BYTES, passing.lengths(), 0);
+        int width = runs.partWidth;
+        int shift = Integer.numberOfTrailingZeros(width);
+        for (int row = 0; row < GridPatch.ROWS; row++) {
+            long found = 0;
+            int end = runs.firstLines[row + 1] * GridPatch.COLUMNS;
+            for (long left = asked[row]; left != 0; ) {
+                int column = Long.numberOfTrailingZeros(left) & -width;
+                ByteVector sums = ByteVector.zero(BYTES);
+                ByteVector counts = sums;
+                for (int run = runs.firstLines[row] * GridPatch.COLUMNS + column; run < end; run += GridPatch.COLUMNS) {
+                    ByteVector from = ByteVector.fromArray(BYTES, runs.from, run);
+                    ByteVector to = ByteVector.fromArray(BYTES, runs.to, run);
+                    int base = runs.bases[run >> shift];
+                    ByteVector prefixes = ByteVector.fromArray(BYTES, prefixSums, base);
+                    sums = sums.add(to.selectFrom(prefixes)).sub(from.selectFrom(prefixes));
+                    prefixes = ByteVector.fromArray(BYTES, prefixCounts, base);
+                    counts = counts.add(to.selectFrom(prefixes)).sub(from.selectFrom(prefixes));
+                }
+                long part = left & -1L >>> -width << column;
+                found |= part
+                        & sums.sub(counts.selectFrom(firsts))
+                                        .compare(ULT, counts.selectFrom(lengths))
+                                        .toLong()
+                                << column;
+                left ^= part;
+            }
+            bitmaps[at + row] = found;
         }
     }
 
