@@ -94,7 +94,9 @@ final class JobBinder {
                         dataset -> Optional.ofNullable(inputs.get(dataset.name()))
                                 .map(stage -> stage.job().grouping()))
                 .read(spec.get("time"), spec.get("region"), regionsGeoJson, by, formulas, stamps);
-        grouping = spec.formats().mayCutSpaceFirst() ? PatchBands.align(grouping, driver) : grouping.cutInTimeFirst();
+        grouping = spec.formats().mayCutSpaceFirst()
+                ? PatchBands.align(grouping, driver, formulas)
+                : grouping.cutInTimeFirst();
         if (!formulas.running().isEmpty()) {
             grouping = grouping.withRestarts(TimeGroupReader.restarts(
                     spec.get("restart"), driver, grouping.time().range()));

@@ -107,10 +107,12 @@ final class BoxCollector implements GridCollector {
                 if (!frame.tryToMoveTo(at.driver(value).layer(), at.step())) {
                     return false;
                 }
-            } else if (at.strips(value) instanceof StripSource source) {
-                sources[i] = source;
             } else {
-                return false;
+                StripSource source = at.strips(value);
+                if (source == null) {
+                    return false;
+                }
+                sources[i] = source;
             }
         }
         return true;

@@ -195,7 +195,8 @@ final class GridStep {
     @Nullable
     StripSource strips(Expression.Value value) {
         int join = value.join();
-        return layout.partners().stencil(join) instanceof Stencil stencil
+        Stencil stencil = layout.partners().stencil(join);
+        return stencil != null
                 ? stencilValues.strips(step, join, visit.layerOf(value), stencil, partners.get(join), stepMatches)
                 : null;
     }

@@ -64,7 +64,8 @@ final class StencilValues {
         Entry entry = entries.get(known++);
         entry.join = join;
         entry.layer = layer;
-        if (strips(step, join, layer, stencil, partner, matches) instanceof StripSource source) {
+        StripSource source = strips(step, join, layer, stencil, partner, matches);
+        if (source != null) {
             entry.values.fill(source);
         } else {
             if (reducer == null) {

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 import org.trixel.compute.cell.PartnerGrid;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.RowBitmaps;
@@ -64,7 +63,12 @@ final class WholeGroups {
     private static int[] tally(int groups, int lines, IntUnaryOperator groupOfLine) {
         MemoryAccount.current().add(MemoryUse.FORMULAS, (long) Integer.BYTES * groups);
         int[] counts = new int[groups];
-        IntStream.range(0, lines).map(groupOfLine).filter(group -> group >= 0).forEach(group -> counts[group]++);
+        for (int line = 0; line < lines; line++) {
+            int group = groupOfLine.applyAsInt(line);
+            if (group >= 0) {
+                counts[group]++;
+            }
+        }
         return counts;
     }
 
@@ -119,10 +123,16 @@ final class WholeGroups {
             }
         }
         int count = 0;
+        int row = 0;
+        long firstOfRow = 0;
         for (int number = 1; number < local.groups().length; number++) {
             long group = local.groups()[number];
             if (places[number] > 0) {
-                long all = (long) heights[(int) (group / widths.length)] * widths[(int) (group % widths.length)];
+                if (group < firstOfRow || group >= firstOfRow + widths.length) {
+                    row = (int) (group / widths.length);
+                    firstOfRow = (long) row * widths.length;
+                }
+                long all = (long) heights[row] * widths[(int) (group - firstOfRow)];
                 if (places[number] == all || placesSeen.merge(group, (long) places[number], Long::sum) == all) {
                     finished[count++] = group;
                 }

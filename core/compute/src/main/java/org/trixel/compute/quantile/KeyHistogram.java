@@ -22,7 +22,8 @@ final class KeyHistogram {
     static final int BYTES_PER_SLOT = 2 * Long.BYTES;
 
     private static final int FIRST_SLOTS = 8;
-    static final int EMPTY_BYTES = 80 + FIRST_SLOTS * BYTES_PER_SLOT;
+    static final int HEADER_BYTES = 80;
+    private static final int EMPTY_BYTES = HEADER_BYTES + FIRST_SLOTS * BYTES_PER_SLOT;
 
     private static final int GROWTH = 4;
     private static final int DENSE = -1;

@@ -2,7 +2,7 @@ package org.trixel.compute.quantile;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.state.ValueState;
@@ -31,7 +31,7 @@ public final class QuantileCandidates implements ValueState {
     private final KeyLists lists;
     private final QuickSelect selector = new QuickSelect();
     private long[] keys = {};
-    private final BitSet answered = new BitSet();
+    private boolean[] answered = {};
     private boolean isListing;
 
     /** By group index, after the first pass. A group without one needs nothing more. */
@@ -64,6 +64,7 @@ public final class QuantileCandidates implements ValueState {
     @Override
     public void grow(int capacity) {
         histograms.grow(capacity);
+        answered = Arrays.copyOf(answered, capacity);
         lists.grow(keyRanges == null ? capacity : 0);
     }
 
@@ -91,9 +92,7 @@ public final class QuantileCandidates implements ValueState {
         } else if (length > 0) {
             histograms.histogramOf(group, leastShift(group)).addAll(lists.take(group), length);
         }
-        if (selects) {
-            answered.set(group);
-        }
+        answered[group] |= selects;
     }
 
     @Override
@@ -187,8 +186,9 @@ public final class QuantileCandidates implements ValueState {
             int start = out.size();
             if (histograms.count(group) == 0) {
                 out.writeUnsigned(0);
-            } else if (answered.get(group)) {
-                histograms.write(group, 0, out);
+            } else if (answered[group]) {
+                // Any shift that loses no digit will do, and the largest is the shortest.
+                histograms.write(group, Long.numberOfTrailingZeros(histograms.onlyKey(group)) % Long.SIZE, out);
             } else if (histograms.write(group, leastShift(group), out) < countingShift(group)) {
                 rawBytes += out.size() - start;
             }
@@ -199,7 +199,7 @@ public final class QuantileCandidates implements ValueState {
     @Override
     public void clear(int used) {
         histograms.clear(used);
-        answered.clear();
+        Arrays.fill(answered, 0, used, false);
     }
 
     @Override

@@ -24,7 +24,7 @@ public record QuantileQuery(int pass, long[] keys, @Nullable KeyRange[][] keyRan
      */
     private static final long HISTOGRAM_BYTES = 32 << 20;
 
-    private static final int MIN_BUCKETS = 32;
+    private static final int MIN_BUCKETS = 16;
     private static final int MAX_BUCKETS = 16_384;
 
     public boolean isFirst() {
@@ -45,7 +45,7 @@ public record QuantileQuery(int pass, long[] keys, @Nullable KeyRange[][] keyRan
         long histograms = (long) groupsOfChunk * quantiles;
         long finest = Math.min(histograms * MAX_BUCKETS * KeyHistogram.BYTES_PER_SLOT, HISTOGRAM_BYTES);
         return Math.max(finest, histograms * MIN_BUCKETS * KeyHistogram.BYTES_PER_SLOT)
-                + KeyHistogram.EMPTY_BYTES * histograms;
+                + KeyHistogram.HEADER_BYTES * histograms;
     }
 
     public byte[] toBytes() {

@@ -27,7 +27,7 @@ import org.trixel.model.time.TimeRange;
  * sets the size of the chunks: the more state the aggregates need for each group, the fewer groups a chunk has.
  */
 public final class GroupReader {
-    static final int MAX_GROUPS_PER_CHUNK = 1 << 18;
+    private static final int MAX_GROUPS_PER_CHUNK = 1 << 18;
 
     /** The cost of a group up to which chunks have their largest size. A count costs 1. */
     private static final int ORDINARY_COST = 6;
@@ -238,6 +238,11 @@ public final class GroupReader {
         int cost = Math.max(
                 formulas.entries().size(),
                 formulas.aggregates().stream().mapToInt(GroupReader::cost).sum());
+        return groupsThatCost(cost);
+    }
+
+    /** How many a chunk may have. */
+    static int groupsThatCost(int cost) {
         return Math.min(MAX_GROUPS_PER_CHUNK * ORDINARY_COST / cost, MAX_GROUPS_PER_CHUNK);
     }
 

@@ -57,8 +57,16 @@ class ChunkTest {
     @Test
     void aFineResultIsCutIntoBandsOfRows() {
         List<Chunk> chunks = rainJob("group: {degrees: 0.1, time: hour}").chunks(Tiling.DEFAULT);
-        assertThat(chunks).hasSize(8760 * 25);
-        assertThat(chunks.get(26).box()).isEqualTo(new Box(-82_800_000, -75_600_000, -180_000_000, 180_000_000));
+        assertThat(chunks).hasSize(8760 * 29);
+        assertThat(chunks.get(30).box()).isEqualTo(new Box(-83_600_000, -77_200_000, -180_000_000, 180_000_000));
+    }
+
+    @Test
+    void onlyAMapOfEachCellIsCutAlongTheEdgesOfPatches() {
+        String median = "compute: {x: 'quantile(rain.rate, 0.5)'}";
+        assertThat(rainJob("group: {degrees: 0.1}", median).groupsPerChunk()).isEqualTo(32 * 3600);
+        assertThat(rainJob("group: {degrees: 0.25}", median).groupsPerChunk())
+                .isEqualTo(rainJob("group: {degrees: 1}", median).groupsPerChunk());
     }
 
     @Test

@@ -3,6 +3,7 @@ package org.trixel.catalog.state.tables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Optional;
 import org.trixel.catalog.store.StoreReader;
 import org.trixel.catalog.v1.RegionFileUse;
@@ -51,7 +52,7 @@ public final class RegionFileTable {
         return store.get(CatalogTable.REGION_FILES.key.and(stored.getRegionsSha256()))
                 .map(content -> stored.toBuilder()
                         .clearRegionsSha256()
-                        .setRegions(new String(content, UTF_8))
+                        .setRegionsBytes(UnsafeByteOperations.unsafeWrap(content))
                         .build());
     }
 }

@@ -216,7 +216,7 @@ public final class JobPlanner {
     }
 
     public boolean isConfirmed(JobId id) {
-        return synopsisOf(id).isPresent();
+        return catalog.view().job(id).isPresent();
     }
 
     /** A confirmed job's record, which may be large, and must not be kept while waiting. */
@@ -253,10 +253,6 @@ public final class JobPlanner {
 
     private static boolean isWhole(JobRecord reference) {
         return !reference.getText().isEmpty();
-    }
-
-    private Optional<Synopsis> synopsisOf(JobId id) {
-        return catalog.view().job(id).map(Synopsis::of);
     }
 
     private JobPlan small(JobRecord record, Duration timeout) {
