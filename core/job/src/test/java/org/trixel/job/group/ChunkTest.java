@@ -4,15 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.job.Fixtures.rainJob;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.trixel.job.Job;
+import org.trixel.job.JobSpec;
 import org.trixel.mesh.Box;
 import org.trixel.mesh.Htm;
 import org.trixel.mesh.Microdegrees;
+import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Halo;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Schema;
+import org.trixel.model.dataset.Variable;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
@@ -57,16 +66,30 @@ class ChunkTest {
     @Test
     void aFineResultIsCutIntoBandsOfRows() {
         List<Chunk> chunks = rainJob("group: {degrees: 0.1, time: hour}").chunks(Tiling.DEFAULT);
-        assertThat(chunks).hasSize(8760 * 29);
-        assertThat(chunks.get(30).box()).isEqualTo(new Box(-83_600_000, -77_200_000, -180_000_000, 180_000_000));
+        assertThat(chunks).hasSize(8760 * 25);
+        assertThat(chunks.get(26).box()).isEqualTo(new Box(-82_800_000, -75_600_000, -180_000_000, 180_000_000));
     }
 
     @Test
     void onlyAMapOfEachCellIsCutAlongTheEdgesOfPatches() {
-        String median = "compute: {x: 'quantile(rain.rate, 0.5)'}";
-        assertThat(rainJob("group: {degrees: 0.1}", median).groupsPerChunk()).isEqualTo(32 * 3600);
-        assertThat(rainJob("group: {degrees: 0.25}", median).groupsPerChunk())
-                .isEqualTo(rainJob("group: {degrees: 1}", median).groupsPerChunk());
+        String median = "quantile(fine.rate, 0.5)";
+        assertThat(groupsPerChunk("0.1", "mean(fine.rate)")).isEqualTo(64 * 3600);
+        assertThat(groupsPerChunk("0.1", median)).isEqualTo(32 * 3600);
+        assertThat(groupsPerChunk("0.25", median)).isEqualTo(groupsPerChunk("1", median));
+    }
+
+    private static int groupsPerChunk(String degrees, String aggregate) {
+        RectilinearGrid grid = new RectilinearGrid(
+                IntStream.range(0, 1800).map(row -> row * 100_000 - 89_950_000).toArray(),
+                IntStream.range(0, 3600)
+                        .map(column -> column * 100_000 - 179_950_000)
+                        .toArray());
+        Schema schema = new Schema(
+                grid, Schema.Timing.INSTANTS, Calendar.STANDARD, List.of(new Variable("rate", "", List.of())));
+        String text = "{from: fine, time: [2015-01-01, 2016-01-01], group: {degrees: %s}, compute: {x: '%s'}}"
+                .formatted(degrees, aggregate);
+        return Job.bind(JobSpec.parse(text), "", name -> Optional.of(new Dataset(name, schema, Halo.DEFAULT, Map.of())))
+                .groupsPerChunk();
     }
 
     @Test
