@@ -26,6 +26,22 @@ The list is frozen. These were found by comparing it with the amended contract a
 | P85 | A federation is upgraded one node at a time, while work goes on, and every version keeps its bits. Until it is finalized, any node can go back. A node that cannot apply an entry stops. | C1; upgrades | Mix two releases under load. |
 | P86 | Once a removal has completed, the removed member's key gets nothing from any member. This takes away the limit of P58. | C1; guarantees | Start the removed node beside a wiped one. |
 | P87 | A granule that has a stored one's name, but does not meet its times, is refused without `--replace`. | C2 | Ingest such a file. |
+| P88 | An ingest that many nodes cut is one version, wholly in or out, and as safe as any. It outlives its lanes and its site. Versions that it passes over read as the one before. | streaming-ingest; guarantees 2 | Replace a large grid while its lanes fail or its client dies, and read it all the while. |
+| P89 | A result that comes from many nodes at once is whole and of one snapshot, whichever of them fail. | architecture; python | Fetch every cell of a grid that is being replaced. |
+| P90 | Over HTTP a result has a result file's values, at any node. A chunk that cannot be had is an error, and never 404. Only a job that is unknown, cancelled or expired gets 410. A signed address holds through restarts. | C6; http | Read results as Zarr at every node, also as it comes back with an old or empty disk. **Limit**: GDAL takes a dead node's chunks for missing. |
+| P91 | An answer has the same bits with and without summaries. None can be out of date, a damaged one is merely absent, and their folder may be deleted at any time. | C3; reuse | Run related jobs at new and old snapshots while steps change, disks go back, and summaries rot. |
+| P92 | Once a user or a grant is revoked, or a dataset restricted, no node takes that write or new job. Within 5 s every node in touch with the catalog refuses earlier results too, also by signed address. | C6; C7; users | Revoke while nodes are out, and ask those as they return. **Limit**: until it has caught up, a node may serve an earlier job. |
+| P93 | Only its owner, operators and those granted can read a restricted dataset or a result of it. No fault gives or takes away a right. | C7; users | Ask every node throughout, as a stranger and as one who is granted. |
+| P94 | `export` writes exactly the cells of one snapshot, goes on at another site if its own lacks some, and leaves no file if it fails. | C2; datasets | Compare every exported position, time and value. |
+| P95 | A large timeless dataset has six holders, and is as safe and as exact as any. Joins read it within a site. | architecture | Replace a mask under faults while jobs join it; then inflict a covered loss. |
+| P96 | A node that stays down is made up for within its site, which restores its tiles' copies. It gets slots again when it returns. | C7; recovery | Lose a tile's six first holders, two of them long before the rest. |
+| P97 | A backup is taken while work goes on, and its pieces are kept for 7 days. `recover --from` brings back all that it held. | C7; recovery | Back up under load, let all of it be replaced and expire, and erase every catalog. |
+| P98 | `--save` is an ingest: atomic, made once, and as safe as any. The dataset reads as its job does at the snapshot in `made_by`. | C5; analyses | Save under faults while the input changes. |
+| P99 | The audit has a change exactly if it took effect. | C7; users | Count the events of changes that were made, and refused, under faults. |
+| P100 | A dropped dataset can be restored with its older versions, and is refused at the versions in between. | datasets | Drop it, replace every disk in turn, and restore it. |
+| P101 | A cancelled job stays cancelled, and its work stops on every node. | C7; users | Cancel, lose its site, and ask for its result. |
+| P102 | A tagged version is kept until its tag is removed, whatever the retention. | C7; users | Tag, replace, let the version expire, and read it. |
+| P103 | `/readyz` is 503 until a node has caught up with a working catalog, and `status --check` exits 0 only if all is fully replicated. | C7; monitoring | Ask during faults. |
 
 ## Runs
 

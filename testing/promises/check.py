@@ -10,10 +10,14 @@ import time
 import traceback
 from pathlib import Path
 
-import bad_disks  # noqa: F401 (these six add their scenarios)
+import bad_disks  # noqa: F401 (these add their scenarios)
 import bad_requests  # noqa: F401
+import large_reads  # noqa: F401
 import large_results  # noqa: F401
+import large_writes  # noqa: F401
 import long_ingests  # noqa: F401
+import restores  # noqa: F401
+import rights  # noqa: F401
 import second_events  # noqa: F401
 import upkeep  # noqa: F401
 from data import DATASETS

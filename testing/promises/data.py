@@ -3,13 +3,16 @@
 Values are whole numbers, so every sum is exact in float64. Positions are in microdegrees, times in seconds from START.
 """
 
+import hashlib
 import threading
 from collections import namedtuple
 from datetime import datetime, timedelta
 from functools import cache
+from pathlib import Path
 
 import netCDF4
 import numpy as np
+import xarray
 
 START = datetime(2020, 1, 1)
 HOUR, DAY = 3600, 86400
@@ -75,6 +78,31 @@ def cells(name, unit, tag):
     lat, lon = (np.rint(degrees[kept] * 1e6).astype(np.int64) for degrees in (lat, lon))
     shape = (name, unit, tag) if DATASETS[name].geometry == "swath" else (name, 0, 0)
     return Cells(shape, lat, lon, time[kept], value[kept], int((~kept).sum()))
+
+
+def fingerprint(values: np.ndarray) -> str:
+    """Tells any two arrays apart. The figures before the hash hint at how they differ."""
+    flat = np.ravel(values).astype("f8")
+    missing = np.isnan(flat)
+    flat[missing] = np.nan
+    return (
+        f"{flat.size} values, {missing.sum()} missing, sum {np.nansum(flat)}, {hashlib.sha256(flat).hexdigest()[:16]}"
+    )
+
+
+def fingerprint_of_cells(units: list[Cells]) -> str:
+    """Of the positions, times and values, in whatever order they come."""
+    table = np.concatenate([np.zeros((4, 0)), *([c.value, c.lon, c.lat, c.time] for c in units)], axis=1)
+    return fingerprint(table[:, np.lexsort(table)])
+
+
+def exported_cells(path: Path) -> Cells:
+    with NETCDF, xarray.open_dataset(path) as file:
+        value = file["v"].load()
+        lat, lon = (np.rint(file[axis].broadcast_like(value).values.ravel() * 1e6) for axis in ("lat", "lon"))
+        dates = file["time"].broadcast_like(value).values.ravel() if "time" in file else np.datetime64(START)
+    seconds = (dates - np.datetime64(START)) / np.timedelta64(1, "s") + np.zeros(lat.size)
+    return Cells(None, lat, lon, seconds, value.values.ravel(), 0)
 
 
 def write_files(folder, name, units, tag):

@@ -2,6 +2,7 @@
 
 import copy
 import json
+from collections.abc import Callable
 
 import jobs
 from judge import Judge
@@ -122,6 +123,26 @@ def _also(op, expect, **reply):
     )
 
 
+def _http(history: list[dict]) -> dict:
+    return [r for r in history if r["type"] == "http" and any(map(any, r.get("values", {}).values()))][-1]
+
+
+def _missing_chunk(history: list[dict]) -> None:
+    read = _http(history)
+    read["values"] = {name: [None] * len(values) for name, values in read["values"].items()}
+
+
+def _large_answer(**lie) -> Callable[[list[dict]], None]:
+    def tell(history: list[dict]) -> None:
+        run = _read(history, "census")
+        honest = dict(
+            type="comparison", promise="P91", by="run", snapshot=run["reply"]["snapshot"], got="x", right=["x"]
+        )
+        history.append(run | honest | lie)
+
+    return tell
+
+
 LIES = [
     ("P3", "an acknowledged write reads differently at the end", lambda h: _add_one(_read(h, "census", audit=True))),
     ("P7", "a job fails with no fault", _needless_failure),
@@ -149,6 +170,12 @@ LIES = [
     ("P79", "a file names another snapshot", lambda h: _read(h, "census")["output"].update(snapshot_id="1@00")),
     ("P79", "a full name had another answer before a restore", _two_answers),
     ("P80", "a stage is wrong", lambda h: _add_one(_read(h, "stage"))),
+    ("P90", "a chunk reads as missing", _missing_chunk),
+    ("P90", "a confirmed job is called unknown", lambda h: _http(h).update(status=410)),
+    ("P91", "a large answer is wrong", _large_answer(got="y")),
+    ("P14", "a large answer is stale", _large_answer(snapshot=1)),
+    ("P92", "a revoked user reads a result", lambda h: _http(h).update(forbidden="P92")),
+    ("P94", "an export has other cells", lambda h: _last(h, "export", lambda r: "cells" in r).update(cells="others")),
 ]
 
 

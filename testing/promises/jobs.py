@@ -92,13 +92,17 @@ def job(kind, days=(0, data.DAYS), exchange=None):
     return dict(kind=kind, days=list(days), exchange=needs if exchange is None else exchange)
 
 
+def times(job: dict) -> list[str]:
+    return [data.iso(day * DAY) for day in job["days"]]
+
+
 def text(job):
     kind = KINDS[job["kind"]]
     group = {key: kind[key] for key in ("degrees", "time") if kind.get(key)}
     parts = {
         "from": kind["driver"],
         "join": "join" in kind and {"x": kind["join"]},
-        "time": [data.iso(day * DAY) for day in job["days"]],
+        "time": times(job),
         "halo": job["exchange"] and "exchange",
         "where": kind.get("even") and "bits(x.v, 0, 1) == 0",
         "group": group,

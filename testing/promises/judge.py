@@ -44,6 +44,28 @@ def versions_around(told):
     return {v for low, high in pairs for v in range(high if (low, high) in leaps else low + 1, high + 1)}, leaps
 
 
+def version_told(command: dict) -> int:
+    return command["reply"].get("version") or command["reply"].get("snapshot") or 0
+
+
+def after_undoing(history: list[dict]) -> list[dict]:
+    """Calls those commands lost that were told of a version after a backup's, which was then restored."""
+    kept = []
+    for record in history:
+        if record["type"] == "undo":
+            for place, earlier in enumerate(kept):
+                since = earlier["type"] == "command" and earlier["ended"] > record["began"]
+                if since and version_told(earlier) > record["version"]:
+                    kept[place] = earlier | {"type": "lost"}
+            kept = [other for other in kept if other["type"] != "http" or other["asked"] <= record["version"]]
+        kept.append(record)
+    return kept
+
+
+def wrong_entries(got: dict, right: dict) -> list[str]:
+    return [n for n in right if not np.array_equal(np.array(got.get(n, []), float), right[n], equal_nan=True)]
+
+
 def describe(command):
     words = (
         command["job"]["kind"] if "job" in command else command.get("dataset") or " ".join(command["arguments"][1:3])
@@ -75,9 +97,10 @@ def applied(state, write):
 
 class Judge:
     def __init__(self, history):
+        history = after_undoing(history)
         self.records = {
             kind: [r for r in history if r["type"] == kind]
-            for kind in ("command", "lost", "fault", "outage", "beyond", "measure", "mishap")
+            for kind in ("command", "lost", "fault", "outage", "beyond", "measure", "mishap", "http", "comparison")
         }
         self.commands = self.records["command"]
         self.done = [c for c in self.commands if c["exit"] == 0]
@@ -86,14 +109,15 @@ class Judge:
         self.answers = [c for c in self.done if c["op"] in ("run", "result") and "job" in c]
         self.violations, self.totals = [], Counter()
         # Each version that a client was told, and when.
-        self.told = sorted(
-            (c["ended"], c["reply"].get("version") or c["reply"].get("snapshot") or 0) for c in self.done
-        )
+        self.told = sorted((c["ended"], version_told(c)) for c in self.done)
         self.highest = list(itertools.accumulate((version for _, version in self.told), max))
 
         self.check_order()
         self.states = self.build_timeline()
         self.check_answers()
+        self.check_exports()
+        self.check_http()
+        self.check_comparisons()
         self.check_full_names()
         for command in self.commands:
             self.check_ending(command)
@@ -154,6 +178,7 @@ class Judge:
                 seen.setdefault(read["asked"], {})[name] = jobs.tags_seen(name, read["output"]["values"])
         states, last_write = {0: {name: {} for name in data.DATASETS}}, {}
         aside = {c["reply"]["version"] for c in self.done if c["op"] == "aside"}
+        open_asides = [c for c in self.commands if c["op"] == "aside" and (c.get("lanes") or c["exit"] not in (0, 2))]
         told = {version for _, version in self.told}
         previous, recovered = 0, any(c["op"] == "recover" and c["exit"] != 2 for c in self.commands)
         for version in sorted(versions_around(told)[0] | seen.keys()):
@@ -162,13 +187,28 @@ class Judge:
                 self.violations.append(Violation("P13", "audit", f"versions leap from {previous} to {version}"))
             if write:
                 self.check_receipt(write, before)
-            elif version not in aside and not (leap and seen.get(version) == before):
+            elif version not in aside and not (
+                leap
+                and seen.get(version) == before
+                or seen.get(version, before) == before
+                and self.is_aside(version, open_asides)
+            ):
                 write = self.explain(version, before, seen.get(version, {}), unanswered, last_write)
             states[version] = applied(before, write) if write else before | seen.get(version, {})
             previous = version
             if write:
                 last_write |= {(write["dataset"], unit): write for unit in write["units"]}
         return states
+
+    def is_aside(self, version: int, asides: list[dict]) -> bool:
+        """Whether an ingest through lanes can have passed over it, or an unanswered write aside can have made it."""
+        for write in asides:
+            later = (c for c in self.done if c["op"] == "aside" and c["began"] >= write["began"])
+            if self.told_before(write) < version < min(map(version_told, later), default=np.inf):
+                if not write.get("lanes"):
+                    asides.remove(write)
+                return True
+        return False
 
     def explain(self, version, before, seen, unanswered, last_write):
         if len(seen) < len(data.DATASETS):
@@ -225,11 +265,7 @@ class Judge:
             self.totals["answers compared"] += 1
             self.totals["of those, with a stage"] += "stage" in jobs.KINDS[job["kind"]]
             values, scanned, unmatched = jobs.answer(job, self.states[reply["snapshot"]])
-            wrong = [
-                name
-                for name, right in values.items()
-                if not np.array_equal(np.array(output["values"].get(name, []), float), right, equal_nan=True)
-            ]
+            wrong = wrong_entries(output["values"], values)
             if wrong:
                 promise = (
                     "P3"
@@ -257,6 +293,59 @@ class Judge:
                 self.broken("P43", read, f"{cross['raw']} raw bytes crossed sites")
             if jobs.KINDS[job["kind"]].get("stored") and cross["halo"] + within["halo"] + within["raw"]:
                 self.broken("P45", read, f"a join within its halo moved cells: {reply['bytes']}")
+
+    def is_stale(self, read: dict, snapshot: int) -> bool:
+        return snapshot != read["asked"] if read["asked"] else snapshot < self.told_before(read)
+
+    def check_exports(self) -> None:
+        for export in (c for c in self.commands if c["op"] == "export" and "cells" in c):
+            if export["exit"] != 0:
+                if export["files"]:
+                    self.broken("P94", export, "it failed, and left files")
+                continue
+            self.totals["exports compared"] += 1
+            name, snapshot = export["dataset"], export["reply"]["snapshot"]
+            right = data.fingerprint_of_cells([data.cells(name, *unit) for unit in self.states[snapshot][name].items()])
+            if self.is_stale(export, snapshot):
+                self.broken("P94", export, "it read the wrong snapshot")
+            elif export["cells"] != right:
+                self.broken("P94", export, f"it wrote {export['cells']}, not {right}")
+
+    def check_http(self) -> None:
+        """A node that cannot serve a result is silent or says 503, and only during a fault."""
+        for read in self.records["http"]:
+            status, promise, why = read["status"], read.get("forbidden") or "P90", None
+            self.totals["reads over HTTP"] += 1
+            if status in (None, 503):
+                if read["node"] and not any(
+                    overlap(out, read) for out in self.records["outage"] + self.records["beyond"]
+                ):
+                    why = "no node was out"
+            elif status not in ((401, 403) if read.get("forbidden") else (200,)):
+                why = "that status is false"
+            elif status == 200 and read["snapshot"] != read["asked"]:
+                why = f"it read {read['snapshot']}"
+            elif status == 200 and "job" in read:
+                self.totals["of those, compared"] += 1
+                if wrong := wrong_entries(read["values"], jobs.answer(read["job"], self.states[read["asked"]])[0]):
+                    why = f"wrong values of {wrong}"
+            if why:
+                where = f"{'its signed address' if read['signed'] else 'a token'} at {read['node']}"
+                when = f"from {read['began']:.1f} to {read['ended']:.1f} s, until {read['clock']}"
+                what = f"{why}: job {read['id']} by {where}, {when}: {status or read['error']}"
+                self.violations.append(Violation(promise, read["scenario"], what))
+
+    def check_comparisons(self) -> None:
+        for read in self.records["comparison"]:
+            self.totals["large answers compared"] += 1
+            what = (
+                f"{read['by']} from {read['began']:.1f} to {read['ended']:.1f} s, at {read['snapshot']}: {read['job']}"
+            )
+            if self.is_stale(read, read["snapshot"]):
+                self.violations.append(Violation("P14", read["scenario"], f"the wrong snapshot: {what}"))
+            if read["got"] not in read["right"]:
+                what = f"{read['got']}, not {' or '.join(read['right'])}: {what}"
+                self.violations.append(Violation(read["promise"], read["scenario"], what))
 
     def check_full_names(self):
         """A version has one full name in the present history, and a full name has one answer in any history."""

@@ -8,6 +8,7 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import cache
 from pathlib import Path
 from types import ModuleType
 
@@ -76,9 +77,7 @@ def fetch_under_faults(faults, recorder, job: dict, right: np.ndarray, promise: 
     text, folder = recorder.lab.dir / "large.json", recorder.lab.dir / "large-results"
     folder.mkdir(exist_ok=True)
     text.write_text(json.dumps(job))
-    # The client fetches from many nodes at once only if it can resolve the members' names, as on real machines.
-    hosts = recorder.lab.dir / "client-hosts"
-    hosts.write_text(f"127.0.0.1 localhost {' '.join(f'{site}.localhost' for site in faults.sites())}\n")
+    hosts = recorder.lab.client_hosts()
 
     def fetch(ending: str) -> dict:
         output = folder / f"result.{ending}"
@@ -136,6 +135,7 @@ def large_stages(faults, recorder, clients):
     fetch_under_faults(faults, recorder, job, values - values.sum(axis=0), "P80")
 
 
+@cache
 def python_client() -> ModuleType:
     """The checkout's own. Without that setting, gRPC's fork handlers would run for every command."""
     folder = Path(TRIXEL).parent / "clients" / "python"

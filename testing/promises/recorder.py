@@ -20,14 +20,15 @@ import zarr
 
 import data
 import jobs
+import web
 from data import DATASETS
-from judge import versions_around
+from judge import after_undoing, versions_around
 
 TIMEOUT = 60  # the commands' default
 GRACE = 120  # a command that runs this much longer than its timeout is killed, and counts as hung
 LOADED = [name for name in DATASETS if name != "p"]
 BEFORE = b"an earlier result"
-OPERATORS = ("member", "split", "splitting", "compaction", "retention", "recover")
+OPERATORS = ("member", "split", "splitting", "compaction", "retention", "recover", "healing", "backup")
 
 
 def in_parallel(function, items, threads=5):
@@ -41,6 +42,7 @@ class Recorder:
     def __init__(self, lab, path):
         self.lab, self.file = lab, path.open("w")
         self.tokens = lab.environment()
+        self.operator = {"TRIXEL_OPERATOR_TOKEN": self.tokens["TRIXEL_OPERATOR_TOKEN"]}
         self.history, self.lock, self.numbers = [], threading.Lock(), itertools.count(1)
         self.zero, self.scenario = time.monotonic(), "set-up"
         self.versions, self.submitted, self.widened = [], [], False
@@ -100,9 +102,9 @@ class Recorder:
             self.versions.append(record["reply"]["version"])
         return record
 
-    def write_aside(self, *arguments, **how):
-        """A write to a dataset that the judge does not follow."""
-        return self._write("aside", arguments, how)
+    def write_aside(self, *arguments, lanes=False, **how):
+        """A write to a dataset that the judge does not follow. One through `lanes` may pass over some versions."""
+        return self._write("aside", arguments, how, lanes=lanes)
 
     def create(self, name):
         folder = self.lab.dir / f"like-{name}"
@@ -135,7 +137,7 @@ class Recorder:
     def drop(self, name):
         """To the judge, a delete of every unit."""
         units = list(range(DATASETS[name].units))
-        how = dict(tokens={"TRIXEL_OPERATOR_TOKEN": self.tokens["TRIXEL_OPERATOR_TOKEN"]})
+        how = dict(tokens=self.operator)
         return self._write("delete", ["dataset", "drop", name, "--yes"], how, dataset=name, units=units, tag=None)
 
     def _job_arguments(self, job, snapshot):
@@ -173,6 +175,29 @@ class Recorder:
             yield
         finally:
             self.kind, self.versions = "command", versions
+
+    def undo_since(self, backup: dict) -> None:
+        """The catalog will go back to this backup, which was taken under load. The clients must be paused."""
+        version = backup["reply"]["version"]
+        self.note(type="undo", version=version, began=backup["began"])
+        self.history[:] = after_undoing(self.history)
+        self.versions = [kept for kept in self.versions if kept <= version]
+        self.submitted = [job for job in self.submitted if job["ended"] < backup["began"]]
+
+    def export(self, name: str, snapshot: int | None, **how) -> None:
+        folder = self.lab.dir / f"export-{next(self.numbers)}"
+        record = self._send(
+            "export", ["export", name, "-o", folder, *(["--snapshot", snapshot] if snapshot else [])], **how
+        )
+        files = sorted(folder.glob("[!.]*.nc"))
+        cells = data.fingerprint_of_cells([data.exported_cells(path) for path in files])
+        self.note(**record, dataset=name, asked=snapshot, files=len(files), cells=cells)
+        shutil.rmtree(folder, ignore_errors=True)
+
+    def result_over_http(self, submitted: dict, node: str | None) -> None:
+        entries = list(json.loads(jobs.text(submitted["job"]))["compute"])
+        record, arrays = web.read_result(self, submitted["reply"], node, entries)
+        self.note(**record, job=submitted["job"], values={name: _numbers(array) for name, array in arrays.items()})
 
     def run_over(self, job, path, **how):
         """Runs a job onto a path that may hold an earlier result, in the format of its ending."""
@@ -218,7 +243,11 @@ class Recorder:
         for low, high in leaps:
             for outward in (range(low + 1, high), range(high - 1, low, -1)):
                 versions.update(itertools.takewhile(self._exists, outward[:50]))
-        reads = {(name, version) for name in DATASETS for version in versions - set(self.versions) | {newest}}
+        unnamed = versions - set(self.versions)
+        if any(record.get("lanes") for record in self.history):  # of many versions that were passed over, the last
+            listed = {row["version"] for row in self.command("versions", expect="goes on P3")["reply"]["versions"]}
+            unnamed = {version for version in unnamed if version in listed or version + 1 not in unnamed}
+        reads = {(name, version) for name in DATASETS for version in unnamed | {newest}}
         earlier = {version: before for before, version in itertools.pairwise(sorted(versions))}
         unread = {name: set() for name in DATASETS}
         for write in writes:
@@ -271,14 +300,15 @@ def _read_result(path):
 
 
 class Clients:
-    """Clients that write, read and ask for `status` without a pause. They know of no faults."""
+    """Clients that write, read and ask for `status` without a pause. They know of no faults.
+    One more exports datasets, and reads results over HTTP."""
 
     def __init__(self, recorder, seed, count):
         self.recorder, self.working, self.stopped = recorder, threading.Event(), False
-        self.busy = [threading.Lock() for _ in range(count)]
+        self.busy = [threading.Lock() for _ in range(count + 1)]
         self.threads = [
-            threading.Thread(target=self._work, args=(n, random.Random(f"{seed}/{n}")), daemon=True)
-            for n in range(count)
+            threading.Thread(target=self._work, args=(n, random.Random(f"{seed}/{n}"), step), daemon=True)
+            for n, step in enumerate([self._one_command] * count + [self._one_download])
         ]
         for thread in self.threads:
             thread.start()
@@ -301,15 +331,24 @@ class Clients:
         finally:
             self.working.set()
 
-    def _work(self, number, draw):
+    def _work(self, number, draw, step):
         while self.working.wait() and not self.stopped:
             with self.busy[number]:
                 try:
                     if self.working.is_set():
-                        self._one_command(number, draw)
+                        step(number, draw)
                 except Exception:
                     self.recorder.note(type="mishap", what=traceback.format_exc())
             time.sleep(draw.uniform(0, 0.5))
+
+    def _one_download(self, number: int, draw: random.Random) -> None:
+        recorder, names = self.recorder, sorted(self.recorder.lab.nodes())
+        if recorder.submitted and draw.random() < 0.85:
+            job = draw.choice(recorder.submitted[-draw.choice([1, 1000]) :])
+            recorder.result_over_http(job, draw.choice(names) if draw.random() < 0.8 else None)
+        else:
+            snapshot = draw.choice(recorder.versions) if draw.random() < 0.25 else None
+            recorder.export(draw.choice(LOADED), snapshot, via=draw.sample(names, len(names)))
 
     def _one_command(self, number, draw):
         recorder, nodes = self.recorder, self.recorder.lab.nodes()

@@ -1,0 +1,104 @@
+"""A scenario in which rights are taken away while nodes fail, and disks come back that still hold them."""
+
+import json
+from collections import Counter
+from time import sleep
+
+import numpy as np
+
+import web
+from faults import Faults
+from fields import Field, centres
+from lab import SetupFailed
+from recorder import Clients, Recorder, in_parallel
+from scenarios import meanwhile, scenario
+from strikes import each_harm, repeating
+
+IN_FORCE = 5  # seconds until every node that is in touch with the catalog refuses
+WAYS = ("user revoke", "dataset revoke", "dataset restrict")
+
+
+def _operator(recorder: Recorder, *arguments: object, **how) -> dict:
+    done = recorder.command(*arguments, tokens=recorder.operator, **how)
+    if done["exit"] != 0:
+        raise SetupFailed(f"{arguments}: {done['reply']}")
+    return done["reply"]
+
+
+class Guest:
+    """A user with a dataset to read and a submitted job, who is to lose both in one of the WAYS."""
+
+    def __init__(self, recorder: Recorder, way: str, via: list[str]) -> None:
+        self.recorder, self.way, self.name = recorder, way, f"guest{next(recorder.numbers)}"
+        self.field = Field(recorder, "secret", centres(0, 40, 4), centres(0, 40, 4), 24).load(np.ones((3, 4, 4), "f4"))
+        self.token = _operator(recorder, "user", "add", self.name)["token"]
+        dataset = self.field.name
+        if way != "dataset restrict":
+            _operator(recorder, "dataset", "restrict", dataset)
+            _operator(recorder, "dataset", "grant", dataset, self.name, "write")
+        self.text = recorder.lab.dir / f"{self.name}.json"
+        self.text.write_text(
+            json.dumps({"from": dataset, "time": self.field.times(), "compute": {"r": f"sum({dataset}.v)"}})
+        )
+        self.job = self.send("submit", self.text, via=via, expect="goes on P93")["reply"]
+        self.targets = {"user revoke": [self.name], "dataset revoke": [dataset, self.name]}.get(way, [dataset])
+
+    def send(self, *arguments: object, **how) -> dict:
+        return self.recorder.command(*arguments, tokens={"TRIXEL_TOKEN": self.token}, **how)
+
+    def _output(self) -> str:
+        return f"{self.name}-{next(self.recorder.numbers)}.nc"
+
+    def lose_right(self, via: list[str]) -> None:
+        _operator(self.recorder, *self.way.split(), *self.targets, via=via)
+        self.try_new_work(via=via, expect="refused P92")
+
+    def try_new_work(self, **how) -> None:
+        ingest = ["ingest", self.field.name, self.field.file(np.zeros((1, 4, 4), "f4"))]
+        in_parallel(lambda words: self.send(*words, **how), [["run", self.text, "-o", self._output()], ingest])
+
+    def try_to_read(self, via: list[str]) -> None:
+        self.send("result", self.job["job"], "-o", self._output(), via=via, expect="refused P92")
+        self.send("export", self.field.name, "-o", self.name, via=via, expect="refused P92")
+        for node in [None, *self.recorder.lab.nodes()]:
+            self.fetch(node, self.token, forbidden="P92")
+
+    def fetch(self, node: str | None, token: str, forbidden: str | None = None) -> None:
+        record, _ = web.read_result(self.recorder, self.job, node, ["r"], token=token)
+        self.recorder.note(**record, forbidden=forbidden)
+
+
+@scenario
+def revocations(faults: Faults, recorder: Recorder, clients: Clients) -> None:
+    """Under each fault a user or a grant is revoked, or a dataset restricted. Nodes that missed it are asked as they
+    return. Throughout, a stranger asks every node for a restricted result, and so does a user who may read it."""
+    home, *others = faults.sites()
+    site, via = faults.of(home), faults.of(home) + faults.of(*others)
+    ways = [*faults.draw.sample(WAYS, 3), *faults.draw.sample(WAYS, 2)]
+    friend, *guests = in_parallel(lambda way: Guest(recorder, way, site), ["user revoke", *ways], 3)
+    stranger = _operator(recorder, "user", "add", f"stranger{next(recorder.numbers)}")["token"]
+
+    def pry() -> None:
+        in_parallel(lambda node: friend.fetch(node, stranger, forbidden="P93"), site)
+
+    with repeating(pry, lambda: in_parallel(lambda node: friend.fetch(node, friend.token), site)):
+        for guest, harm in zip(guests, each_harm(faults, home), strict=True):
+            guest.fetch(site[0], guest.token)
+            losing = meanwhile(guest.lose_right, via)
+            sleep(faults.draw.uniform(0, 2))
+            harm()
+            losing.result()
+            returning = meanwhile(faults.mend_all)
+            while True:
+                guest.try_new_work(via=site, timeout=8, expect="refused P92")
+                if returning.done():
+                    break
+            returning.result()
+            friend.send("run", friend.text, "-o", "friend.nc", via=site, expect="goes on P93")
+            if not faults.recover():
+                return
+            sleep(IN_FORCE)
+            guest.try_to_read(site)
+    events = Counter((event["action"], event["target"]) for event in _operator(recorder, "audit")["events"])
+    wrong = sum(events[guest.way, guest.targets[0]] != 1 or events["ingest", guest.field.name] != 1 for guest in guests)
+    recorder.measure("P99", "changes that the audit does not have exactly once", wrong, 0)
