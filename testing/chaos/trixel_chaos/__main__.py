@@ -52,7 +52,7 @@ def _parser():
     local.add_argument("--kinds", nargs="+", choices=kinds, metavar="KIND", help=f"in order, of: {' '.join(kinds)}")
     local.add_argument("--mode", choices=MODES, default="reshaping", help="what operators do (default: reshaping)")
     local.add_argument("--flood", type=int, default=16, metavar="N", help="large jobs at once if crowded (default: 16)")
-    local.add_argument("--reuse", action="store_true", help="nodes keep summaries of all that they scan, not of none")
+    local.add_argument("--reuse", action="store_true", help="adds clients who repeat jobs, for summaries to serve")
     local.add_argument("--wan-mbit", type=int, metavar="N", help="as for `cluster up`")
     local.add_argument("--wan-queue-ms", type=int, metavar="MS", help="as for `cluster up`")
     workload = commands.add_parser("workload", help="only loads and records the federation of TRIXEL_URL")

@@ -5,7 +5,7 @@ import threading
 import time
 from pathlib import Path
 
-WRITES = ("ingest", "delete", "dataset drop")
+WRITES = ("ingest", "delete", "dataset drop", "dataset restore")
 ANSWERS = ("run", "result")
 
 # Clients' `--timeout`, as by default. So it is also how long a covered fault may stop all progress.

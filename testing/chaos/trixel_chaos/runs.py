@@ -13,12 +13,13 @@ from .faults import (
     KINDS,
     MAP_KINDS,
     OVERLAPPING_KINDS,
+    RESTORING_KINDS,
     STREAM_KINDS,
     Injector,
     draw_schedule,
 )
 from .history import History
-from .reshaping import RESHAPING_MODES, Operators, cluster_options
+from .reshaping import RESHAPING_MODES, Operators, Restorer, cluster_options
 from .streaming import Straggler, Streamer, Widener
 from .workload import Federation, Workload
 from .workload.repeating import keep_repeating
@@ -29,6 +30,8 @@ def kinds_of(mode):
         return OVERLAPPING_KINDS
     if mode == "healing":
         return HEALING_KINDS
+    if mode == "restoring":
+        return RESTORING_KINDS
     aimed = dict.fromkeys(RESHAPING_MODES, AIMED_KINDS) | {"crowded": MAP_KINDS, "streaming": STREAM_KINDS}
     return KINDS + aimed.get(mode, ())
 
@@ -38,7 +41,7 @@ def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, flood=None, 
     every_kind = kinds_of(mode)
     rounds = rounds or len(kinds or every_kind)
     history = History(folder)
-    os.environ.update(TRIXEL_SUMMARISE_ALL="1", TRIXEL_SUMMARY_BYTES="" if reuse else "0")
+    os.environ.update(TRIXEL_SUMMARISE_ALL="1", TRIXEL_SUMMARY_BYTES="")
     if reuse:
         history.note({"event": "reuse"})
     with Cluster(folder / "cluster", **links, **cluster_options(mode)) as cluster:
@@ -67,6 +70,9 @@ def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, flood=None, 
             routines += [Straggler(workload, f"straggler-{name}").keep_straggling for name in "ab"]
         if mode in ("streaming", "collecting"):
             routines.append(Widener(workload).keep_widening)
+        restorer = Restorer(workload) if mode == "restoring" else None
+        if restorer:
+            routines.append(restorer.keep_restoring)
         if reuse:
             routines += [partial(keep_repeating, workload, site) for site in sites]
         with workload.running(routines):
@@ -74,6 +80,8 @@ def on_a_local_cluster(folder, seed, mode, rounds=None, kinds=None, flood=None, 
         if recovered:
             operators.settle()
         workload.audit(every_node_is_up=recovered)
+        if recovered and restorer:
+            restorer.recover(injector.lose_every_catalog)
         if recovered and mode == "collecting":
             operators.drop_everything()
         elif recovered:

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from ..history import of_type, read
-from . import contents, crowding, errors, liveness, order, reshaping, retention, reuse, saved, streaming
+from . import contents, crowding, errors, liveness, order, reshaping, restoring, retention, reuse, saved, streaming
 
 
 def check(folder, faults_file=None):
@@ -18,6 +18,7 @@ def check(folder, faults_file=None):
         *errors.violations(folder, commands),
         *liveness.violations(events),
         *reshaping.violations(events),
+        *restoring.violations(events),
         *retention.violations(events),
         *reuse.violations(events),
         *crowding.violations(folder, events),

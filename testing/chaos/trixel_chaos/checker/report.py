@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 
 from ..history import has_expired, must_succeed, of_type, of_unknown_outcome, overlap, succeeded, unclaimed_versions
-from . import crowding, reshaping, retention, reuse, streaming
+from . import crowding, reshaping, restoring, retention, reuse, streaming
 
 _AFTERMATH_SECONDS = 30
 _SHOWN_OF_EACH_CHECK = 5
@@ -19,6 +19,7 @@ def report(events, violations):
 def _changes(events, commands):
     modes = {
         "reshaping": (reshaping, commands),
+        "restoring": (restoring, commands),
         "retention": (retention, commands),
         "reuse": (reuse, commands),
         "crowding": (crowding, events),

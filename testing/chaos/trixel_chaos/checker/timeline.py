@@ -61,8 +61,16 @@ class Timeline:
             self._create(self.archive, name)
             self._replayed = [each for each in self._replayed if each["dataset"] != name]
 
+    def _restore(self, name):
+        """Jobs at the versions since its drop are `bad`, and must be refused."""
+        place = max(place for place, (_, dropped, _) in enumerate(self._dropped) if dropped == name)
+        _, _, self.archive.datasets[name] = self._dropped.pop(place)
+
     def _replay(self, write, version):
         if write.get("bulk"):
+            return
+        if write["kind"] == "dataset restore":
+            self._restore(write["dataset"])
             return
         if write["kind"] == "dataset drop":
             self._drop(write["dataset"], version)

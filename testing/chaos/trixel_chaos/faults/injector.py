@@ -1,15 +1,17 @@
 """Plays a schedule against a local cluster, one fault, or one set of overlapping faults, at a time."""
 
 import os
+import shutil
 import signal
 import sys
 import time
-from contextlib import suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import asdict
 from pathlib import Path
 from random import Random
 
 from harness.cluster import concurrently, eventually, trixel
+from harness.known import running
 
 from ..history import PATIENT_SECONDS, made_progress, must_succeed, now, succeeded
 from . import disks
@@ -38,6 +40,20 @@ class Injector:
         """Goes beyond all promises but the one of a clear error. The catalog stays."""
         for name in self.cluster.names():
             disks.zero_all(self._disk(name) / disks.PIECES)
+
+    @contextmanager
+    def lose_every_catalog(self):
+        """The nodes keep their pieces, and wait for a recovery."""
+        cluster, names = self.cluster, self.cluster.names()
+        cluster.kill(*names)
+        listening = cluster.times_logged("listens on")
+        with ExitStack() as starts:
+            for name in names:
+                shutil.rmtree(self._disk(name) / "catalog")
+            for name in names:
+                starts.enter_context(running(cluster, "cluster", "start-node", name, "--dir", cluster.folder))
+            eventually(lambda: cluster.times_logged("listens on") == listening + len(names), "the nodes listen")
+            yield
 
     def _play(self, fault):
         cue = take_aim(self.history, fault.moment, self.machines)

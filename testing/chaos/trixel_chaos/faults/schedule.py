@@ -66,6 +66,8 @@ HEALING_KINDS = (
     "partition:one-way",
     "partition:site",
 )
+# None harms a disk, since nobody repairs the pieces that only a backup keeps.
+RESTORING_KINDS = ("kill:site+2", "freeze:nodes", "partition:site", "kill:all", "kill:nodes")
 
 
 @dataclass

@@ -10,7 +10,7 @@ from .dropper import Dropper
 from .members import Members
 
 RESHAPING_MODES = ("reshaping", "collecting", "overlapping")
-MODES = ("fixed", *RESHAPING_MODES, "crowded", "streaming", "healing")
+MODES = ("fixed", *RESHAPING_MODES, "crowded", "streaming", "healing", "restoring")
 # Jobs outlast versions by far, so that most late results depend on their pin.
 _KEEP_VERSIONS_SECONDS, _KEEP_JOBS_SECONDS = 8, 40
 
@@ -20,10 +20,15 @@ def cluster_options(mode):
     eager = {"compact_after": "0s", "split_floor": "16kB", "split_interval": "5s"}
     brief = {"keep_versions": f"{_KEEP_VERSIONS_SECONDS}s", "keep_jobs": f"{_KEEP_JOBS_SECONDS}s", "sweep_after": "60s"}
     far_and_slow = {"round_trip_ms": [40, 80, 120], "processors": 1, "heap": "1g"}
-    options = {"reshaping": eager, "overlapping": eager, "collecting": eager | brief, "crowded": far_and_slow}.get(
-        mode, {}
-    )
-    return {"round_trip_ms": [10, 20, 30]} | options | ({"replace_after": "2s"} if mode == "healing" else {})
+    healing = {"replace_after": "2s"}
+    return {"round_trip_ms": [10, 20, 30]} | {
+        "reshaping": eager,
+        "overlapping": eager,
+        "collecting": eager | brief,
+        "crowded": far_and_slow,
+        "healing": healing,
+        "restoring": eager | healing,
+    }.get(mode, {})
 
 
 class Operators:
@@ -45,6 +50,8 @@ class Operators:
 
     def routines(self):
         """Each returns soon after the workload begins to stop."""
+        if self.mode == "restoring":
+            return [self._split]
         if self.mode not in RESHAPING_MODES:
             return []
         routines = [self._split, self._watch, self._members.keep_replacing]

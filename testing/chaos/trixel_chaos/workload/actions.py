@@ -17,9 +17,9 @@ EARLIER_FILE = b"an earlier result"
 class Shared:
     """What the clients of one run know together. `keep_jobs` is in seconds, and set only if retention is short."""
 
-    def __init__(self, commands, suffix):
+    def __init__(self, commands, suffix, places_months):
         self.commands, self.folder = commands, commands.history.folder
-        self.datasets = datasets(suffix)
+        self.datasets = datasets(suffix, places_months)
         self.numbers = itertools.count(1)
         self.versions, self.submissions = [], []
         self.ingest_seconds = 2.0

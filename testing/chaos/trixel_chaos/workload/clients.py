@@ -40,7 +40,7 @@ class Workload:
 
     def __init__(self, federation, history, seed, suffix=""):
         self.federation, self.history, self.seed = federation, history, seed
-        self.shared = Shared(Commands(federation, history), suffix)
+        self.shared = Shared(Commands(federation, history), suffix, places_months=seed % 2 == 1)
         self.stopping = threading.Event()
         self._operator = self.client("operator", federation.any_node)
 
@@ -84,7 +84,7 @@ class Workload:
 
     def ask_for_lost_data(self):
         client = self.client("mourner", partial(self.federation.one_node, timeout=5))
-        client.run(jobs.census(self.shared.datasets[0]) | {"reuse": False}, without_replicas=True)
+        client.run(jobs.census(self.shared.datasets[0]), without_replicas=True)
 
     def _clients(self):
         federation = self.federation

@@ -38,6 +38,7 @@ class Dataset:
 class Grid(Dataset):
     degrees: int = 10
     delay_hours: float = 0
+    unread_variables: int = 0
 
     def write(self, folder, units, random):
         """Returns the paths of one or two files."""
@@ -46,6 +47,7 @@ class Grid(Dataset):
         for part in np.array_split(sorted(units), random.integers(1, min(2, len(units)) + 1)):
             times, bounds = self._steps(part)
             values = _values(random, (len(part), len(lat), len(lon)))
+            values |= {f"unread{number}": np.ones_like(values["v"]) for number in range(self.unread_variables)}
             paths.append(write_grid(folder / f"steps-{part[0]}.nc", lat, lon, times, values, bounds=bounds))
         return paths
 
@@ -125,11 +127,12 @@ def _values(random, shape):
     return {"v": np.where(random.random(shape) < 0.05, np.nan, values)}
 
 
-def datasets(suffix):
+def datasets(suffix, places_months=False):
+    """A grid with bounds and over 8,192 values a step has its long steps placed, and not copied to every node."""
     return (
         Grid(f"rain{suffix}", halo_km=1200),
         Grid(f"cloud{suffix}", halo_km=0, degrees=12, delay_hours=0.25),
         Swath(f"orbit{suffix}", halo_km=400),
-        Monthly(f"monthly{suffix}", halo_km=900, degrees=15),
+        Monthly(f"monthly{suffix}", halo_km=900, degrees=15, unread_variables=28 * places_months),
         Timeless(f"relief{suffix}", halo_km=900),
     )

@@ -9,12 +9,36 @@ def census(dataset):
     """Reads every cell, so any unit that is lost, stale, partial or doubled changes it."""
     compute = {"n": f"count({dataset.name}.v)", "total": f"sum({dataset.name}.v)"}
     group = {"degrees": 90} if dataset.timeless else {"degrees": 90, "time": "hour"}
-    return {"from": dataset.name, "time": TIME, "group": group, "compute": compute}
+    return {"from": dataset.name, "time": TIME, "group": group, "compute": compute, "reuse": False}
 
 
 def draw(datasets, random):
     if random.random() < 0.15:
         return census(random.choice(datasets))
+    job = _staged(*datasets[:2], random) if random.random() < 0.15 else _joined(datasets, random)
+    return job | {"reuse": random.random() < 0.5}
+
+
+def _staged(rain, cloud, random):
+    """Anomalies from a stage's daily means, or the days' extremes of a stage that keeps a running value."""
+    value = f"{rain.name}.v"
+    days = {"from": rain.name, "time": list(TIME), "group": {"grid": rain.name, "time": "day"}}
+    anomalies = {
+        "with": {"days": days | {"compute": {"v": f"mean({value})"}}},
+        "from": cloud.name,
+        "join": {"days": {"match": "cell", "within": "bounds"}},
+        "compute": {"n": "count(days.v)", "total": f"sum({cloud.name}.v - days.v)"},
+    }
+    running = {"wet": {"start": 0, "next": f"if(missing({value}) or {value} < 0, 0, wet + 1)"}}
+    spells = {
+        "with": {"days": days | {"running": running, "compute": {"v": "max(wet)"}}},
+        "from": "days",
+        "compute": {"n": "count(days.v)", "total": "sum(days.v)"},
+    }
+    return random.choice([anomalies, spells]) | {"time": TIME, "group": {"degrees": 30, "time": "day"}}
+
+
+def _joined(datasets, random):
     driver, join = random.choice(_joins(*datasets))
     job = {"from": driver.name, "join": {"other": join}, "time": TIME}
     job["compute"] = {"n": "count(other.v)", "total": f"sum(other.v + {driver.name}.v)"}

@@ -19,4 +19,6 @@ def keep_repeating(workload: Workload, site: str) -> None:
             "group": pick([{"degrees": 30}, {"degrees": 10, "time": "day"}]),
             "compute": {"total": f"sum({rain.name}.v * other.v)"},
         }
-        client.run(pick([masked, masked, jobs.census(orbit)]), pick([None, *workload.shared.versions[-2:]]))
+        client.run(
+            pick([masked, masked, jobs.census(orbit) | {"reuse": True}]), pick([None, *workload.shared.versions[-2:]])
+        )
