@@ -32,16 +32,18 @@ def job_count():
 
 
 @pytest.fixture(scope="module")
-def keeps_summaries(request):
-    """Elsewhere, a job that is run again after a fault or a change must read the pieces again."""
-    return request.path.parent.name in ("answers", "python", "bench")
+def summary_bytes(request):
+    """In most folders, a job that is run again after a fault or a change must read the pieces again.
+
+    Scans there look for summaries and make them, as by default, but a node has no room to keep one.
+    """
+    return "" if request.path.parent.name in ("answers", "python", "bench") else "1"
 
 
 @pytest.fixture(scope="module", autouse=True)
-def summary_limit(keeps_summaries):
+def summary_limit(summary_bytes):
     with pytest.MonkeyPatch.context() as patch:
-        if not keeps_summaries:
-            patch.setenv("TRIXEL_SUMMARY_BYTES", "0")
+        patch.setenv("TRIXEL_SUMMARY_BYTES", summary_bytes)
         yield
 
 

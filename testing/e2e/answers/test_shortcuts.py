@@ -18,8 +18,8 @@ NODE_OPTIONS = "-Dtrixel.vectors=always -Dtrixel.cellsBeforeCompiling=1 -Dtrixel
 
 
 @pytest.fixture(scope="module")
-def keeps_summaries():
-    return False
+def summary_bytes():
+    return "0"
 
 
 @pytest.fixture(scope="module")

@@ -24,7 +24,7 @@ HEADING = (
 )
 SHORTEST_REPORTED_SECONDS = 10
 # Every module has these, and they hold nothing that its tests share.
-SETTING_FIXTURES = {"keeps_summaries", "summary_limit"}
+SETTING_FIXTURES = {"summary_bytes", "summary_limit"}
 
 
 class LateScheduling(LoadGroupScheduling):
