@@ -147,6 +147,7 @@ def test_nodes_that_have_all_lost_the_catalog_keep_their_pieces_for_a_backup_of_
         assert "hold pieces" in trixel("cluster", "up", dir=cluster.folder).failed(3)
 
         assert all("pieces" in node["waits_for"] for node in cluster.status()["nodes"])
+        assert "The same holds for 2 other nodes" in cluster.call("status").stdout
         last = cluster.names()[-1]
         cluster.kill(last)
         shutil.rmtree(catalogs[last])

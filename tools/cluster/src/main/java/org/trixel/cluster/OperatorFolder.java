@@ -2,10 +2,10 @@ package org.trixel.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -30,7 +30,7 @@ public record OperatorFolder(Path path) {
                     throw new TrixelException(ErrorCode.BAD_ARGUMENT, "%s has no node or site '%s'.", path, name);
                 }
             }
-            Map<String, Path> renewed = new LinkedHashMap<>();
+            Map<String, Path> renewed = new TreeMap<>();
             for (NodeConfig config : configs) {
                 if (names.isEmpty() || isNamed(config.self(), names)) {
                     authority.renew(

@@ -212,8 +212,17 @@ public final class StatusCommand extends ClientCommand implements IExitCodeGener
         private String describeWaits() {
             return nodes.stream()
                     .filter(node -> !node.waitsFor().isEmpty())
-                    .map(node -> "%s does not vote yet. %s.\n\n".formatted(node.name(), node.waitsFor()))
+                    .collect(Collectors.groupingBy(node -> node.waitsFor(), TreeMap::new, Collectors.toList()))
+                    .values()
+                    .stream()
+                    .map(alike -> "%s does not vote yet. %s.%s\n\n"
+                            .formatted(
+                                    alike.getFirst().name(), alike.getFirst().waitsFor(), likewise(alike.size() - 1)))
                     .collect(Collectors.joining());
+        }
+
+        private static String likewise(int others) {
+            return others == 0 ? "" : " The same holds for %s.".formatted(HumanFormat.count(others, "other node"));
         }
 
         private String describeDiskFaults() {
