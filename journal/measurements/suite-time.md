@@ -1,7 +1,35 @@
 # Scheduling the test suite
 
-The suite was rescheduled twice. The second time, it went from between 28 and 35 minutes to 23.2 on 32 cores, while it grew by half in Python tests. **The aim was 15, and was missed:**
+The suite was rescheduled three times. The second time, it went from between 28 and 35 minutes to 23.2 on 32 cores, while it grew by half in Python tests. **The aim was 15, and was missed:**
 the tests use about 33,000 processor seconds, which are 17 minutes of 32 cores, so no schedule can reach it.
+
+## The third time: units that had grown together
+
+Two runs from a fresh clone on 32 quiet cores took 1,477 and 1,511 s. In the first, 151 s passed before any test began, and the tests took 1,326 s.
+
+We guessed that the two longest units were the critical path: the simulation with 1,078 s, and `test_restored_disks.py` with 846. They would soon have been, but all 22 workers ended within 35 s of each other.
+The units took 19,146 s together, and waited 9,165 s for room, so the machine's shares were all taken until about 1,100 s. After that the workers were too few.
+`time` counted 16,500 and 14,900 cpu-s, and that leaves out the nodes of local clusters, which are nobody's children. So only less work shortens the suite much.
+
+| change | what it gains by itself |
+|---|---|
+| Tests with a federation of their own are units again. A fixture of module scope that every test has, and that only sets a variable, had silently made each file one unit. A test now notices that. | No work is saved. The 846 s become ten units, so the gains below can show. |
+| Each scenario of the simulation is a unit, and all but two play their seeds in one JVM, where they had four. | Compilers took 54% of the 41 cpu-s of a JVM that played six seeds. Thirty JVMs fewer should save 600 to 900 cpu-s. |
+| Python's tests start as soon as the launcher is built. Java's wait for a lock that their compilation holds. | An estimated 60 to 80 s. |
+| Eight more files of answers use `one_jvm`. | They took 417 s on a machine with a load of 200, against 660 s in the suite. A command that starts its own JVM costs about 1.3 cpu-s. |
+| `ps -q` in place of `ps -p`, which reads about every process on Linux. | 6 ms a call for 37, which is about 2% of a fault test. |
+| 26 workers for 22, with the same 160 shares. | It should fill the last 200 s. Not measured. |
+
+The changes were not timed apart in whole runs. We expected 20 to 22 minutes from all of them.
+
+A profile of a fault test on 15 nodes gave 158 cpu-s. The nodes took over 126, of which C1 took 36, C2 15, and the main threads 15. The clients took under 25, and pytest 4.
+
+| tried or weighed | outcome |
+|---|---|
+| Only C1 in the simulation | Six seeds took 27 cpu-s for 41, but 26 s of wall time for 22. A JVM that plays dozens repays C2, and the test of determinism compares the two compilers. Left out. |
+| One thread for OpenBLAS, which we blamed for the 2,400 s of system time | The checkers' and the reference's tests took 45 cpu-s with it, and 38 without. Left out. |
+| More shares | Memory would allow 225. But fault tests already take twice as long as alone, and we could not repeat whole runs to show that they still pass. Not tried. |
+| Fewer `CompileCommand` options | The JVM searches their list for each method, which took 2.7% of those nodes' time. They serve the scans, so they stay. |
 
 ## The second time: by the size of each federation
 
