@@ -28,6 +28,9 @@ final class CellPicker {
         for (int i = 0; i < count; i++) {
             block[places[i]] = picked[i];
         }
+        if (count == RowBitmaps.count(cells)) {
+            return;
+        }
         for (int row = 0; row < GridPatch.ROWS; row++) {
             for (long rest = cells[row] & ~nonZero[row]; rest != 0; rest &= rest - 1) {
                 boolean isMissing = (missing[row] & rest & -rest) != 0;

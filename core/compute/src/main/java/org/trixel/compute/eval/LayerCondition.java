@@ -99,6 +99,13 @@ public final class LayerCondition {
                 && !ValueRange.of(condition, _ -> ValueRange.of(known)).mayBeTrue();
     }
 
+    /** Whether a block's bounds show that all of its cells pass. */
+    public boolean holdsThroughout(BlockBounds known) {
+        return !(known.mayHaveMissing() && whenMissing == 0)
+                && !(known.mayHaveZero() && whenZero == 0)
+                && ValueRange.of(condition, _ -> ValueRange.of(known)).isAlwaysTrue();
+    }
+
     public Expression.Value value() {
         return value;
     }

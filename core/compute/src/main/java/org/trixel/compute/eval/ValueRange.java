@@ -41,6 +41,10 @@ record ValueRange(double least, double greatest, boolean mayBeMissing) {
         return least <= greatest && (least != 0 || greatest != 0);
     }
 
+    boolean isAlwaysTrue() {
+        return !mayBeMissing && least <= greatest && (least > 0 || greatest < 0);
+    }
+
     private ValueRange apply(UnaryOperator operator) {
         boolean isMonotonic = switch (operator) {
             case NEGATE, NOT, ABS, FLOOR, MISSING, RADIANS -> true;

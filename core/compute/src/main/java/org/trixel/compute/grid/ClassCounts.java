@@ -83,6 +83,9 @@ final class ClassCounts {
 
     /** Lists a place and the count of each class that has any cells, returns how many those are, and starts again. */
     int drain(CellClasses classes, int[] places, long[] counts) {
+        if (size == 1 && added == 0 && classes.tallestBand() < 16 && classes.widestClass() > 1) {
+            return drainOnly(classes, places, counts);
+        }
         int levels = Integer.SIZE - Integer.numberOfLeadingZeros(size + added);
         if (levels > 1 && size > 0) {
             addWaiting();
@@ -122,6 +125,37 @@ final class ClassCounts {
                 listed += (int) (-count >>> 63);
             }
         }
+        return listed;
+    }
+
+    /** For a single bitmap, as when each step is a period, and bands whose columns' counts have four digits. */
+    private int drainOnly(CellClasses classes, int[] places, long[] counts) {
+        int listed = 0;
+        for (int first = 0, end; first < GridPatch.ROWS; first = end) {
+            end = classes.endOfBand(first);
+            long ones = 0;
+            long twos = 0;
+            long fours = 0;
+            long eights = 0;
+            for (int row = first; row < end; row++) {
+                long carry = ones & bitmaps[row];
+                ones ^= bitmaps[row];
+                eights |= fours & twos & carry;
+                fours ^= twos & carry;
+                twos ^= carry;
+            }
+            for (long starts = classes.startsIn(first); starts != 0; starts &= starts - 1) {
+                long columns = Long.lowestOneBit(starts & starts - 1) - Long.lowestOneBit(starts);
+                int count = Long.bitCount(ones & columns)
+                        + 2 * Long.bitCount(twos & columns)
+                        + 4 * Long.bitCount(fours & columns)
+                        + 8 * Long.bitCount(eights & columns);
+                places[listed] = first * GridPatch.COLUMNS + Long.numberOfTrailingZeros(starts);
+                counts[listed] = count;
+                listed += -count >>> 31;
+            }
+        }
+        size = 0;
         return listed;
     }
 

@@ -70,6 +70,12 @@ final class ColumnTotals {
      * @param kept a row bitmap for each step of the patch
      */
     int add(GridStep at, int from, int to, long[] kept) {
+        if (!state.needsSums()
+                && sum.isOneValue()
+                && !at.boundsOf(terms[0].term.value()).mayHaveMissing()) {
+            countKept(at, from, to, kept);
+            return 0;
+        }
         CellClasses classes = at.layout().classes(CellClasses.Grain.GROUP);
         boolean mayDefer = to - from >= MIN_STEPS_TO_DEFER;
         Layer only = sum.isOneValue() ? at.driver(terms[0].term.value()).layer() : null;
@@ -106,6 +112,17 @@ final class ColumnTotals {
             only.add(frame, classes, mayDefer);
         }
         return true;
+    }
+
+    /** A block without missing cells need not be read for its count. */
+    private void countKept(GridStep at, int from, int to, long[] kept) {
+        for (int step = from; step < to; step++) {
+            System.arraycopy(kept, step * GridPatch.ROWS, counts.bitmaps(), counts.nextStart(), GridPatch.ROWS);
+            counts.addNext();
+            if (counts.isFull()) {
+                flush(at.layout());
+            }
+        }
     }
 
     private boolean addTerms(GridStep at, int step, CellClasses classes, long[] kept, boolean mayDefer) {

@@ -64,7 +64,7 @@ interface GridFilter {
                 && (value.join() == Expression.Value.DRIVER || !value.isSelectedPerVisit())) {
             LayerCondition test = new LayerCondition(condition, value);
             return value.join() == Expression.Value.DRIVER
-                    ? (at, cells) -> test.narrow(at.driver(value).layer(), at.step(), cells)
+                    ? new DriverFilter(test)
                     : new PartnerFilter(value.join(), test);
         }
         return switch (withoutLeadingNot(condition)) {

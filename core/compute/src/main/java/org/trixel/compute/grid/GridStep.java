@@ -19,6 +19,7 @@ import org.trixel.job.Job;
 import org.trixel.job.expression.Expression;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
+import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.value.FrameReader;
 
 /**
@@ -100,6 +101,11 @@ final class GridStep {
 
     GridLayout layout() {
         return layout;
+    }
+
+    /** Of a driver's value in this patch. Its block is not read for them. */
+    BlockBounds boundsOf(Expression.Value value) {
+        return patch.bounds(visit.layerOf(value));
     }
 
     DriverFrame driver(Expression.Value value) {

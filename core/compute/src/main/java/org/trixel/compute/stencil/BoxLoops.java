@@ -159,6 +159,7 @@ class BoxLoops {
         long[] cells = new long[GridPatch.ROWS];
         long[] found = new long[GridPatch.ROWS];
         Arrays.fill(cells, 0, 3, -2);
+        cells[0] = -1;
         Window[] windows = {new Window(73, 3, 3, 9), new Window(73, 1, 1, 1), new Window(73, 2, 5, 1)};
         StripBins bins = new StripBins();
         double[] values = new double[GridPatch.MAX_CELLS];

@@ -46,6 +46,7 @@ abstract sealed class FloatShare {
         /** By step and strip. */
         private final long[] marked;
 
+        private final long[] alwaysMarked = new long[STRIPS];
         private int markedSteps;
         private boolean hasWritten;
 
@@ -70,7 +71,12 @@ abstract sealed class FloatShare {
         private void mark(int canvasRow, long columns, int steps) {
             markedSteps |= steps;
             for (int strip = 0; strip < STRIPS; strip++) {
-                for (int left = (reached[strip] & columns) == 0 ? 0 : steps; left != 0; left &= left - 1) {
+                int left = (reached[strip] & columns) == 0 ? 0 : steps;
+                if (Integer.bitCount(left) == rim.quanta.length) {
+                    alwaysMarked[strip] |= 1L << canvasRow;
+                    continue;
+                }
+                for (; left != 0; left &= left - 1) {
                     marked[Integer.numberOfTrailingZeros(left) * STRIPS + strip] |= 1L << canvasRow;
                 }
             }
@@ -86,7 +92,7 @@ abstract sealed class FloatShare {
                     to[indexes[i]] = from[at + ranks[i]];
                 }
                 for (int strip = 0; strip < STRIPS; strip++) {
-                    canvas.marked[strip] |= marked[step * STRIPS + strip];
+                    canvas.marked[strip] |= alwaysMarked[strip] | marked[step * STRIPS + strip];
                 }
             }
             hasWritten = isMarked;

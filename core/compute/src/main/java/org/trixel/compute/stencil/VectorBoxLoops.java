@@ -39,7 +39,9 @@ final class VectorBoxLoops extends BoxLoops {
             float[] numbers, long[] nonZero, long[] missing, long[] wanted, int rows, int[] rowStarts, float[] canvas) {
         FloatVector none = FloatVector.broadcast(FLOATS, Float.NaN);
         for (int row = 0, rank = 0; rows != 0; rows >>>= 1, rank += Long.bitCount(nonZero[row++])) {
-            if ((rows & 1) != 0) {
+            if ((nonZero[row] & wanted[row] & -(rows & 1)) == -1) {
+                System.arraycopy(numbers, rank, canvas, MARGIN + rowStarts[row], GridPatch.COLUMNS);
+            } else if ((rows & 1) != 0) {
                 int at = MARGIN + rowStarts[row];
                 long coded = nonZero[row];
                 for (int column = 0; column < GridPatch.COLUMNS; column += 2 * LANES) {
