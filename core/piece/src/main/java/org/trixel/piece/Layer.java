@@ -1,5 +1,6 @@
 package org.trixel.piece;
 
+import org.trixel.piece.codec.value.StoredFrames;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.value.FrameReader;
@@ -91,11 +92,10 @@ public interface Layer {
      */
     boolean retainClasses(int step, int classes, long whenMissing, long[] cells);
 
-    /**
-     * As {@link #retainClasses} of all cells, but it sets those that pass, in the bitmap that starts at {@code passing[at]}.
-     * It declines all but the thin patches of halos, for which that is quicker.
-     */
-    boolean addClasses(int step, int classes, long whenMissing, long[] passing, int at);
+    /** All steps as they are encoded, or null if they are not. */
+    default @Nullable StoredFrames frames() {
+        return null;
+    }
 
     /** True only if each of a step's values is a whole number, and none is minus zero. Decodes nothing. */
     default boolean hasOnlyWholeNumbers(int step) {

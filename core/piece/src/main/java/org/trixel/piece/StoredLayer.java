@@ -1,5 +1,6 @@
 package org.trixel.piece;
 
+import org.trixel.piece.codec.value.StoredFrames;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockBuffer;
@@ -109,8 +110,8 @@ final class StoredLayer implements Layer {
     }
 
     @Override
-    public boolean addClasses(int step, int classes, long whenMissing, long[] passing, int at) {
-        return frames.addClasses(frameOfStep[step], classes, whenMissing, passing, at);
+    public StoredFrames frames() {
+        return new StoredFrames(frames, frameOfStep);
     }
 
     @Override

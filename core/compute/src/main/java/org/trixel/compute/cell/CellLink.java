@@ -42,6 +42,15 @@ record CellLink(ColumnSegment segment, PartnerRows rows, int block, int firstRow
         }
     }
 
+    /** A bit for each row of the block that holds the partners of those of a range of rows that are this link's. */
+    int partnerRows(int from, int to) {
+        int found = 0;
+        for (int row = Math.max(from, firstRow); row < Math.min(to, endRow); row++) {
+            found |= 1 << rows.inBlock(row);
+        }
+        return found;
+    }
+
     /** Whether each cell's partner has the same place in the block as the cell has in its rectangle. */
     boolean keepsPlaces() {
         boolean keeps = !isOutside() && segment.used() == segment.columns();

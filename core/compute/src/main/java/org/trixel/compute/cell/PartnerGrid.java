@@ -137,13 +137,16 @@ public final class PartnerGrid {
                 if (test.rulesOut(part.source.patch)) {
                     continue;
                 }
-                Layer layer = layerOf(part, test.layer());
+                int untested = 0;
                 for (int i = from; i < to; i++) {
-                    int step = asked[i];
-                    if (!isTested[step] && (i == from || step != asked[i - 1])) {
-                        test.addPassing(layer, step - part.firstStep, part.source.rows, passed, CellLink.startOf(step));
-                    }
+                    untested |= isTested[asked[i]] ? 0 : 1 << asked[i] - part.firstStep;
                 }
+                // A patch that is tested whole is not needed again, so it is read into a buffer that stays in the cache.
+                GridPatch patch = part.source.patch;
+                Layer layer = Integer.bitCount(untested) == patch.stepCount()
+                        ? read(patch, test.layer(), testBuffer)
+                        : layerOf(part, test.layer());
+                test.addPassing(layer, untested, part.source.rows, passed, CellLink.startOf(part.firstStep));
             }
             for (int i = from; i < to; i++) {
                 isTested[asked[i]] = true;
@@ -170,6 +173,7 @@ public final class PartnerGrid {
     private final double[][] nearbyValues;
     private final long[] some = new long[GridPatch.ROWS];
     private final double[] decoded = new double[Patch.MAX_CELLS];
+    private final BlockBuffer testBuffer = new BlockBuffer();
     private final BlockBuffer alignedBuffer = new BlockBuffer();
     private @Nullable OpenLayer aligned;
     private @Nullable CellPicker picker;
@@ -301,14 +305,19 @@ public final class PartnerGrid {
             RowBitmaps.subtract(cells, source.rows, NO_CELLS, some, 0);
             if (RowBitmaps.isEmpty(some)) {
                 if (aligned == null || aligned.source != source.number || aligned.layer != layer) {
-                    int before = alignedBuffer.capacity();
-                    aligned = new OpenLayer(source.number, layer, source.patch.layer(layer, alignedBuffer));
-                    MemoryAccount.current().add(MemoryUse.PARTNERS, alignedBuffer.capacity() - before);
+                    aligned = new OpenLayer(source.number, layer, read(source.patch, layer, alignedBuffer));
                 }
                 return aligned.values.frame(step - part.firstStep);
             }
         }
         return null;
+    }
+
+    private static Layer read(Patch patch, int layer, BlockBuffer buffer) {
+        int before = buffer.capacity();
+        Layer values = patch.layer(layer, buffer);
+        MemoryAccount.current().add(MemoryUse.PARTNERS, buffer.capacity() - before);
+        return values;
     }
 
     /** Offers the block's patches in turn, for as long as cells are wanted. Returns false if one could not be taken. */

@@ -97,7 +97,7 @@ public final class RowMap {
             }
             if (!link.isOutside()) {
                 long[] passed = partner.tested(link.block(), test).passed(steps, from, to, partnersOf(i));
-                link.carry(passed, steps, from, to, asked, bitmaps);
+                CarryLoops.KERNELS.best().carry(link, passed, steps, from, to, asked, bitmaps);
             } else if (test.holdsForMissing()) {
                 link.carry(ALL_CELLS, NO_STEPS, from, to, asked, bitmaps);
             }

@@ -1,5 +1,7 @@
 package org.trixel.compute.eval;
 
+import org.trixel.piece.codec.value.StoredFrames;
+import org.trixel.piece.codec.bitmap.PlainPlanes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,6 +47,7 @@ public final class LayerCondition {
     private final double[] knownPalette = new double[Layer.MAX_PALETTE];
 
     private int knownPassing;
+    private @Nullable PlainPlanes plainPlanes;
 
     public LayerCondition(Expression condition, Expression.Value value) {
         this.condition = condition;
@@ -147,12 +150,23 @@ public final class LayerCondition {
         }
     }
 
-    /** Sets those of a layer's cells for which the condition is true, in the bitmap that starts at {@code passing[at]}. */
-    public void addPassing(Layer stored, int step, long[] cells, long[] passing, int at) {
-        if (!stored.addClasses(step, passingClasses, whenMissing, passing, at)) {
+    /**
+     * At each of some steps, sets those of a layer's cells for which the condition is true.
+     *
+     * @param steps a bit for each
+     * @param passing a bitmap for each step, where step 0 has, or would have, index {@code at}. The cells must be clear.
+     */
+    public void addPassing(Layer stored, int steps, long[] cells, long[] passing, int at) {
+        StoredFrames frames = stored.frames();
+        if (frames != null) {
+            plainPlanes = plainPlanes == null ? new PlainPlanes() : plainPlanes;
+            steps = frames.addClasses(steps, passingClasses, whenMissing, plainPlanes, passing, at);
+        }
+        for (; steps != 0; steps &= steps - 1) {
+            int step = Integer.numberOfTrailingZeros(steps);
             System.arraycopy(cells, 0, tested, 0, tested.length);
             narrow(stored, step, tested);
-            RowLoops.best().addAll(tested, passing, at);
+            RowLoops.best().addAll(tested, passing, at + step * Layer.WORDS);
         }
     }
 

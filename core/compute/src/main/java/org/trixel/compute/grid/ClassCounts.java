@@ -50,7 +50,23 @@ final class ClassCounts {
     }
 
     void addNext() {
-        if (++size == MAX_BITMAPS) {
+        addNext(1);
+    }
+
+    /** Lets up to 32 bitmaps be written one after the other. Returns false if they would make it full, unless it is drained first. */
+    boolean makeRoomFor(int count) {
+        if (added + size + count >= (1 << DIGITS) - 1) {
+            return false;
+        }
+        if (size + count > MAX_BITMAPS) {
+            addWaiting();
+        }
+        return true;
+    }
+
+    void addNext(int count) {
+        size += count;
+        if (size == MAX_BITMAPS) {
             addWaiting();
         }
     }
@@ -94,6 +110,10 @@ final class ClassCounts {
         for (int row = 0, end; row < GridPatch.ROWS; row = end) {
             end = classes.endOfBand(row);
             long starts = classes.startsIn(row);
+            if (levels > 1 && added < 1 << RowBitmaps.DIGITS && added * (end - row) < 1024 && classes.widestClass() > 1) {
+                listed = starts == 0 ? listed : listBand(row, end, starts, places, counts, listed);
+                continue;
+            }
             int digitCount = starts == 0 ? 0 : addRows(levels > 1 ? cellDigits : bitmaps, levels, row, end);
             if (digitCount <= Byte.SIZE && Long.bitCount(starts) > Long.SIZE / 4 && classes.widestClass() == 1) {
                 listed = listColumns(row, digitCount, places, counts, listed);
@@ -108,6 +128,60 @@ final class ClassCounts {
         }
         size = 0;
         added = 0;
+        return listed;
+    }
+
+    /** For cells' counts of six digits, and columns' of ten, which fit registers. So no loop has a length that varies. */
+    private int listBand(int first, int end, long starts, int[] places, long[] counts, int listed) {
+        long d0 = 0;
+        long d1 = 0;
+        long d2 = 0;
+        long d3 = 0;
+        long d4 = 0;
+        long d5 = 0;
+        long d6 = 0;
+        long d7 = 0;
+        long d8 = 0;
+        long d9 = 0;
+        for (int row = first; row < end; row++) {
+            long carry = d0 & cellDigits[row];
+            d0 ^= cellDigits[row];
+            long odd = d1 ^ cellDigits[GridPatch.ROWS + row];
+            long next = d1 & ~odd | carry & odd;
+            d1 = odd ^ carry;
+            odd = d2 ^ cellDigits[2 * GridPatch.ROWS + row];
+            carry = d2 & ~odd | next & odd;
+            d2 = odd ^ next;
+            odd = d3 ^ cellDigits[3 * GridPatch.ROWS + row];
+            next = d3 & ~odd | carry & odd;
+            d3 = odd ^ carry;
+            odd = d4 ^ cellDigits[4 * GridPatch.ROWS + row];
+            carry = d4 & ~odd | next & odd;
+            d4 = odd ^ next;
+            odd = d5 ^ cellDigits[5 * GridPatch.ROWS + row];
+            next = d5 & ~odd | carry & odd;
+            d5 = odd ^ carry;
+            d9 |= d8 & d7 & d6 & next;
+            d8 ^= d7 & d6 & next;
+            d7 ^= d6 & next;
+            d6 ^= next;
+        }
+        for (; starts != 0; starts &= starts - 1) {
+            long columns = Long.lowestOneBit(starts & starts - 1) - Long.lowestOneBit(starts);
+            int count = Long.bitCount(d9 & columns);
+            count = 2 * count + Long.bitCount(d8 & columns);
+            count = 2 * count + Long.bitCount(d7 & columns);
+            count = 2 * count + Long.bitCount(d6 & columns);
+            count = 2 * count + Long.bitCount(d5 & columns);
+            count = 2 * count + Long.bitCount(d4 & columns);
+            count = 2 * count + Long.bitCount(d3 & columns);
+            count = 2 * count + Long.bitCount(d2 & columns);
+            count = 2 * count + Long.bitCount(d1 & columns);
+            count = 2 * count + Long.bitCount(d0 & columns);
+            places[listed] = first * GridPatch.COLUMNS + Long.numberOfTrailingZeros(starts);
+            counts[listed] = count;
+            listed += -count >>> 31;
+        }
         return listed;
     }
 

@@ -1,5 +1,7 @@
 package org.trixel.compute.grid;
 
+import org.trixel.piece.codec.value.SparseAdder;
+import org.trixel.piece.codec.value.StoredFrames;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Optional;
@@ -79,8 +81,14 @@ final class ColumnTotals {
         CellClasses classes = at.layout().classes(CellClasses.Grain.GROUP);
         boolean mayDefer = to - from >= MIN_STEPS_TO_DEFER;
         Layer only = sum.isOneValue() ? at.driver(terms[0].term.value()).layer() : null;
+        StoredFrames stored = only == null ? null : only.frames();
+        int left = -1 >>> from - to << from;
+        if (stored != null && mayDefer && SparseAdder.suits(stored, from, to)) {
+            left &= addSparse(stored, from, to, classes, kept);
+        }
         int declined = 0;
-        for (int step = from; step < to; step++) {
+        for (; left != 0; left &= left - 1) {
+            int step = Integer.numberOfTrailingZeros(left);
             if (only == null
                     ? addTerms(at, step, classes, kept, mayDefer)
                     : addValue(only, step, classes, kept, mayDefer)) {
@@ -92,6 +100,27 @@ final class ColumnTotals {
                 drain(classes);
             }
         }
+        return declined;
+    }
+
+    /** Returns a bit for each step that it has not taken. */
+    private int addSparse(StoredFrames stored, int from, int to, CellClasses classes, long[] kept) {
+        if (!counts.makeRoomFor(to - from)) {
+            drain(classes);
+        }
+        TermSums only = terms[0];
+        int declined = only.sparseAdder.select(stored, from, to, kept, classes.firstPlaces(), counts.nextStart());
+        if (only.sparseAdder.hasValues() && state.needsSums()) {
+            if (!only.examineRun(to - from, classes)) {
+                return -1;
+            }
+            if (!only.hasRoom()) {
+                drain(classes);
+                only.sparseAdder.select(stored, from, to, kept, classes.firstPlaces(), counts.nextStart());
+            }
+            only.addRun();
+        }
+        counts.addNext(to - from);
         return declined;
     }
 

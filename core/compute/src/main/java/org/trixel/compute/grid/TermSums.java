@@ -1,5 +1,6 @@
 package org.trixel.compute.grid;
 
+import org.trixel.piece.codec.value.SparseAdder;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.value.FrameReader;
@@ -24,6 +25,7 @@ final class TermSums {
     final ColumnSums highs = new ColumnSums();
     final ColumnSums lows = new ColumnSums();
     final OctetAdder adder;
+    final SparseAdder sparseAdder;
     /** Of the non-zero values of the frame that was last examined. */
     final double[] bounds = new double[2];
     /** Divides each of those. */
@@ -38,16 +40,28 @@ final class TermSums {
         MemoryAccount.current().add(MemoryUse.FORMULAS, GridCollector.SCRATCH_BYTES);
         this.term = term;
         adder = new OctetAdder(range.least(), range.limit(), highs.sums, lows.sums, counted);
+        sparseAdder = new SparseAdder(range.least(), range.limit(), highs.sums, lows.sums, counted);
     }
 
     /** Returns whether empty sums could take a frame, in bands of so many rows. */
     boolean examine(FrameReader frame, int rows) {
         quantum = frame.quantum(bounds);
+        return examine(rows, STEPS_TO_FIT);
+    }
+
+    /** Likewise, for the so many steps that the sparse adder has selected. */
+    boolean examineRun(int steps, CellClasses classes) {
+        quantum = sparseAdder.quantum(bounds);
+        return examine(classes.tallestBand() * steps, classes.widestClass());
+    }
+
+    /** @param times values are split unless a column could take its terms so many times */
+    private boolean examine(int terms, int times) {
         double largest = -bounds[0] > bounds[1] ? -bounds[0] : bounds[1];
-        isSplit = !ColumnSums.areExact(quantum, largest * (rows * STEPS_TO_FIT));
+        isSplit = !ColumnSums.areExact(quantum, largest * (terms * times));
         highQuantum = isSplit ? Math.ulp(largest) * HIGH_QUANTUM : quantum;
-        highReach = (largest + highQuantum) * rows;
-        lowReach = isSplit ? highQuantum * rows : 0;
+        highReach = (largest + highQuantum) * terms;
+        lowReach = isSplit ? highQuantum * terms : 0;
         return largest < MAX_VALUE && quantum > 0 && ColumnSums.areExact(quantum, lowReach);
     }
 
@@ -58,10 +72,20 @@ final class TermSums {
 
     /** Adds the cells that the adder has selected in that frame. */
     void add(FrameReader frame, CellClasses classes, boolean mayDefer) {
+        adder.add(frame, bounds, classes.firstPlaces(), reserve(), mayDefer);
+    }
+
+    /** Adds the run that was last examined. */
+    void addRun() {
+        sparseAdder.add(bounds, reserve());
+    }
+
+    /** Returns the splitter. */
+    private double reserve() {
         highs.reserve(highQuantum, highReach);
         if (isSplit) {
             lows.reserve(quantum, lowReach);
         }
-        adder.add(frame, bounds, classes.firstPlaces(), isSplit ? SPLITTER * highQuantum : 0, mayDefer);
+        return isSplit ? SPLITTER * highQuantum : 0;
     }
 }

@@ -118,11 +118,6 @@ final class StageLayer implements Layer {
     }
 
     @Override
-    public boolean addClasses(int step, int classes, long whenMissing, long[] passing, int at) {
-        return false;
-    }
-
-    @Override
     public boolean mayHideZeros(int step) {
         return true;
     }

@@ -1,5 +1,7 @@
 package org.trixel.compute.cell;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import org.trixel.piece.simd.VectorModule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.trixel.piece.GridPatch.COLUMNS;
 import static org.trixel.piece.GridPatch.ROWS;
@@ -9,12 +11,22 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class CellLinkTest {
-    private static final int STEPS = 3;
+    private static final int STEPS = 4;
 
     private final Random random = new Random(1);
 
     @Test
     void itGivesEachCellItsPartnersBit() {
+        check(new CarryLoops());
+    }
+
+    @Test
+    void soDoTheVectorLoops() {
+        assumeTrue(VectorModule.isUsable(), "The Vector API is not at hand");
+        check(new VectorCarryLoops());
+    }
+
+    private void check(CarryLoops loops) {
         for (int trial = 0; trial < 2_000; trial++) {
             int first = random.nextBoolean() ? 0 : random.nextInt(COLUMNS);
             int end = random.nextBoolean() ? COLUMNS : random.nextInt(first, COLUMNS) + 1;
@@ -22,6 +34,9 @@ class CellLinkTest {
             int endRow = random.nextInt(firstRow, ROWS) + 1;
             int[] columns = sources(COLUMNS, first);
             int[] rows = sources(ROWS, firstRow);
+            if (random.nextBoolean()) {
+                Arrays.setAll(rows, row -> ROWS - 1 - rows[row]);
+            }
             PartnerRows partnerRows = new PartnerRows(
                     new int[ROWS], Arrays.stream(rows).asLongStream().toArray(), new int[0]);
             long[] partners = random.longs((STEPS + 1) * ROWS).toArray();
@@ -37,8 +52,8 @@ class CellLinkTest {
                 }
             }
 
-            new CellLink(ColumnSegment.of(0, columns, first, end), partnerRows, 0, firstRow, endRow)
-                    .carry(partners, steps, 1, STEPS, asked, bitmaps);
+CellLink link = new CellLink(ColumnSegment.of(0, columns, first, end), partnerRows, 0, firstRow, endRow);
+loops.carry(link, partners, steps, 1, STEPS, asked, bitmaps);
 
             assertThat(bitmaps).as("trial %d", trial).isEqualTo(expected);
         }

@@ -51,13 +51,16 @@ public final class BitPlanes {
         }
     }
 
-    /** Clears the cells whose class is not in a set. Missing ones are kept if {@code whenMissing} is all ones. */
-    public void retain(int classes, long[] missing, long whenMissing, long[] cells) {
+    /**
+     * Writes, for some cells of the bitmap that starts at {@code passing[at]}, whether their class is in a set. Missing ones
+     * pass if {@code whenMissing} is all ones.
+     */
+    public void test(int classes, long[] missing, long whenMissing, long[] cells, long[] passing, int at) {
         int grayCodes = 0;
         for (int left = classes & (1 << (1 << count)) - 1; left != 0; left &= left - 1) {
             grayCodes |= 1 << grayCode(Integer.numberOfTrailingZeros(left));
         }
-        BitmapLoops.KERNELS.best().retain(planes, count, grayCodes, missing, whenMissing, cells);
+        BitmapLoops.KERNELS.best().test(planes, count, grayCodes, missing, whenMissing, cells, passing, at);
     }
 
     /** No cell's class is larger. */

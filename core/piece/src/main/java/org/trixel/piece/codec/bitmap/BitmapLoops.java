@@ -39,9 +39,9 @@ public class BitmapLoops {
     }
 
     /**
-     * Keeps the cells whose bits in {@link BitPlanes}, of which those from {@code count} on are empty, are in a set.
+     * As {@link BitPlanes#test}, for a set of Gray codes. The planes from {@code count} on are empty.
      */
-    public void retain(long[][] planes, int count, int codes, long[] missing, long whenMissing, long[] cells) {
+    public void test(long[][] planes, int count, int codes, long[] missing, long whenMissing, long[] cells, long[] passing, int at) {
         for (int word = 0; word < BitStreams.WORDS; word++) {
             long low = planes[0][word];
             long high = planes[1][word];
@@ -54,7 +54,7 @@ public class BitmapLoops {
                         & (planes[2][word] ^ ~bit(upper, 0))
                         & (planes[3][word] ^ ~bit(upper, 1));
             }
-            cells[word] &= choose(missing[word], whenMissing, passed);
+            passing[at + word] = choose(cells[word], choose(missing[word], whenMissing, passed), passing[at + word]);
         }
     }
 
@@ -79,7 +79,7 @@ public class BitmapLoops {
         return () -> {
             for (int count = 1; count <= BitPlanes.MAX_PLANES; count++) {
                 loops.decodeEdges(bytes, count == 1 ? bytes.length / 2 : 0, 1, 0x5F0F30, bitmap, bitmap);
-                loops.retain(planes, count, loops.count(bitmap), bitmap, 0, bitmap);
+                loops.test(planes, count, loops.count(bitmap), bitmap, 0, bitmap, bitmap, 0);
             }
         };
     }

@@ -14,7 +14,7 @@ import org.trixel.piece.codec.bitmap.BitPlanes;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.bitmap.FrameBitmaps;
-import org.trixel.piece.codec.bitmap.ThinPlanes;
+import org.trixel.piece.codec.bitmap.PlainPlanes;
 
 /**
  * A cursor over the frames of one block, as {@link FrameEncoder} wrote them. Scans read all values through it, by way
@@ -192,17 +192,48 @@ public final class FrameReader {
     public boolean retainClasses(int classes, long whenMissing, long[] kept) {
         BitPlanes planes = bitmaps.planes();
         if (planes != null) {
-            planes.retain(classes, missing(), whenMissing, kept);
+            planes.test(classes, missing(), whenMissing, kept, kept, 0);
             return true;
         }
         return false;
     }
 
-    /** As {@link ThinPlanes#addClasses}, for any frame. The cursor does not move. */
-    public boolean addClasses(int frame, int classes, long whenMissing, long[] passing, int at) {
-        return cells.count() <= ThinPlanes.MAX_CELLS
-                && ThinPlanes.addClasses(
-                        in.array(), starts[frame], starts[frame + 1], cells, classes, whenMissing, passing, at);
+    /** As {@link #retainClasses} of all cells, in the bitmap that starts at {@code passing[at]}. */
+    boolean addClasses(int classes, long whenMissing, long[] passing, int at) {
+        BitPlanes planes = bitmaps.planes();
+        if (planes != null) {
+            planes.test(classes, missing(), whenMissing, cells.words(), passing, at);
+        }
+        return planes != null;
+    }
+
+    /** As {@link PlainPlanes#test}, for any frame. The cursor does not move. */
+    boolean testPlain(int frame, int classes, long whenMissing, PlainPlanes plain, int step) {
+        return plain.test(in.array(), starts[frame], starts[frame + 1], cells, classes, whenMissing, step);
+    }
+
+    CellMask cells() {
+        return cells;
+    }
+
+    /** Of any frame with codes. The cursor does not move. */
+    int codingNumberOf(int frame) {
+        return (in.array()[starts[frame]] & FrameEncoder.PACKED_FLAG - 1) >> FrameEncoder.CODING_SHIFT;
+    }
+
+    /** Whether it has codes of a coding, and no packing. */
+    boolean hasPlainCodesOf(ValueCoding coding) {
+        return flags >> FrameEncoder.CODING_SHIFT == coding.ordinal() && !hasPlanes();
+    }
+
+    /** As {@link #codes} of such a frame, for a caller that counts them itself, and then calls {@link #expectBits}. */
+    PackedCodes readCodesHeader() {
+        return PackedCodes.read(in.moveTo(valuesStart, starts[current + 1]), 0);
+    }
+
+    void expectBits(int bits) {
+        in.skip(bits + Byte.SIZE - 1 >> 3);
+        in.expectEnd();
     }
 
     /** Tells from any frame's flags alone. The cursor does not move. */

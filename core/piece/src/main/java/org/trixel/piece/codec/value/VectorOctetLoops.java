@@ -62,7 +62,7 @@ final class VectorOctetLoops extends OctetLoops {
             .mapToLong(i -> -((i / LANES) >> (i & LANES - 1) & 1))
             .toArray();
 
-    private static final int[] INT_MASKS = IntStream.range(0, 256 * Byte.SIZE)
+    static final int[] INT_MASKS = IntStream.range(0, 256 * Byte.SIZE)
             .map(i -> -(i >> 3 >> (i & 7) & 1))
             .toArray();
 

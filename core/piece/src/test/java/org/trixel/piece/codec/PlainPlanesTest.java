@@ -10,7 +10,7 @@ import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.FrameEncoder;
 import org.trixel.piece.codec.value.FrameReader;
 
-class ThinPlanesTest {
+class PlainPlanesTest {
     private static final int TRIALS = 3_000;
 
     @Test

@@ -1,0 +1,217 @@
+package org.trixel.piece.codec.value;
+
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.trixel.piece.codec.bitmap.BitStreams;
+import org.trixel.piece.codec.bitmap.CellMask;
+
+/**
+ * Adds the kept values of a sparse field to sums by column, a whole run of steps at a time. A sparse frame has only a few
+ * vectors of wanted values, so an {@link OctetAdder} spends most of its time on setting up loops and on mispredicting their
+ * ends. Here {@link #select} indexes all the frames, without a branch on their cells, and {@link #add} is one loop over them all.
+ *
+ * <p>This class holds the operands, and {@link SparseLoops} the loops. Not thread-safe.
+ */
+public final class SparseAdder {
+    private static final int MAX_STEPS = Integer.SIZE;
+
+    private static final long BEYOND_CODES = 1L << 40;
+
+    /** The length of each of the three parts of {@link #rows}, with room for a vector more. */
+    static final int PART = MAX_STEPS * BitStreams.WORDS + Byte.SIZE;
+
+    // Where a row's place holds the rank of its first non-zero cell, the index of its first sum, and its word among all steps'.
+    static final int RANK = 32;
+    static final int SUM = 43;
+    static final int WORD = 54;
+
+    /** No more values are unpacked once there are so many, so that they stay in the processor's first cache. */
+    private static final int ENOUGH_VALUES = 2048;
+
+    private static final int ENOUGH_ROWS = 128;
+
+    /** The least floats that are not below the ends of the range. */
+    final float least;
+
+    final float limit;
+
+    /** All ones if zero lies in the range. */
+    final long keepsZeros;
+
+    final double[] highs;
+    final double[] lows;
+    final long[] counted;
+
+    /** Where step 0 would have its bitmap among those. */
+    int countedAt;
+
+    /** Lists the rows that have wanted cells: first their non-zero cells, then the wanted ones, and then their places. */
+    final long[] rows = new long[3 * PART];
+
+    int rowCount;
+
+    /** The place of each row at step 0, with rank 0. */
+    final long[] places = new long[BitStreams.WORDS];
+
+    /** Some steps' values, and for each of those steps the index that its rank 0 would have among them. */
+    final float[] values = new float[ENOUGH_VALUES + CellMask.MAX_CELLS + Short.SIZE];
+
+    final int[] firstValues = new int[MAX_STEPS];
+
+    /** Scratch space for the vector loops. */
+    final long[] strips = new long[(ENOUGH_ROWS + BitStreams.WORDS + 1) * Byte.SIZE];
+
+    /** By step, its codes and the end of its rows in the list. */
+    private final PackedCodes[] codesOfSteps = new PackedCodes[MAX_STEPS];
+
+    private final int[] rowEnds = new int[MAX_STEPS];
+    private int stepsWithRows;
+    private int[] starts = {};
+    private ValueCoding coding = ValueCoding.INTEGER;
+
+    private final Supplier<SparseLoops> bestLoops;
+
+    /** Of the frames that have wanted values. */
+    private long leastCode;
+
+    private long greatestCode;
+    private long usedBits;
+
+    /** As {@link OctetAdder#OctetAdder(double, double, double[], double[], long[])}. */
+    public SparseAdder(double least, double limit, double[] highs, double[] lows, long[] counted) {
+        this(least, limit, highs, lows, counted, SparseLoops.KERNELS::best);
+    }
+
+    SparseAdder(
+            double least, double limit, double[] highs, double[] lows, long[] counted, Supplier<SparseLoops> bestLoops) {
+        this.bestLoops = bestLoops;
+        this.least = ceiling(least);
+        this.limit = ceiling(limit);
+        this.highs = highs;
+        this.lows = lows;
+        this.counted = counted;
+        keepsZeros = least <= 0 && 0 < limit ? -1 : 0;
+    }
+
+    private static float ceiling(double number) {
+        return (float) number < number ? Math.nextUp((float) number) : (float) number;
+    }
+
+    /** A dense field has as many non-zero cells at the last step as at the first, and is quicker to sum by rank. */
+    public static boolean suits(StoredFrames stored, int from, int to) {
+        FrameReader frame = stored.at(to - 1);
+        int count = frame.hasPlanes() ? 0 : frame.nonZeroCount();
+        boolean mayBeDense = frame.hasOnlyNonZeros() || count >= CellMask.MAX_CELLS / 4;
+        return !frame.hasPlanes() && !(mayBeDense && stored.at(from).nonZeroCount() == count);
+    }
+
+    /**
+     * Chooses the kept cells of a range of steps, and begins a bitmap for each from {@code counted[at]} on. If there is a range
+     * of values, those are right only after {@link #add}. Returns a bit for each step that it declines, whose bitmap is empty.
+     *
+     * @param kept a bitmap for each step, from step 0 on
+     * @param starts for each row, the index of its first sum. The array must never change.
+     */
+    public int select(StoredFrames stored, int from, int to, long[] kept, int[] starts, int at) {
+        SparseLoops loops = bestLoops.get();
+        for (int row = 0; starts != this.starts && row < BitStreams.WORDS; row++) {
+            places[row] = (long) starts[row] << SUM | (long) row << WORD;
+        }
+        this.starts = starts;
+        rowCount = 0;
+        countedAt = at - from * BitStreams.WORDS;
+        stepsWithRows = 0;
+        coding = stored.widestCoding(from, to);
+        leastCode = BEYOND_CODES;
+        greatestCode = -BEYOND_CODES;
+        usedBits = 0;
+        int declined = 0;
+        for (int step = from; step < to; step++) {
+            declined |= select(loops, stored.at(step), step, kept) ? 0 : 1 << step;
+        }
+        return declined;
+    }
+
+    private boolean select(SparseLoops loops, FrameReader frame, int step, long[] kept) {
+        int first = step * BitStreams.WORDS;
+        if (!frame.hasNonZeros()) {
+            loops.count(this, frame.missing(), kept, first);
+            return true;
+        }
+        if (frame.hasPlainCodesOf(coding)) {
+            PackedCodes codes = frame.readCodesHeader();
+            long greatest = codes.codeOf(codes.largest());
+            if (codes.width() + codes.shift() <= Integer.SIZE && coding.givesFloats(codes)) {
+                int before = rowCount;
+                loops.count(this, frame.missing(), kept, first);
+                frame.expectBits(codes.width() * loops.listRows(this, frame.nonZero(), kept, first));
+                long hasWanted = before - rowCount >> 31;
+                codesOfSteps[step] = codes;
+                rowEnds[step] = rowCount;
+                stepsWithRows |= (int) hasWanted & 1 << step;
+                long lower = codes.base() - leastCode;
+                long higher = greatest - greatestCode;
+                leastCode += lower & lower >> 63 & hasWanted;
+                greatestCode += higher & ~higher >> 63 & hasWanted;
+                usedBits |= codes.base() | codes.mask() << codes.shift();
+                return true;
+            }
+        }
+        Arrays.fill(counted, countedAt + first, countedAt + first + BitStreams.WORDS, 0);
+        return false;
+    }
+
+    /** Whether any chosen cell is non-zero. If not, there is nothing to add. */
+    public boolean hasValues() {
+        return rowCount > 0;
+    }
+
+    /** As {@link FrameReader#quantum}, for the chosen non-zero values. */
+    public double quantum(double[] bounds) {
+        boolean isFloat = coding == ValueCoding.FLOAT32;
+        // The lowest bit of a float's code is its sign.
+        int shift = isFloat && (usedBits & 1) == 0 ? 1 : 0;
+        long base = isFloat ? leastCode & ~1 : leastCode;
+        PackedCodes all = new PackedCodes(PackedCodes.NONE.bytes(), 0, base, shift, Integer.SIZE, greatestCode - base >> shift);
+        coding.bound(all, bounds);
+        Arrays.sort(bounds);
+        return coding.quantum(all);
+    }
+
+    /** As {@link OctetAdder#add}, for all the steps that were selected. Their block must still be in its buffer. */
+    public void add(double[] bounds, double splitter) {
+        boolean mustTest = keepsZeros == 0 || bounds[0] < least || bounds[1] >= limit;
+        for (int steps = stepsWithRows, added = 0, unpacked = 0, count = 0; steps != 0; steps &= steps - 1) {
+            int step = Integer.numberOfTrailingZeros(steps);
+            count = unpack(step, unpacked, count);
+            unpacked = rowEnds[step];
+            if (count >= ENOUGH_VALUES || unpacked - added >= ENOUGH_ROWS || unpacked == rowCount) {
+                bestLoops.get().add(this, added, unpacked, splitter, mustTest);
+                added = unpacked;
+                count = 0;
+            }
+        }
+    }
+
+    /** Unpacks a step's values, from its first listed row to its last. Returns the index after them. */
+    private int unpack(int step, int firstRow, int at) {
+        int lastRow = rowEnds[step] - 1;
+        int first = rankIn(rows[2 * PART + firstRow]) & -Byte.SIZE;
+        int count = rankIn(rows[2 * PART + lastRow]) + Long.bitCount(rows[lastRow]) - first;
+        CodeUnpacker.KERNELS.best().unpack(coding, codesOfSteps[step].from(first), count, values, at);
+        firstValues[step] = at - first;
+        return at + count;
+    }
+
+    static int rankIn(long place) {
+        return (int) (place >>> RANK) & CellMask.MAX_CELLS - 1;
+    }
+
+    static int sumIn(long place) {
+        return (int) (place >>> SUM) & CellMask.MAX_CELLS - 1;
+    }
+
+    static int stepIn(long place) {
+        return (int) (place >>> WORD + 5);
+    }
+}

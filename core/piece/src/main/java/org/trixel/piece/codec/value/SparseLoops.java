@@ -1,0 +1,90 @@
+package org.trixel.piece.codec.value;
+
+import static org.trixel.piece.codec.value.SparseAdder.PART;
+import static org.trixel.piece.codec.value.SparseAdder.RANK;
+import static org.trixel.piece.codec.value.SparseAdder.SUM;
+import static org.trixel.piece.codec.value.SparseAdder.WORD;
+import static org.trixel.piece.codec.bitmap.CellMask.MAX_CELLS;
+import static org.trixel.piece.codec.bitmap.BitStreams.WORDS;
+
+import java.util.Arrays;
+import org.trixel.piece.codec.BlockBuffer;
+import org.trixel.piece.codec.LittleEndian;
+import org.trixel.piece.simd.VectorKernels;
+
+/**
+ * The loops of a {@link SparseAdder}. This class is the scalar fallback, which adds each value on its own, and
+ * {@link VectorSparseLoops} overrides it with SIMD code.
+ */
+class SparseLoops {
+    @SuppressWarnings("ClassInitializationDeadlock") // The lambda runs only after this class is initialised.
+    static final VectorKernels<SparseLoops> KERNELS =
+            new VectorKernels<>(new SparseLoops(), () -> new VectorSparseLoops(), SparseLoops::warmUpTask);
+
+    /** Begins the bitmap of counted cells of the step that starts at a word. */
+    void count(SparseAdder adder, long[] missing, long[] kept, int first) {
+        for (int row = 0; row < WORDS; row++) {
+            adder.counted[adder.countedAt + first + row] = kept[first + row] & ~missing[row] & adder.keepsZeros;
+        }
+    }
+
+    /** Adds that step's rows with kept non-zero cells to the list, and returns the number of all its non-zero cells. */
+    int listRows(SparseAdder adder, long[] nonZero, long[] kept, int first) {
+        int count = adder.rowCount;
+        int rank = 0;
+        for (int row = 0; row < WORDS; row++) {
+            long wanted = kept[first + row] & nonZero[row];
+            adder.rows[count] = nonZero[row];
+            adder.rows[PART + count] = wanted;
+            adder.rows[2 * PART + count] = adder.places[row] + ((long) first << WORD | (long) rank << RANK);
+            count += (int) ((wanted | -wanted) >>> 63);
+            rank += Long.bitCount(nonZero[row]);
+        }
+        adder.rowCount = count;
+        return rank;
+    }
+
+    /** Adds a range of the listed rows, whose values have been unpacked. */
+    void add(SparseAdder adder, int from, int to, double splitter, boolean mustTest) {
+        for (int i = from; i < to; i++) {
+            addRow(adder, adder.rows[i], adder.rows[PART + i], adder.rows[2 * PART + i], splitter, mustTest);
+        }
+    }
+
+    private static void addRow(SparseAdder adder, long coded, long wanted, long place, double splitter, boolean mustTest) {
+        int word = (int) (place >>> WORD);
+        int start = SparseAdder.sumIn(place);
+        int first = adder.firstValues[SparseAdder.stepIn(place)] + SparseAdder.rankIn(place);
+        for (long left = wanted; left != 0; left &= left - 1) {
+            long cell = left & -left;
+            double value = adder.values[first + Long.bitCount(coded & cell - 1)];
+            boolean passes = true;
+            if (mustTest) {
+                passes = value >= adder.least && value < adder.limit;
+                adder.counted[adder.countedAt + word] ^= cell & (adder.keepsZeros ^ (passes ? -1 : 0));
+            }
+            if (passes) {
+                int at = start + Long.numberOfTrailingZeros(cell);
+                double high = value + splitter - splitter;
+                adder.highs[at] += high;
+                adder.lows[at] += value - high;
+            }
+        }
+    }
+
+    private static Runnable warmUpTask(SparseLoops loops) {
+        double[] sums = new double[Long.SIZE];
+        long[] none = new long[WORDS];
+        long[] cells = new long[WORDS];
+        Arrays.fill(cells, 0, Byte.SIZE + 1, 0xF0);
+        SparseAdder adder = new SparseAdder(0.5, 7, sums, sums, new long[WORDS]);
+        return () -> {
+            for (int turn = 0; turn < 4; turn++) {
+                adder.rowCount = 0;
+                loops.count(adder, none, cells, 0);
+                loops.listRows(adder, cells, cells, 0);
+                loops.add(adder, 0, adder.rowCount, turn & 2, turn % 2 == 1);
+            }
+        };
+    }
+}
