@@ -1,9 +1,9 @@
 package org.trixel.piece;
 
-import org.trixel.piece.codec.value.StoredFrames;
 import org.jspecify.annotations.Nullable;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.value.FrameReader;
+import org.trixel.piece.codec.value.StoredFrames;
 
 /**
  * Reads the values of one layer (a variable, or one level of it) of a {@link Patch}, step by step, with the file's

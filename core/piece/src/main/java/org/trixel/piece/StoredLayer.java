@@ -1,12 +1,12 @@
 package org.trixel.piece;
 
-import org.trixel.piece.codec.value.StoredFrames;
 import org.trixel.model.cells.Packing;
 import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.BlockBuffer;
 import org.trixel.piece.codec.bitmap.CellMask;
 import org.trixel.piece.codec.value.FrameBounds;
 import org.trixel.piece.codec.value.FrameReader;
+import org.trixel.piece.codec.value.StoredFrames;
 
 /**
  * Implements {@link Layer} over a block that has been read and checksummed. It maps each visible step to its frame, and

@@ -21,7 +21,9 @@ class CarryLoops {
 
     private static Runnable warmUpTask(CarryLoops loops) {
         int[] columns = IntStream.range(0, GridPatch.COLUMNS).map(i -> i / 2).toArray();
-        long[] rows = LongStream.range(0, GridPatch.ROWS).map(i -> Math.max(i / 3, i - 12)).toArray();
+        long[] rows = LongStream.range(0, GridPatch.ROWS)
+                .map(i -> Math.max(i / 3, i - 12))
+                .toArray();
         CellLink link = new CellLink(
                 ColumnSegment.of(0, columns, 0, GridPatch.COLUMNS),
                 new PartnerRows(new int[GridPatch.ROWS], rows, new int[GridPatch.ROWS]),

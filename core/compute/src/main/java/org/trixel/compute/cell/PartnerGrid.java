@@ -141,7 +141,8 @@ public final class PartnerGrid {
                 for (int i = from; i < to; i++) {
                     untested |= isTested[asked[i]] ? 0 : 1 << asked[i] - part.firstStep;
                 }
-                // A patch that is tested whole is not needed again, so it is read into a buffer that stays in the cache.
+                // A patch that is tested whole is not needed again, so it is read into a buffer that stays in the
+                // cache.
                 GridPatch patch = part.source.patch;
                 Layer layer = Integer.bitCount(untested) == patch.stepCount()
                         ? read(patch, test.layer(), testBuffer)

@@ -61,17 +61,23 @@ final class VectorCarryLoops extends CarryLoops {
             long[] bitmaps) {
         LongVector inFirst = LongVector.fromArray(LONGS, LATER_LANES, ROWS + first - link.firstRow())
                 .sub(LongVector.fromArray(LONGS, LATER_LANES, ROWS + first - link.endRow()))
-                .and(LongVector.fromArray(LONGS, asked, first)).and(link.segment().columns());
+                .and(LongVector.fromArray(LONGS, asked, first))
+                .and(link.segment().columns());
         LongVector inSecond = LongVector.fromArray(LONGS, LATER_LANES, ROWS + second - link.firstRow())
                 .sub(LongVector.fromArray(LONGS, LATER_LANES, ROWS + second - link.endRow()))
-                .and(LongVector.fromArray(LONGS, asked, second)).and(link.segment().columns());
+                .and(LongVector.fromArray(LONGS, asked, second))
+                .and(link.segment().columns());
         // AVX2 can permute only ints, so a word is picked as its two halves.
-        LongVector lanes = LongVector.fromArray(LONGS, link.rows().inBlock(), first).sub(source);
-        IntVector firstPicks = lanes.lanewise(LSHL, 33).add(lanes.add(lanes)).add(1L << 32).reinterpretAsInts();
+        LongVector lanes =
+                LongVector.fromArray(LONGS, link.rows().inBlock(), first).sub(source);
+        IntVector firstPicks =
+                lanes.lanewise(LSHL, 33).add(lanes.add(lanes)).add(1L << 32).reinterpretAsInts();
         lanes = LongVector.fromArray(LONGS, link.rows().inBlock(), second).sub(source);
-        IntVector secondPicks = lanes.lanewise(LSHL, 33).add(lanes.add(lanes)).add(1L << 32).reinterpretAsInts();
+        IntVector secondPicks =
+                lanes.lanewise(LSHL, 33).add(lanes.add(lanes)).add(1L << 32).reinterpretAsInts();
         long[] moves = link.segment().moves();
-        LongVector unused = LongVector.broadcast(LONGS, Long.numberOfTrailingZeros(link.segment().used()));
+        LongVector unused = LongVector.broadcast(
+                LONGS, Long.numberOfTrailingZeros(link.segment().used()));
         LongVector by1 = LongVector.broadcast(LONGS, moves[0]);
         LongVector by2 = LongVector.broadcast(LONGS, moves[1]);
         LongVector by4 = LongVector.broadcast(LONGS, moves[2]);

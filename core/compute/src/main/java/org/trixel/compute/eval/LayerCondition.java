@@ -1,7 +1,5 @@
 package org.trixel.compute.eval;
 
-import org.trixel.piece.codec.value.StoredFrames;
-import org.trixel.piece.codec.bitmap.PlainPlanes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,6 +11,8 @@ import org.trixel.piece.Layer;
 import org.trixel.piece.Patch;
 import org.trixel.piece.codec.BlockBounds;
 import org.trixel.piece.codec.bitmap.BitStreams;
+import org.trixel.piece.codec.bitmap.PlainPlanes;
+import org.trixel.piece.codec.value.StoredFrames;
 
 /**
  * Predicate pushdown: a condition that reads one stored layer and nothing else, tested on the layer's encoded form. It

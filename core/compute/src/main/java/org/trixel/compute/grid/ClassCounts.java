@@ -110,7 +110,10 @@ final class ClassCounts {
         for (int row = 0, end; row < GridPatch.ROWS; row = end) {
             end = classes.endOfBand(row);
             long starts = classes.startsIn(row);
-            if (levels > 1 && added < 1 << RowBitmaps.DIGITS && added * (end - row) < 1024 && classes.widestClass() > 1) {
+            if (levels > 1
+                    && added < 1 << RowBitmaps.DIGITS
+                    && added * (end - row) < 1024
+                    && classes.widestClass() > 1) {
                 listed = starts == 0 ? listed : listBand(row, end, starts, places, counts, listed);
                 continue;
             }

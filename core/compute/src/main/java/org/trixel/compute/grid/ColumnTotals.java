@@ -1,7 +1,5 @@
 package org.trixel.compute.grid;
 
-import org.trixel.piece.codec.value.SparseAdder;
-import org.trixel.piece.codec.value.StoredFrames;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Optional;
@@ -16,6 +14,8 @@ import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 import org.trixel.piece.codec.value.FrameReader;
+import org.trixel.piece.codec.value.SparseAdder;
+import org.trixel.piece.codec.value.StoredFrames;
 
 /**
  * A fast path for the count and sum of a {@link LinearSum}, as in {@code mean(rain.rate)} or {@code mean(a.t - b.t)}, which

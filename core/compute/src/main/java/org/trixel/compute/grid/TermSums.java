@@ -1,10 +1,10 @@
 package org.trixel.compute.grid;
 
-import org.trixel.piece.codec.value.SparseAdder;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.piece.codec.value.FrameReader;
 import org.trixel.piece.codec.value.OctetAdder;
+import org.trixel.piece.codec.value.SparseAdder;
 
 /**
  * The {@link ColumnSums} of one stored layer, for {@link ColumnTotals}. Each frame says what power of two divides its

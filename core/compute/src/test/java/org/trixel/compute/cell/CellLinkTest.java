@@ -1,14 +1,14 @@
 package org.trixel.compute.cell;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import org.trixel.piece.simd.VectorModule;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.trixel.piece.GridPatch.COLUMNS;
 import static org.trixel.piece.GridPatch.ROWS;
 
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.trixel.piece.simd.VectorModule;
 
 class CellLinkTest {
     private static final int STEPS = 4;
@@ -52,8 +52,8 @@ class CellLinkTest {
                 }
             }
 
-CellLink link = new CellLink(ColumnSegment.of(0, columns, first, end), partnerRows, 0, firstRow, endRow);
-loops.carry(link, partners, steps, 1, STEPS, asked, bitmaps);
+            CellLink link = new CellLink(ColumnSegment.of(0, columns, first, end), partnerRows, 0, firstRow, endRow);
+            loops.carry(link, partners, steps, 1, STEPS, asked, bitmaps);
 
             assertThat(bitmaps).as("trial %d", trial).isEqualTo(expected);
         }

@@ -2,13 +2,16 @@ package org.trixel.piece.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.trixel.piece.codec.bitmap.BitStreams;
 import org.trixel.piece.codec.bitmap.CellMask;
+import org.trixel.piece.codec.bitmap.PlainPlanes;
 import org.trixel.piece.codec.value.FrameEncoder;
 import org.trixel.piece.codec.value.FrameReader;
+import org.trixel.piece.codec.value.StoredFrames;
 
 class PlainPlanesTest {
     private static final int TRIALS = 3_000;
@@ -34,8 +37,8 @@ class PlainPlanesTest {
         long whenMissing = -random.nextInt(2);
         double gaps = new double[] {0, 0, 0.3, 1}[random.nextInt(4)];
         float[] values = new float[cells.count()];
-        long[] before =
-                random.longs(2L * words.length).map(word -> word & word << 7).toArray();
+        long[] before = random.longs(2L * words.length).toArray();
+        Arrays.setAll(before, word -> before[word] & ~words[word % words.length]);
         long[] expected = before.clone();
         for (int place = 0, cell = 0; place < CellMask.MAX_CELLS; place++) {
             if ((words[place >> 6] >>> place & 1) != 0) {
@@ -48,8 +51,8 @@ class PlainPlanesTest {
         byte[] block = FrameEncoder.toBlock(List.of(new FrameEncoder(CellMask.MAX_CELLS).encode(values, cells)));
         long[] passing = before.clone();
 
-        boolean isTaken = new FrameReader(block, 1, cells).addClasses(0, classes, whenMissing, passing, words.length);
-
+        StoredFrames frames = new StoredFrames(new FrameReader(block, 1, cells), new int[2]);
+        boolean isTaken = frames.addClasses(2, classes, whenMissing, new PlainPlanes(), passing, 0) == 0;
         assertThat(passing).as("seed %d", seed).isEqualTo(isTaken ? expected : before);
         return isTaken;
     }

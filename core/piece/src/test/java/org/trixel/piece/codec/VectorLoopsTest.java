@@ -60,7 +60,15 @@ class VectorLoopsTest {
         long[][] planes = new long[BitPlanes.MAX_PLANES][];
         Arrays.setAll(planes, plane -> plane < count ? bitmap(random) : new long[BitStreams.WORDS]);
         long[] kept = bitmap(random);
-        loops.test(planes, count, random.nextInt(1 << (1 << count)), bitmap(random), -random.nextInt(2), bitmap(random), kept, 0);
+        loops.test(
+                planes,
+                count,
+                random.nextInt(1 << (1 << count)),
+                bitmap(random),
+                -random.nextInt(2),
+                bitmap(random),
+                kept,
+                0);
         return new long[][] {decoded, kept, {length, loops.count(kept)}};
     }
 

@@ -41,7 +41,15 @@ public class BitmapLoops {
     /**
      * As {@link BitPlanes#test}, for a set of Gray codes. The planes from {@code count} on are empty.
      */
-    public void test(long[][] planes, int count, int codes, long[] missing, long whenMissing, long[] cells, long[] passing, int at) {
+    public void test(
+            long[][] planes,
+            int count,
+            int codes,
+            long[] missing,
+            long whenMissing,
+            long[] cells,
+            long[] passing,
+            int at) {
         for (int word = 0; word < BitStreams.WORDS; word++) {
             long low = planes[0][word];
             long high = planes[1][word];

@@ -58,7 +58,15 @@ public final class VectorBitmapLoops extends BitmapLoops {
     }
 
     @Override
-    public void test(long[][] planes, int count, int codes, long[] missing, long whenMissing, long[] cells, long[] passing, int at) {
+    public void test(
+            long[][] planes,
+            int count,
+            int codes,
+            long[] missing,
+            long whenMissing,
+            long[] cells,
+            long[] passing,
+            int at) {
         if (count > 2) {
             super.test(planes, count, codes, missing, whenMissing, cells, passing, at);
         } else {
@@ -66,14 +74,24 @@ public final class VectorBitmapLoops extends BitmapLoops {
         }
     }
 
-    private static void test(long[] lows, long[] highs, int codes, long[] missing, long whenMissing, long[] cells, long[] passing, int at) {
+    private static void test(
+            long[] lows,
+            long[] highs,
+            int codes,
+            long[] missing,
+            long whenMissing,
+            long[] cells,
+            long[] passing,
+            int at) {
         for (int word = 0; word < BitStreams.WORDS; word += LANES) {
             LongVector low = LongVector.fromArray(LONGS, lows, word);
             LongVector ifLow = LongVector.broadcast(LONGS, bit(codes, 0)).bitwiseBlend(bit(codes, 1), low);
             LongVector ifHigh = LongVector.broadcast(LONGS, bit(codes, 2)).bitwiseBlend(bit(codes, 3), low);
             LongVector passed = ifLow.bitwiseBlend(ifHigh, LongVector.fromArray(LONGS, highs, word))
                     .bitwiseBlend(whenMissing, LongVector.fromArray(LONGS, missing, word));
-            LongVector.fromArray(LONGS, passing, at + word).bitwiseBlend(passed, LongVector.fromArray(LONGS, cells, word)).intoArray(passing, at + word);
+            LongVector.fromArray(LONGS, passing, at + word)
+                    .bitwiseBlend(passed, LongVector.fromArray(LONGS, cells, word))
+                    .intoArray(passing, at + word);
         }
     }
 

@@ -20,7 +20,8 @@ public final class SparseAdder {
     /** The length of each of the three parts of {@link #rows}, with room for a vector more. */
     static final int PART = MAX_STEPS * BitStreams.WORDS + Byte.SIZE;
 
-    // Where a row's place holds the rank of its first non-zero cell, the index of its first sum, and its word among all steps'.
+    // Where a row's place holds the rank of its first non-zero cell, the index of its first sum, and its word among all
+    // steps'.
     static final int RANK = 32;
     static final int SUM = 43;
     static final int WORD = 54;
@@ -29,6 +30,7 @@ public final class SparseAdder {
     private static final int ENOUGH_VALUES = 2048;
 
     private static final int ENOUGH_ROWS = 128;
+    static final int MAX_STRIPS = (ENOUGH_ROWS + BitStreams.WORDS + 1) * Byte.SIZE;
 
     /** The least floats that are not below the ends of the range. */
     final float least;
@@ -59,7 +61,7 @@ public final class SparseAdder {
     final int[] firstValues = new int[MAX_STEPS];
 
     /** Scratch space for the vector loops. */
-    final long[] strips = new long[(ENOUGH_ROWS + BitStreams.WORDS + 1) * Byte.SIZE];
+    final long[] strips = new long[MAX_STRIPS];
 
     /** By step, its codes and the end of its rows in the list. */
     private final PackedCodes[] codesOfSteps = new PackedCodes[MAX_STEPS];
@@ -83,7 +85,12 @@ public final class SparseAdder {
     }
 
     SparseAdder(
-            double least, double limit, double[] highs, double[] lows, long[] counted, Supplier<SparseLoops> bestLoops) {
+            double least,
+            double limit,
+            double[] highs,
+            double[] lows,
+            long[] counted,
+            Supplier<SparseLoops> bestLoops) {
         this.bestLoops = bestLoops;
         this.least = ceiling(least);
         this.limit = ceiling(limit);
@@ -112,6 +119,7 @@ public final class SparseAdder {
      * @param kept a bitmap for each step, from step 0 on
      * @param starts for each row, the index of its first sum. The array must never change.
      */
+    @SuppressWarnings("ReferenceEquality") // The starts never change.
     public int select(StoredFrames stored, int from, int to, long[] kept, int[] starts, int at) {
         SparseLoops loops = bestLoops.get();
         for (int row = 0; starts != this.starts && row < BitStreams.WORDS; row++) {
@@ -125,6 +133,11 @@ public final class SparseAdder {
         leastCode = BEYOND_CODES;
         greatestCode = -BEYOND_CODES;
         usedBits = 0;
+        if (keepsZeros == 0) {
+            Arrays.fill(counted, at, at + (to - from) * BitStreams.WORDS, 0);
+        } else {
+            System.arraycopy(kept, from * BitStreams.WORDS, counted, at, (to - from) * BitStreams.WORDS);
+        }
         int declined = 0;
         for (int step = from; step < to; step++) {
             declined |= select(loops, stored.at(step), step, kept) ? 0 : 1 << step;
@@ -134,8 +147,10 @@ public final class SparseAdder {
 
     private boolean select(SparseLoops loops, FrameReader frame, int step, long[] kept) {
         int first = step * BitStreams.WORDS;
+        if (frame.hasMissing()) {
+            loops.subtract(frame.missing(), counted, countedAt + first);
+        }
         if (!frame.hasNonZeros()) {
-            loops.count(this, frame.missing(), kept, first);
             return true;
         }
         if (frame.hasPlainCodesOf(coding)) {
@@ -143,7 +158,6 @@ public final class SparseAdder {
             long greatest = codes.codeOf(codes.largest());
             if (codes.width() + codes.shift() <= Integer.SIZE && coding.givesFloats(codes)) {
                 int before = rowCount;
-                loops.count(this, frame.missing(), kept, first);
                 frame.expectBits(codes.width() * loops.listRows(this, frame.nonZero(), kept, first));
                 long hasWanted = before - rowCount >> 31;
                 codesOfSteps[step] = codes;
@@ -172,7 +186,8 @@ public final class SparseAdder {
         // The lowest bit of a float's code is its sign.
         int shift = isFloat && (usedBits & 1) == 0 ? 1 : 0;
         long base = isFloat ? leastCode & ~1 : leastCode;
-        PackedCodes all = new PackedCodes(PackedCodes.NONE.bytes(), 0, base, shift, Integer.SIZE, greatestCode - base >> shift);
+        PackedCodes all =
+                new PackedCodes(PackedCodes.NONE.bytes(), 0, base, shift, Integer.SIZE, greatestCode - base >> shift);
         coding.bound(all, bounds);
         Arrays.sort(bounds);
         return coding.quantum(all);

@@ -1,15 +1,11 @@
 package org.trixel.piece.codec.value;
 
+import static org.trixel.piece.codec.bitmap.BitStreams.WORDS;
 import static org.trixel.piece.codec.value.SparseAdder.PART;
 import static org.trixel.piece.codec.value.SparseAdder.RANK;
-import static org.trixel.piece.codec.value.SparseAdder.SUM;
 import static org.trixel.piece.codec.value.SparseAdder.WORD;
-import static org.trixel.piece.codec.bitmap.CellMask.MAX_CELLS;
-import static org.trixel.piece.codec.bitmap.BitStreams.WORDS;
 
 import java.util.Arrays;
-import org.trixel.piece.codec.BlockBuffer;
-import org.trixel.piece.codec.LittleEndian;
 import org.trixel.piece.simd.VectorKernels;
 
 /**
@@ -21,14 +17,14 @@ class SparseLoops {
     static final VectorKernels<SparseLoops> KERNELS =
             new VectorKernels<>(new SparseLoops(), () -> new VectorSparseLoops(), SparseLoops::warmUpTask);
 
-    /** Begins the bitmap of counted cells of the step that starts at a word. */
-    void count(SparseAdder adder, long[] missing, long[] kept, int first) {
+    /** Clears some cells of the bitmap that starts at an index. */
+    void subtract(long[] cells, long[] bitmaps, int at) {
         for (int row = 0; row < WORDS; row++) {
-            adder.counted[adder.countedAt + first + row] = kept[first + row] & ~missing[row] & adder.keepsZeros;
+            bitmaps[at + row] &= ~cells[row];
         }
     }
 
-    /** Adds that step's rows with kept non-zero cells to the list, and returns the number of all its non-zero cells. */
+    /** Lists the rows with kept non-zero cells of the step that starts at a word, and returns the number of all its non-zero cells. */
     int listRows(SparseAdder adder, long[] nonZero, long[] kept, int first) {
         int count = adder.rowCount;
         int rank = 0;
@@ -51,7 +47,8 @@ class SparseLoops {
         }
     }
 
-    private static void addRow(SparseAdder adder, long coded, long wanted, long place, double splitter, boolean mustTest) {
+    private static void addRow(
+            SparseAdder adder, long coded, long wanted, long place, double splitter, boolean mustTest) {
         int word = (int) (place >>> WORD);
         int start = SparseAdder.sumIn(place);
         int first = adder.firstValues[SparseAdder.stepIn(place)] + SparseAdder.rankIn(place);
@@ -81,7 +78,7 @@ class SparseLoops {
         return () -> {
             for (int turn = 0; turn < 4; turn++) {
                 adder.rowCount = 0;
-                loops.count(adder, none, cells, 0);
+                loops.subtract(none, cells, 0);
                 loops.listRows(adder, cells, cells, 0);
                 loops.add(adder, 0, adder.rowCount, turn & 2, turn % 2 == 1);
             }

@@ -42,8 +42,8 @@ public record StoredFrames(FrameReader frames, int[] frameOfStep) {
             }
         }
         if (tested != 0) {
-plain.spread(tested, frames.cells(), passing, at);
-}
+            plain.spread(tested, frames.cells(), passing, at);
+        }
         return declined;
     }
 }

@@ -1,35 +1,30 @@
 package org.trixel.piece.codec.value;
 
-import static org.trixel.piece.codec.value.SparseAdder.stepIn;
-import static org.trixel.piece.codec.value.SparseAdder.rankIn;
-import static org.trixel.piece.codec.value.SparseAdder.sumIn;
-import static org.trixel.piece.simd.PreferredSpecies.FLOATS;
-import jdk.incubator.vector.FloatVector;
-import static org.trixel.piece.codec.value.SparseAdder.PART;
-import static org.trixel.piece.codec.value.SparseAdder.RANK;
-import static org.trixel.piece.codec.value.SparseAdder.SUM;
-import static org.trixel.piece.codec.value.SparseAdder.WORD;
-import static org.trixel.piece.codec.bitmap.CellMask.MAX_CELLS;
-import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.AND_NOT;
-import static jdk.incubator.vector.VectorOperators.D2F;
+import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.F2D;
 import static jdk.incubator.vector.VectorOperators.GE;
-import static jdk.incubator.vector.VectorOperators.I2D;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static org.trixel.piece.codec.bitmap.BitStreams.WORDS;
-import static org.trixel.piece.simd.PreferredSpecies.BYTES;
+import static org.trixel.piece.codec.value.SparseAdder.PART;
+import static org.trixel.piece.codec.value.SparseAdder.RANK;
+import static org.trixel.piece.codec.value.SparseAdder.SUM;
+import static org.trixel.piece.codec.value.SparseAdder.WORD;
+import static org.trixel.piece.codec.value.SparseAdder.rankIn;
+import static org.trixel.piece.codec.value.SparseAdder.stepIn;
+import static org.trixel.piece.codec.value.SparseAdder.sumIn;
 import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
-import static org.trixel.piece.simd.PreferredSpecies.HALF_FLOATS;
+import static org.trixel.piece.simd.PreferredSpecies.FLOATS;
 import static org.trixel.piece.simd.PreferredSpecies.INTS;
 import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
+import com.google.common.math.IntMath;
 import java.util.stream.IntStream;
-import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
@@ -54,16 +49,23 @@ final class VectorSparseLoops extends SparseLoops {
     private static final long[] LATER_LANES =
             IntStream.range(0, 2 * LANES).mapToLong(i -> i < LANES ? 0 : -1).toArray();
 
-    private static final int[] LAST_WORD = IntStream.range(0, STRIP).map(i -> STRIP - 2 + i % 2).toArray();
+    private static final int[] LAST_WORD =
+            IntStream.range(0, STRIP).map(i -> STRIP - 2 + i % 2).toArray();
+
+    /** For each length of a list, a step of about three eighths of it, by which going round meets every entry once. */
+    private static final int[] STRIDES = IntStream.range(0, SparseAdder.MAX_STRIPS)
+            .map(count -> IntStream.iterate(count * 3 / 8, stride -> stride + 1)
+                    .filter(stride -> IntMath.gcd(stride, count) == 1)
+                    .findFirst()
+                    .orElseThrow())
+            .toArray();
 
     @Override
-    void count(SparseAdder adder, long[] missing, long[] kept, int first) {
-        LongVector keepsZeros = LongVector.broadcast(LONGS, adder.keepsZeros);
+    void subtract(long[] cells, long[] bitmaps, int at) {
         for (int row = 0; row < WORDS; row += LANES) {
-            LongVector.fromArray(LONGS, kept, first + row)
-                    .lanewise(AND_NOT, LongVector.fromArray(LONGS, missing, row))
-                    .and(keepsZeros)
-                    .intoArray(adder.counted, adder.countedAt + first + row);
+            LongVector.fromArray(LONGS, bitmaps, at + row)
+                    .lanewise(AND_NOT, LongVector.fromArray(LONGS, cells, row))
+                    .intoArray(bitmaps, at + row);
         }
     }
 
@@ -91,7 +93,9 @@ final class VectorSparseLoops extends SparseLoops {
                     .lanewise(LSHL, RANK)
                     .or(step)
                     .or(LongVector.fromArray(LONGS, adder.places, row));
-            total = total.add(IntVector.fromArray(INTS, LAST_WORD, 0).selectFrom(upTo.reinterpretAsInts()).reinterpretAsLongs());
+            total = total.add(IntVector.fromArray(INTS, LAST_WORD, 0)
+                    .selectFrom(upTo.reinterpretAsInts())
+                    .reinterpretAsLongs());
             VectorMask<Long> listed = wanted.compare(NE, 0);
             coded.compress(listed).intoArray(rows, count);
             wanted.compress(listed).intoArray(rows, PART + count);
@@ -119,15 +123,22 @@ final class VectorSparseLoops extends SparseLoops {
         int count = 0;
         for (int i = from; i < to; i += LANES) {
             LongVector coded = LongVector.fromArray(LONGS, rows, i);
-            LongVector wanted = LongVector.fromArray(LONGS, rows, PART + i).lanewise(AND_NOT, LongVector.fromArray(LONGS, LATER_LANES, Math.max(0, i + LANES - to)));
+            LongVector wanted = LongVector.fromArray(LONGS, rows, PART + i)
+                    .lanewise(AND_NOT, LongVector.fromArray(LONGS, LATER_LANES, Math.max(0, i + LANES - to)));
             LongVector places = LongVector.fromArray(LONGS, rows, 2 * PART + i);
             for (int column = 0; column < Long.SIZE; column += STRIP) {
                 LongVector codedHere = coded.and(IN_STRIP);
                 LongVector wantedHere = wanted.and(IN_STRIP);
                 VectorMask<Long> listed = wantedHere.compare(NE, 0);
-                wantedHere.lanewise(LSHL, Short.SIZE).or(codedHere).or(places).compress(listed).intoArray(strips, count);
+                wantedHere
+                        .lanewise(LSHL, Short.SIZE)
+                        .or(codedHere)
+                        .or(places)
+                        .compress(listed)
+                        .intoArray(strips, count);
                 count += listed.trueCount();
-                places = places.add(codedHere.lanewise(BIT_COUNT).lanewise(LSHL, RANK).or((long) STRIP << SUM));
+                places = places.add(
+                        codedHere.lanewise(BIT_COUNT).lanewise(LSHL, RANK).or((long) STRIP << SUM));
                 coded = coded.lanewise(LSHR, STRIP);
                 wanted = wanted.lanewise(LSHR, STRIP);
             }
@@ -137,15 +148,20 @@ final class VectorSparseLoops extends SparseLoops {
 
     /** Drops the wanted cells that are out of range, and corrects the counted ones. */
     private static void testStrips(SparseAdder adder, int count) {
-        FloatVector least = IntVector.broadcast(INTS, Float.floatToRawIntBits(adder.least)).reinterpretAsFloats();
-        FloatVector limit = IntVector.broadcast(INTS, Float.floatToRawIntBits(adder.limit)).reinterpretAsFloats();
+        FloatVector least =
+                IntVector.broadcast(INTS, Float.floatToRawIntBits(adder.least)).reinterpretAsFloats();
+        FloatVector limit =
+                IntVector.broadcast(INTS, Float.floatToRawIntBits(adder.limit)).reinterpretAsFloats();
         long[] strips = adder.strips;
         for (int i = 0; i < count; i++) {
             long strip = strips[i];
-            FloatVector values = FloatVector.fromArray(FLOATS, adder.values, adder.firstValues[stepIn(strip)] + rankIn(strip));
-            long passed = Long.expand(values.compare(GE, least).and(values.compare(LT, limit)).toLong(), strip & IN_STRIP);
+            FloatVector values =
+                    FloatVector.fromArray(FLOATS, adder.values, adder.firstValues[stepIn(strip)] + rankIn(strip));
+            long passed = Long.expand(
+                    values.compare(GE, least).and(values.compare(LT, limit)).toLong(), strip & IN_STRIP);
             long wanted = strip >>> Short.SIZE & IN_STRIP;
-            adder.counted[adder.countedAt + (int) (strip >>> WORD)] ^= ((adder.keepsZeros ^ passed) & wanted) << sumIn(strip);
+            adder.counted[adder.countedAt + (int) (strip >>> WORD)] ^=
+                    ((adder.keepsZeros ^ passed) & wanted) << sumIn(strip);
             strips[i] = strip ^ (wanted & ~passed) << Short.SIZE;
         }
     }
@@ -158,25 +174,38 @@ final class VectorSparseLoops extends SparseLoops {
         float[] values = adder.values;
         int[] firstValues = adder.firstValues;
         double[] highs = adder.highs;
-        for (int i = 0; i < count; i++) {
+        // Neighbours in the list mostly have the same sums, and each would wait for the store of the one before.
+        for (int unadded = count, i = 0, stride = STRIDES[count]; unadded > 0; unadded--) {
             long strip = strips[i];
-            IntVector bits = FloatVector.fromArray(FLOATS, values, firstValues[stepIn(strip)] + rankIn(strip)).reinterpretAsInts();
+            i -= stride;
+            i += count & i >> 31;
+            IntVector bits = FloatVector.fromArray(FLOATS, values, firstValues[stepIn(strip)] + rankIn(strip))
+                    .reinterpretAsInts();
             if (IS_WIDE) {
-                bits = IntVector.zero(INTS).blend(bits.expand(VectorMask.fromLong(INTS, strip)), VectorMask.fromLong(INTS, strip >>> Short.SIZE));
+                bits = IntVector.zero(INTS)
+                        .blend(
+                                bits.expand(VectorMask.fromLong(INTS, strip)),
+                                VectorMask.fromLong(INTS, strip >>> Short.SIZE));
             } else {
                 bits = IntVector.fromArray(INTS, RANKS, ((int) strip & 0xFF) * Byte.SIZE)
                         .selectFrom(bits)
-                        .and(IntVector.fromArray(INTS, VectorOctetLoops.INT_MASKS, ((int) strip >>> Short.SIZE & 0xFF) * Byte.SIZE));
+                        .and(IntVector.fromArray(
+                                INTS, VectorOctetLoops.INT_MASKS, ((int) strip >>> Short.SIZE & 0xFF) * Byte.SIZE));
             }
             DoubleVector left = (DoubleVector) bits.reinterpretAsFloats().convertShape(F2D, DOUBLES, 0);
-            DoubleVector right = (DoubleVector) upperHalf.selectFrom(bits).reinterpretAsFloats().convertShape(F2D, DOUBLES, 0);
+            DoubleVector right = (DoubleVector)
+                    upperHalf.selectFrom(bits).reinterpretAsFloats().convertShape(F2D, DOUBLES, 0);
             int at = sumIn(strip);
             if (splitterBits != 0) {
                 DoubleVector high = left.add(split).sub(split);
-                DoubleVector.fromArray(DOUBLES, adder.lows, at).add(left.sub(high)).intoArray(adder.lows, at);
+                DoubleVector.fromArray(DOUBLES, adder.lows, at)
+                        .add(left.sub(high))
+                        .intoArray(adder.lows, at);
                 left = high;
                 high = right.add(split).sub(split);
-                DoubleVector.fromArray(DOUBLES, adder.lows, at + LANES).add(right.sub(high)).intoArray(adder.lows, at + LANES);
+                DoubleVector.fromArray(DOUBLES, adder.lows, at + LANES)
+                        .add(right.sub(high))
+                        .intoArray(adder.lows, at + LANES);
                 right = high;
             }
             DoubleVector.fromArray(DOUBLES, highs, at).add(left).intoArray(highs, at);
