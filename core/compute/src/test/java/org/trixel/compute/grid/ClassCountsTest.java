@@ -17,10 +17,11 @@ class ClassCountsTest {
 
     @Test
     void itCountsEachClassThroughAnyNumberOfBitmapsUntilItIsFull() {
-        for (int trial = 0; trial < 120; trial++) {
+        for (int trial = 0; trial < 200; trial++) {
             int bandStarts = List.of(1, -1, random.nextInt() | 1).get(random.nextInt(3));
             long runStarts = List.of(1L, -1L, random.nextLong() | 1).get(random.nextInt(3));
-            int bitmaps = List.of(1, 2, 32, 33, 255, random.nextInt(1, 256)).get(random.nextInt(6));
+            int bitmaps =
+                    List.of(1, 2, 31, 32, 33, 63, 255, random.nextInt(1, 256)).get(random.nextInt(8));
             check(bandStarts, runStarts, bitmaps, -random.nextInt(2));
         }
     }

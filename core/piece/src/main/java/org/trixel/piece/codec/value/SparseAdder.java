@@ -30,7 +30,7 @@ public final class SparseAdder {
     private static final int ENOUGH_VALUES = 2048;
 
     private static final int ENOUGH_ROWS = 128;
-    static final int MAX_STRIPS = (ENOUGH_ROWS + BitStreams.WORDS + 1) * Byte.SIZE;
+    private static final int MAX_STRIPS = (ENOUGH_ROWS + BitStreams.WORDS + 1) * Byte.SIZE;
 
     /** The least floats that are not below the ends of the range. */
     final float least;
@@ -159,10 +159,10 @@ public final class SparseAdder {
             if (codes.width() + codes.shift() <= Integer.SIZE && coding.givesFloats(codes)) {
                 int before = rowCount;
                 frame.expectBits(codes.width() * loops.listRows(this, frame.nonZero(), kept, first));
-                long hasWanted = before - rowCount >> 31;
+                int hasWanted = before - rowCount >> 31;
                 codesOfSteps[step] = codes;
                 rowEnds[step] = rowCount;
-                stepsWithRows |= (int) hasWanted & 1 << step;
+                stepsWithRows |= hasWanted & 1 << step;
                 long lower = codes.base() - leastCode;
                 long higher = greatest - greatestCode;
                 leastCode += lower & lower >> 63 & hasWanted;

@@ -21,7 +21,6 @@ import static org.trixel.piece.simd.PreferredSpecies.FLOATS;
 import static org.trixel.piece.simd.PreferredSpecies.INTS;
 import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 
-import com.google.common.math.IntMath;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
@@ -51,14 +50,6 @@ final class VectorSparseLoops extends SparseLoops {
 
     private static final int[] LAST_WORD =
             IntStream.range(0, STRIP).map(i -> STRIP - 2 + i % 2).toArray();
-
-    /** For each length of a list, a step of about three eighths of it, by which going round meets every entry once. */
-    private static final int[] STRIDES = IntStream.range(0, SparseAdder.MAX_STRIPS)
-            .map(count -> IntStream.iterate(count * 3 / 8, stride -> stride + 1)
-                    .filter(stride -> IntMath.gcd(stride, count) == 1)
-                    .findFirst()
-                    .orElseThrow())
-            .toArray();
 
     @Override
     void subtract(long[] cells, long[] bitmaps, int at) {
@@ -174,11 +165,8 @@ final class VectorSparseLoops extends SparseLoops {
         float[] values = adder.values;
         int[] firstValues = adder.firstValues;
         double[] highs = adder.highs;
-        // Neighbours in the list mostly have the same sums, and each would wait for the store of the one before.
-        for (int unadded = count, i = 0, stride = STRIDES[count]; unadded > 0; unadded--) {
+        for (int i = 0; i < count; i++) {
             long strip = strips[i];
-            i -= stride;
-            i += count & i >> 31;
             IntVector bits = FloatVector.fromArray(FLOATS, values, firstValues[stepIn(strip)] + rankIn(strip))
                     .reinterpretAsInts();
             if (IS_WIDE) {

@@ -42,7 +42,7 @@ class OctetAdderTest {
                 .toArray();
         Packing packing =
                 random.nextInt(3) > 0 ? Packing.NONE : new Packing(random.nextDouble(-2, 2), 3 + random.nextDouble());
-        double[][] numbers = numbers(random, places.length);
+        double[][] numbers = numbers(random, STEPS, places.length);
         FrameReader frames = encode(numbers, packing, cells, random.nextInt(8) > 0);
         double cut = packing.unpack(numbers[0][0]);
         double least = random.nextInt(4) == 0 && !Double.isNaN(cut) ? cut : Double.NEGATIVE_INFINITY;
@@ -92,7 +92,7 @@ class OctetAdderTest {
     }
 
     /** Full; scattered; or a run in each row, which may be empty. */
-    private static long[] bitmap(Random random, int kind) {
+    static long[] bitmap(Random random, int kind) {
         long[] words = new long[WORDS];
         Arrays.setAll(words, word -> switch (kind) {
             case 0 -> -1;
@@ -102,7 +102,7 @@ class OctetAdderTest {
         return words;
     }
 
-    private static double[][] numbers(Random random, int count) {
+    static double[][] numbers(Random random, int steps, int count) {
         double sign = random.nextBoolean() ? 1 : -1;
         int spread = 1 << random.nextInt(17);
         DoubleSupplier number = switch (random.nextInt(7)) {
@@ -116,8 +116,8 @@ class OctetAdderTest {
         };
         double zeros = new double[] {0, 0, 0.2, 0.9}[random.nextInt(4)];
         boolean gapsMove = random.nextBoolean();
-        double[][] numbers = new double[STEPS][count];
-        for (int step = 0; step < STEPS; step++) {
+        double[][] numbers = new double[steps][count];
+        for (int step = 0; step < steps; step++) {
             Random gaps = new Random(gapsMove ? step : 0);
             for (int cell = 0; cell < count; cell++) {
                 double draw = gaps.nextDouble();
@@ -127,7 +127,7 @@ class OctetAdderTest {
         return numbers;
     }
 
-    private static FrameReader encode(double[][] numbers, Packing packing, CellMask cells, boolean hasRoom) {
+    static FrameReader encode(double[][] numbers, Packing packing, CellMask cells, boolean hasRoom) {
         FrameEncoder encoder = new FrameEncoder(CellMask.MAX_CELLS);
         int[] indexes = IntStream.range(0, cells.count()).toArray();
         List<byte[]> frames = new ArrayList<>();
@@ -139,6 +139,6 @@ class OctetAdderTest {
         if (hasRoom) {
             System.arraycopy(block, 0, buffer.take(block.length), 0, block.length);
         }
-        return new FrameReader(buffer, STEPS, cells);
+        return new FrameReader(buffer, numbers.length, cells);
     }
 }
