@@ -95,7 +95,7 @@ public final class PartnerGrid {
         private final @Nullable Part[] parts;
         private final boolean[] isTested = new boolean[steps.count()];
         /** As {@link CellLink#carry} takes them. */
-        private final long[] passed = new long[(steps.count() + 1) * GridPatch.ROWS];
+        private final long[] passed = scratch.zeros((steps.count() + 1) * GridPatch.ROWS);
 
         private TestedBlock(TestKey key) {
             block = key.block;
@@ -145,7 +145,7 @@ public final class PartnerGrid {
                 // cache.
                 GridPatch patch = part.source.patch;
                 Layer layer = Integer.bitCount(untested) == patch.stepCount()
-                        ? read(patch, test.layer(), testBuffer)
+                        ? scratch.read(patch, test.layer())
                         : layerOf(part, test.layer());
                 test.addPassing(layer, untested, part.source.rows, passed, CellLink.startOf(part.firstStep));
             }
@@ -174,12 +174,17 @@ public final class PartnerGrid {
     private final double[][] nearbyValues;
     private final long[] some = new long[GridPatch.ROWS];
     private final double[] decoded = new double[Patch.MAX_CELLS];
-    private final BlockBuffer testBuffer = new BlockBuffer();
+    private final PartnerScratch scratch;
     private final BlockBuffer alignedBuffer = new BlockBuffer();
     private @Nullable OpenLayer aligned;
     private @Nullable CellPicker picker;
 
     public PartnerGrid(Job job, Join join, TileInput input) {
+        this(job, join, input, new PartnerScratch());
+    }
+
+    public PartnerGrid(Job job, Join join, TileInput input, PartnerScratch scratch) {
+        this.scratch = scratch;
         long share = CACHE_BYTES / Math.max(2, job.joins().size());
         layers = new RecentValues<>(share, (key, _) -> key.bytes, Layer::bytesHeld);
         indexedLayers = RecentValues.ofBytes(share, IndexedLayer::bytesHeld);
@@ -306,19 +311,14 @@ public final class PartnerGrid {
             RowBitmaps.subtract(cells, source.rows, NO_CELLS, some, 0);
             if (RowBitmaps.isEmpty(some)) {
                 if (aligned == null || aligned.source != source.number || aligned.layer != layer) {
-                    aligned = new OpenLayer(source.number, layer, read(source.patch, layer, alignedBuffer));
+                    int before = alignedBuffer.capacity();
+                    aligned = new OpenLayer(source.number, layer, source.patch.layer(layer, alignedBuffer));
+                    MemoryAccount.current().add(MemoryUse.PARTNERS, alignedBuffer.capacity() - before);
                 }
                 return aligned.values.frame(step - part.firstStep);
             }
         }
         return null;
-    }
-
-    private static Layer read(Patch patch, int layer, BlockBuffer buffer) {
-        int before = buffer.capacity();
-        Layer values = patch.layer(layer, buffer);
-        MemoryAccount.current().add(MemoryUse.PARTNERS, buffer.capacity() - before);
-        return values;
     }
 
     /** Offers the block's patches in turn, for as long as cells are wanted. Returns false if one could not be taken. */

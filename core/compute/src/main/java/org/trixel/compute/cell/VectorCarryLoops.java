@@ -1,5 +1,6 @@
 package org.trixel.compute.cell;
 
+import static jdk.incubator.vector.VectorOperators.AND_NOT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static org.trixel.piece.GridPatch.ROWS;
@@ -87,12 +88,15 @@ final class VectorCarryLoops extends CarryLoops {
         for (int step = from; step < to; step++) {
             LongVector bits = LongVector.fromArray(LONGS, partners, CellLink.startOf(steps[step]) + source)
                     .lanewise(LSHR, unused);
-            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 32), by32);
-            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 16), by16);
-            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 8), by8);
-            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 4), by4);
-            bits = bits.bitwiseBlend(bits.lanewise(LSHL, 2), by2);
-            IntVector halves = bits.bitwiseBlend(bits.lanewise(LSHL, 1), by1).reinterpretAsInts();
+            bits = bits.lanewise(LSHL, 32).and(by32).or(bits.lanewise(AND_NOT, by32));
+            bits = bits.lanewise(LSHL, 16).and(by16).or(bits.lanewise(AND_NOT, by16));
+            bits = bits.lanewise(LSHL, 8).and(by8).or(bits.lanewise(AND_NOT, by8));
+            bits = bits.lanewise(LSHL, 4).and(by4).or(bits.lanewise(AND_NOT, by4));
+            bits = bits.lanewise(LSHL, 2).and(by2).or(bits.lanewise(AND_NOT, by2));
+            IntVector halves = bits.lanewise(LSHL, 1)
+                    .and(by1)
+                    .or(bits.lanewise(AND_NOT, by1))
+                    .reinterpretAsInts();
             LongVector one = firstPicks
                     .selectFrom(halves)
                     .reinterpretAsLongs()

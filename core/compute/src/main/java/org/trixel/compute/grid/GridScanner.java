@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PartnerGrid;
+import org.trixel.compute.cell.PartnerScratch;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.BoundsFilter;
 import org.trixel.compute.plain.PlainScanner;
@@ -60,6 +61,7 @@ public final class GridScanner implements TileScanner {
     private final Optional<WholeGroups> wholeGroups;
     private final GridStep at;
     private final RectangleAxes axes;
+    private final PartnerScratch partnerScratch = new PartnerScratch();
     private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
     /** Tiles of the same trixel have the same footprints. */
     private final RecentValues<PatchFootprint, GridLayout> layouts =
@@ -129,7 +131,7 @@ public final class GridScanner implements TileScanner {
         }
         if (!stacks.isEmpty()) {
             List<PartnerGrid> partners = job.joins().stream()
-                    .map(join -> new PartnerGrid(job, join, tile))
+                    .map(join -> new PartnerGrid(job, join, tile, partnerScratch))
                     .toList();
             wholeGroups.ifPresent(groups -> groups.enterTile(tile.tile().period(), stacks.keySet()));
             List<Patch> declined = new ArrayList<>();
@@ -141,6 +143,7 @@ public final class GridScanner implements TileScanner {
             wholeGroups.ifPresent(WholeGroups::leaveTile);
             schedules.clear();
             at.leaveTile();
+            partnerScratch.leaveTile();
             if (!declined.isEmpty()) {
                 plain.get().scan(new TileInput(tile.tile(), declined, tile.partners(), tile.summaries()));
             }

@@ -37,7 +37,7 @@ final class TermSums {
     private double lowReach;
 
     TermSums(LinearSum.Term term, ThresholdRange range, long[] counted) {
-        MemoryAccount.current().add(MemoryUse.FORMULAS, GridCollector.SCRATCH_BYTES);
+        MemoryAccount.current().add(MemoryUse.FORMULAS, 7L * GridCollector.SCRATCH_BYTES / 4);
         this.term = term;
         adder = new OctetAdder(range.least(), range.limit(), highs.sums, lows.sums, counted);
         sparseAdder = new SparseAdder(range.least(), range.limit(), highs.sums, lows.sums, counted);

@@ -22,6 +22,11 @@ public class BitmapLoops {
         for (int word = 0; word < BitStreams.WORDS; word++) {
             bitmap[word] = cells[word] & -(full >>> word & 1);
         }
+        return decodeMixed(bytes, start, mixed, cells, bitmap);
+    }
+
+    /** As {@link #decodeEdges}, for the mixed words alone. */
+    static int decodeMixed(byte[] bytes, int start, int mixed, long[] cells, long[] bitmap) {
         int first = start + Integer.bitCount(mixed);
         int last = bytes.length - Long.BYTES;
         int at = first;

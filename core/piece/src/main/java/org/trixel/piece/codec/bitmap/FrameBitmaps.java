@@ -19,9 +19,12 @@ public final class FrameBitmaps {
     /** As a form: an array holds what is left of an earlier frame. */
     private static final int STALE = -1;
 
+    /** Most blocks have no missing cell, and most of a halo's are never decoded, so arrays are made only when needed. */
+    private static final long[] NO_CELLS = new long[BitStreams.WORDS];
+
     private final CellMask cells;
-    private final long[] missing = new long[BitStreams.WORDS];
-    private final long[] nonZero = new long[BitStreams.WORDS];
+    private long[] missing = NO_CELLS;
+    private long[] nonZero = NO_CELLS;
     private int missingForm = BitmapCodec.EMPTY;
     private int nonZeroForm = BitmapCodec.EMPTY;
     private @Nullable BitPlanes planes;
@@ -43,11 +46,18 @@ public final class FrameBitmaps {
         return flags >> NON_ZERO_SHIFT & BitmapCodec.FORM_MASK;
     }
 
+    @SuppressWarnings("ReferenceEquality") // NO_CELLS is a sentinel.
     public void read(ByteReader in, int flags) {
         int missingBefore = missingForm;
         int nonZeroBefore = nonZeroForm;
         missingForm = STALE;
         nonZeroForm = STALE;
+        if ((flags & BitmapCodec.FORM_MASK) != BitmapCodec.EMPTY && missing == NO_CELLS) {
+            missing = new long[BitStreams.WORDS];
+        }
+        if (nonZero == NO_CELLS) {
+            nonZero = new long[BitStreams.WORDS];
+        }
         missingForm = read(in, flags & BitmapCodec.FORM_MASK, missingBefore, missing);
         hasPlanes = planesIn(flags) > 0;
         if (hasPlanes) {

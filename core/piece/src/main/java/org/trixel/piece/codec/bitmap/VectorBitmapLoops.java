@@ -1,5 +1,6 @@
 package org.trixel.piece.codec.bitmap;
 
+import static org.trixel.piece.simd.LaneMasks.LONG_MASKS;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
@@ -28,9 +29,15 @@ public final class VectorBitmapLoops extends BitmapLoops {
 
     @Override
     public int decodeEdges(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {
-        return !EXPANDS_BYTES || start + MAX_BYTES_READ > bytes.length
-                ? super.decodeEdges(bytes, start, full, mixed, cells, bitmap)
-                : decode(bytes, start, full, mixed, cells, bitmap);
+        if (EXPANDS_BYTES && start + MAX_BYTES_READ <= bytes.length) {
+            return decode(bytes, start, full, mixed, cells, bitmap);
+        }
+        for (int word = 0; word < BitStreams.WORDS; word += LANES) {
+            LongVector.fromArray(LONGS, LONG_MASKS, (full >>> word & (1 << LANES) - 1) * LANES)
+                    .and(LongVector.fromArray(LONGS, cells, word))
+                    .intoArray(bitmap, word);
+        }
+        return decodeMixed(bytes, start, mixed, cells, bitmap);
     }
 
     private static int decode(byte[] bytes, int start, int full, int mixed, long[] cells, long[] bitmap) {

@@ -212,6 +212,11 @@ public final class FrameReader {
         return plain.test(in.array(), starts[frame], starts[frame + 1], cells, classes, whenMissing, step);
     }
 
+    /** The array that holds all the frames. */
+    byte[] bytes() {
+        return in.array();
+    }
+
     CellMask cells() {
         return cells;
     }

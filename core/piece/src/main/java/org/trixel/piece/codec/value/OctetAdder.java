@@ -21,6 +21,8 @@ public final class OctetAdder {
     /** So many whole numbers of 24 bits fit an int. */
     private static final int MAX_WHOLE_FRAMES = 127;
 
+    private static final long LEADING_ONE = 1L << Double.PRECISION - 1;
+
     final double least;
     final double limit;
     /** All ones if zero lies in the range. */
@@ -46,11 +48,20 @@ public final class OctetAdder {
     /** Frames whose values are evenly spaced are summed as whole numbers of a {@link #unit}, twice as many to a vector. */
     final int[] wholesByRank = new int[CellMask.MAX_CELLS];
 
+    /** Packed values of one sign and exponent are summed as their mantissas, and only those sums are split. */
+    final long[] mantissasByRank = new long[CellMask.MAX_CELLS];
+
     int rankedCount;
 
     private final Supplier<OctetLoops> bestLoops;
     private double unit;
     private int wholeFrames;
+
+    /** The bits of the sign and the exponent that the mantissas have. */
+    private long mantissaBinade;
+
+    private double mantissaSplitter;
+    private int mantissaFrames;
     /** The cells that those ranks are among. */
     private final long[] ranked = new long[BitStreams.WORDS];
 
@@ -89,7 +100,8 @@ public final class OctetAdder {
 
     /**
      * Adds the chosen value at bit {@code b} of word {@code w} to {@code highs[starts[w] + b]}. Unless the splitter is 0,
-     * only {@code value + splitter - splitter} goes there, and the rest to {@code lows}. No addition may round.
+     * only a multiple of the splitter's last place goes there, and less than one such to {@code lows}. No addition may round, and the
+     * splitter must be over 2^8 times any value.
      *
      * @param bounds the frame's
      * @param mayDefer whether enough steps will come before the next {@link #fold} to pay for it
@@ -101,7 +113,7 @@ public final class OctetAdder {
             counted[countedAt + word] = wanted[word];
         }
         if (mayDefer && !mustTest && hasRankedCells(frame, starts) && !frame.mixesFloatSigns()) {
-            addByRank(loops, frame, splitter);
+            addByRank(loops, frame, bounds, splitter);
             return;
         }
         count = loops.list(wanted, lanes, octets, Byte.SIZE);
@@ -113,13 +125,20 @@ public final class OctetAdder {
         loops.add(this, frame, starts, splitter, mustTest);
     }
 
-    private void addByRank(OctetLoops loops, FrameReader frame, double splitter) {
+    private void addByRank(OctetLoops loops, FrameReader frame, double[] bounds, double splitter) {
         long[] ranks = wanted;
         rankedCount = frame.nonZeroCount();
         if (rankedCount < CellMask.MAX_CELLS) {
             ranks = wantedRanks;
             Arrays.fill(ranks, 0);
             BitStreams.extract(wanted, ranked, ranks);
+        }
+        long binade = Double.doubleToRawLongBits(bounds[0]) & -LEADING_ONE;
+        if (splitter != 0
+                && frame.coding() == ValueCoding.INTEGER
+                && binade == (Double.doubleToRawLongBits(bounds[1]) & -LEADING_ONE)) {
+            addMantissas(loops, frame, ranks, binade, splitter);
+            return;
         }
         double quantum = frame.evenQuantum();
         if (quantum == 0 || splitter != 0) {
@@ -137,6 +156,28 @@ public final class OctetAdder {
         loops.addWholes(
                 this, frame.codes(), frame.coding() == ValueCoding.FLOAT32 ? 1 : 0, (int) (frame.first() / quantum));
         wholeFrames++;
+    }
+
+    private void addMantissas(OctetLoops loops, FrameReader frame, long[] ranks, long binade, double splitter) {
+        if (binade != mantissaBinade || splitter != mantissaSplitter || mantissaFrames == MAX_WHOLE_FRAMES) {
+            splitMantissas();
+            mantissaBinade = binade;
+            mantissaSplitter = splitter;
+        }
+        count = loops.list(ranks, lanes, octets, Byte.SIZE);
+        loops.addMantissas(this, frame.codes(), frame.packingOrNone(), LEADING_ONE - binade);
+        mantissaFrames++;
+    }
+
+    private void splitMantissas() {
+        if (mantissaFrames > 0) {
+            double power = Double.longBitsToDouble(mantissaBinade);
+            int lowDigits = Math.getExponent(mantissaSplitter) - Math.getExponent(power);
+            bestLoops.get().split(this, power / LEADING_ONE, Math.min(lowDigits, Double.PRECISION - 1));
+            hasHighsByRank = true;
+            hasLowsByRank = true;
+            mantissaFrames = 0;
+        }
     }
 
     private void widenWholes() {
@@ -163,6 +204,7 @@ public final class OctetAdder {
     /** Completes the sums. It must be called before they are read, and before the starts change. */
     public void fold(int[] starts) {
         widenWholes();
+        splitMantissas();
         if (hasHighsByRank) {
             bestLoops.get().fold(highsByRank, ranked, starts, highs);
         }

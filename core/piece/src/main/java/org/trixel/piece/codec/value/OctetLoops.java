@@ -122,6 +122,28 @@ class OctetLoops {
         }
     }
 
+    /** As {@link #addByRank}, for integers. It adds the bits of each value, plus a bias, to the mantissas. */
+    void addMantissas(OctetAdder adder, PackedCodes codes, Packing packing, long bias) {
+        for (int i = 0; i < adder.count; i++) {
+            int octet = adder.octets[i] & 0xFF;
+            for (int left = adder.lanes[octet] & 0xFF; left != 0; left &= left - 1) {
+                int rank = octet * Byte.SIZE + Integer.numberOfTrailingZeros(left);
+                double value = (double) codes.get(rank) * packing.scale() + packing.offset();
+                adder.mantissasByRank[rank] += Double.doubleToRawLongBits(value) + bias;
+            }
+        }
+    }
+
+    /** Moves the mantissas, which count units, to the sums by rank: so many digits to the low ones, and the rest to the high. */
+    void split(OctetAdder adder, double unit, int lowDigits) {
+        for (int rank = 0; rank < adder.rankedCount; rank++) {
+            long high = adder.mantissasByRank[rank] & -1L << lowDigits;
+            adder.highsByRank[rank] += (double) high * unit;
+            adder.lowsByRank[rank] += (double) (adder.mantissasByRank[rank] - high) * unit;
+            adder.mantissasByRank[rank] = 0;
+        }
+    }
+
     /** Moves whole numbers of a unit to sums. */
     void widen(int[] wholes, double unit, double[] sums) {
         for (int rank = 0; rank < wholes.length; rank++) {
@@ -166,6 +188,9 @@ class OctetLoops {
                     loops.add(adder, frame, starts, turn & 2, turn % 2 == 1);
                     loops.addByRank(adder, frame, turn & 2);
                     loops.addWholes(adder, frame.codes(), 0, turn);
+                    adder.rankedCount = 2 * Long.SIZE;
+                    loops.addMantissas(adder, frame.codes(), frame.packingOrNone(), 0);
+                    loops.split(adder, 1, Integer.SIZE);
                     loops.fold(adder.highsByRank, kept, starts, sums);
                 }
             }

@@ -145,11 +145,6 @@ public record PackedCodes(byte[] bytes, int start, long base, int shift, int wid
         return new PackedCodes(in.array(), start, base, shift, width, largest);
     }
 
-    /** The codes from a multiple of eight on. */
-    PackedCodes from(int index) {
-        return new PackedCodes(bytes, start + (index >> 3) * width, base, shift, width, largest);
-    }
-
     public long get(int index) {
         int bit = index * width;
         return base + (((LittleEndian.longAt(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask()) << shift);

@@ -63,10 +63,17 @@ public final class SparseAdder {
     /** Scratch space for the vector loops. */
     final long[] strips = new long[MAX_STRIPS];
 
-    /** By step, its codes and the end of its rows in the list. */
-    private final PackedCodes[] codesOfSteps = new PackedCodes[MAX_STEPS];
+    /** By step, the parts of its {@link PackedCodes}. */
+    private final int[] codeStarts = new int[MAX_STEPS];
 
+    private final long[] bases = new long[MAX_STEPS];
+    private final int[] shifts = new int[MAX_STEPS];
+    private final int[] widths = new int[MAX_STEPS];
+
+    /** By step, the end of its rows in the list. */
     private final int[] rowEnds = new int[MAX_STEPS];
+
+    private byte[] bytes = {};
     private int stepsWithRows;
     private int[] starts = {};
     private ValueCoding coding = ValueCoding.INTEGER;
@@ -129,6 +136,7 @@ public final class SparseAdder {
         rowCount = 0;
         countedAt = at - from * BitStreams.WORDS;
         stepsWithRows = 0;
+        bytes = stored.frames().bytes();
         coding = stored.widestCoding(from, to);
         leastCode = BEYOND_CODES;
         greatestCode = -BEYOND_CODES;
@@ -160,7 +168,10 @@ public final class SparseAdder {
                 int before = rowCount;
                 frame.expectBits(codes.width() * loops.listRows(this, frame.nonZero(), kept, first));
                 int hasWanted = before - rowCount >> 31;
-                codesOfSteps[step] = codes;
+                codeStarts[step] = codes.start();
+                bases[step] = codes.base();
+                shifts[step] = codes.shift();
+                widths[step] = codes.width();
                 rowEnds[step] = rowCount;
                 stepsWithRows |= hasWanted & 1 << step;
                 long lower = codes.base() - leastCode;
@@ -186,8 +197,7 @@ public final class SparseAdder {
         // The lowest bit of a float's code is its sign.
         int shift = isFloat && (usedBits & 1) == 0 ? 1 : 0;
         long base = isFloat ? leastCode & ~1 : leastCode;
-        PackedCodes all =
-                new PackedCodes(PackedCodes.NONE.bytes(), 0, base, shift, Integer.SIZE, greatestCode - base >> shift);
+        PackedCodes all = new PackedCodes(bytes, 0, base, shift, Integer.SIZE, greatestCode - base >> shift);
         coding.bound(all, bounds);
         Arrays.sort(bounds);
         return coding.quantum(all);
@@ -213,7 +223,10 @@ public final class SparseAdder {
         int lastRow = rowEnds[step] - 1;
         int first = rankIn(rows[2 * PART + firstRow]) & -Byte.SIZE;
         int count = rankIn(rows[2 * PART + lastRow]) + Long.bitCount(rows[lastRow]) - first;
-        CodeUnpacker.KERNELS.best().unpack(coding, codesOfSteps[step].from(first), count, values, at);
+        int start = codeStarts[step] + first / Byte.SIZE * widths[step];
+        PackedCodes codes =
+                new PackedCodes(bytes, start, bases[step], shifts[step], widths[step], (1L << widths[step]) - 1);
+        CodeUnpacker.KERNELS.best().unpack(coding, codes, count, values, at);
         firstValues[step] = at - first;
         return at + count;
     }

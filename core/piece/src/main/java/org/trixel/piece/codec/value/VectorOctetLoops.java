@@ -1,5 +1,7 @@
 package org.trixel.piece.codec.value;
 
+import static org.trixel.piece.simd.LaneMasks.LONG_MASKS;
+import static org.trixel.piece.simd.LaneMasks.INT_MASKS;
 import static jdk.incubator.vector.VectorOperators.AND_NOT;
 import static jdk.incubator.vector.VectorOperators.D2F;
 import static jdk.incubator.vector.VectorOperators.F2D;
@@ -57,15 +59,6 @@ final class VectorOctetLoops extends OctetLoops {
     /** Tells the second int of each lane from the first. */
     private static final int[] SECONDS =
             IntStream.range(0, 2 * LANES).map(i -> i & 1).toArray();
-    /** For each set of lanes, a vector that is all ones in those. */
-    private static final long[] MASKS = IntStream.range(0, (ALL_LANES + 1) * LANES)
-            .mapToLong(i -> -((i / LANES) >> (i & LANES - 1) & 1))
-            .toArray();
-
-    static final int[] INT_MASKS = IntStream.range(0, 256 * Byte.SIZE)
-            .map(i -> -(i >> 3 >> (i & 7) & 1))
-            .toArray();
-
     private static final byte[] OCTET_NUMBERS = new byte[OctetAdder.OCTETS];
 
     static {
@@ -227,7 +220,7 @@ final class VectorOctetLoops extends OctetLoops {
                     value = value.mul(scale).add(offset);
                 }
                 value = value.reinterpretAsLongs()
-                        .and(LongVector.fromArray(LONGS, MASKS, (lanes[octet] >> lane & ALL_LANES) * LANES))
+                        .and(LongVector.fromArray(LONGS, LONG_MASKS, (lanes[octet] >> lane & ALL_LANES) * LANES))
                         .reinterpretAsDoubles();
                 int at = octet * Byte.SIZE + lane;
                 if ((work & SPLIT) != 0) {
@@ -290,6 +283,96 @@ final class VectorOctetLoops extends OctetLoops {
         }
     }
 
+    @Override
+    void addMantissas(OctetAdder adder, PackedCodes codes, Packing packing, long bias) {
+        if (Long.numberOfTrailingZeros(codes.base()) >= codes.shift()
+                && codes.base() == (int) codes.base()
+                && fitVectors(codes, adder.rankedCount)) {
+            addLongs(
+                    adder,
+                    codes,
+                    bitsOf(WHOLE * (1L << codes.shift()) - (int) codes.base()),
+                    bitsOf(packing.scale()),
+                    bitsOf(packing.offset()),
+                    bias);
+        } else {
+            super.addMantissas(adder, codes, packing, bias);
+        }
+    }
+
+    private static void addLongs(
+            OctetAdder adder, PackedCodes codes, long originBits, long scaleBits, long offsetBits, long bias) {
+        int width = codes.width();
+        IntVector firstBits = IntVector.fromArray(INTS, RANKS, 0xFF << 4).mul(width);
+        IntVector laterBits = firstBits.add(LANES * width);
+        IntVector seconds = IntVector.fromArray(INTS, SECONDS, 0);
+        IntVector firstInts = firstBits.lanewise(LSHR, 5).add(seconds);
+        IntVector laterInts = laterBits.lanewise(LSHR, 5).add(seconds);
+        LongVector firstMoves = firstBits.reinterpretAsLongs().and(31);
+        LongVector laterMoves = laterBits.reinterpretAsLongs().and(31);
+        LongVector mask = LongVector.broadcast(LONGS, codes.mask());
+        // The last place of this number is what an offset counts in.
+        LongVector whole = LongVector.broadcast(LONGS, bitsOf(WHOLE * (1L << codes.shift())));
+        DoubleVector origin = LongVector.broadcast(LONGS, originBits).reinterpretAsDoubles();
+        DoubleVector scale = LongVector.broadcast(LONGS, scaleBits).reinterpretAsDoubles();
+        DoubleVector offset = LongVector.broadcast(LONGS, offsetBits).reinterpretAsDoubles();
+        LongVector biases = LongVector.broadcast(LONGS, bias);
+        byte[] bytes = codes.bytes();
+        byte[] octets = adder.octets;
+        byte[] lanes = adder.lanes;
+        long[] totals = adder.mantissasByRank;
+        for (int i = 0, count = adder.count, start = codes.start(); i < count; i++) {
+            int octet = octets[i] & 0xFF;
+            IntVector ints =
+                    ByteVector.fromArray(BYTES, bytes, start + octet * width).reinterpretAsInts();
+            for (int lane = 0; lane < Byte.SIZE; lane += LANES) {
+                (lane == 0 ? firstInts : laterInts)
+                        .selectFrom(ints)
+                        .reinterpretAsLongs()
+                        .lanewise(LSHR, lane == 0 ? firstMoves : laterMoves)
+                        .and(mask)
+                        .or(whole)
+                        .reinterpretAsDoubles()
+                        .sub(origin)
+                        .mul(scale)
+                        .add(offset)
+                        .reinterpretAsLongs()
+                        .add(biases)
+                        .and(LongVector.fromArray(LONGS, LONG_MASKS, (lanes[octet] >> lane & ALL_LANES) * LANES))
+                        .add(LongVector.fromArray(LONGS, totals, octet * Byte.SIZE + lane))
+                        .intoArray(totals, octet * Byte.SIZE + lane);
+            }
+        }
+    }
+
+    @Override
+    void split(OctetAdder adder, double unit, int lowDigits) {
+        LongVector digits = LongVector.broadcast(LONGS, lowDigits);
+        LongVector lowMask = LongVector.broadcast(LONGS, (1L << lowDigits) - 1);
+        LongVector whole = LongVector.broadcast(LONGS, bitsOf(WHOLE));
+        DoubleVector lowUnit = LongVector.broadcast(LONGS, bitsOf(unit)).reinterpretAsDoubles();
+        DoubleVector highUnit =
+                LongVector.broadcast(LONGS, bitsOf(unit * (1L << lowDigits))).reinterpretAsDoubles();
+        for (int rank = 0, end = adder.rankedCount; rank < end; rank += LANES) {
+            LongVector total = LongVector.fromArray(LONGS, adder.mantissasByRank, rank);
+            total.lanewise(LSHR, digits)
+                    .or(whole)
+                    .reinterpretAsDoubles()
+                    .sub(whole.reinterpretAsDoubles())
+                    .mul(highUnit)
+                    .add(DoubleVector.fromArray(DOUBLES, adder.highsByRank, rank))
+                    .intoArray(adder.highsByRank, rank);
+            total.and(lowMask)
+                    .or(whole)
+                    .reinterpretAsDoubles()
+                    .sub(whole.reinterpretAsDoubles())
+                    .mul(lowUnit)
+                    .add(DoubleVector.fromArray(DOUBLES, adder.lowsByRank, rank))
+                    .intoArray(adder.lowsByRank, rank);
+            LongVector.zero(LONGS).intoArray(adder.mantissasByRank, rank);
+        }
+    }
+
     /** The sums need a vector's room after the last column. */
     @Override
     void fold(double[] byRank, long[] cells, int[] starts, double[] sums) {
@@ -302,7 +385,7 @@ final class VectorOctetLoops extends OctetLoops {
                 for (int i = 0; i < length; i += LANES) {
                     DoubleVector.fromArray(DOUBLES, byRank, rank + i)
                             .reinterpretAsLongs()
-                            .and(LongVector.fromArray(LONGS, MASKS, ((1 << Math.min(LANES, length - i)) - 1) * LANES))
+                            .and(LongVector.fromArray(LONGS, LONG_MASKS, ((1 << Math.min(LANES, length - i)) - 1) * LANES))
                             .reinterpretAsDoubles()
                             .add(DoubleVector.fromArray(DOUBLES, sums, at + i))
                             .intoArray(sums, at + i);
@@ -390,7 +473,7 @@ final class VectorOctetLoops extends OctetLoops {
                     taken &= (int) passed;
                 }
                 value = value.reinterpretAsLongs()
-                        .and(LongVector.fromArray(LONGS, MASKS, taken * LANES))
+                        .and(LongVector.fromArray(LONGS, LONG_MASKS, taken * LANES))
                         .reinterpretAsDoubles();
                 if ((work & SPLIT) != 0) {
                     DoubleVector high = value.add(split).sub(split);

@@ -1,5 +1,6 @@
 package org.trixel.piece.codec.value;
 
+import static org.trixel.piece.simd.LaneMasks.INT_MASKS;
 import static jdk.incubator.vector.VectorOperators.AND_NOT;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.F2D;
@@ -178,7 +179,7 @@ final class VectorSparseLoops extends SparseLoops {
                 bits = IntVector.fromArray(INTS, RANKS, ((int) strip & 0xFF) * Byte.SIZE)
                         .selectFrom(bits)
                         .and(IntVector.fromArray(
-                                INTS, VectorOctetLoops.INT_MASKS, ((int) strip >>> Short.SIZE & 0xFF) * Byte.SIZE));
+                                INTS, INT_MASKS, ((int) strip >>> Short.SIZE & 0xFF) * Byte.SIZE));
             }
             DoubleVector left = (DoubleVector) bits.reinterpretAsFloats().convertShape(F2D, DOUBLES, 0);
             DoubleVector right = (DoubleVector)
