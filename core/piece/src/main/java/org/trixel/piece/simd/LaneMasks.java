@@ -7,7 +7,7 @@ public final class LaneMasks {
     private static final int LANES = PreferredSpecies.LONGS.length();
 
     /** For each set of lanes, a vector of longs that is all ones in those. */
-    public static final long[] LONG_MASKS = IntStream.range(0, LANES << LANES)
+    public static final long[] LONG_MASKS = IntStream.range(0, (1 << LANES) * LANES)
             .mapToLong(i -> -((i / LANES) >> (i & LANES - 1) & 1))
             .toArray();
 

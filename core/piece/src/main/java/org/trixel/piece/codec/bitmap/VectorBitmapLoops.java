@@ -1,11 +1,11 @@
 package org.trixel.piece.codec.bitmap;
 
-import static org.trixel.piece.simd.LaneMasks.LONG_MASKS;
 import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.OR;
 import static jdk.incubator.vector.VectorOperators.XOR;
+import static org.trixel.piece.simd.LaneMasks.LONG_MASKS;
 import static org.trixel.piece.simd.PreferredSpecies.BYTES;
 import static org.trixel.piece.simd.PreferredSpecies.LONGS;
 

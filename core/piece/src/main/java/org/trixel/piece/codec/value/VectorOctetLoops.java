@@ -1,7 +1,5 @@
 package org.trixel.piece.codec.value;
 
-import static org.trixel.piece.simd.LaneMasks.LONG_MASKS;
-import static org.trixel.piece.simd.LaneMasks.INT_MASKS;
 import static jdk.incubator.vector.VectorOperators.AND_NOT;
 import static jdk.incubator.vector.VectorOperators.D2F;
 import static jdk.incubator.vector.VectorOperators.F2D;
@@ -10,6 +8,8 @@ import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.LT;
 import static jdk.incubator.vector.VectorOperators.NE;
+import static org.trixel.piece.simd.LaneMasks.INT_MASKS;
+import static org.trixel.piece.simd.LaneMasks.LONG_MASKS;
 import static org.trixel.piece.simd.PreferredSpecies.BYTES;
 import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
 import static org.trixel.piece.simd.PreferredSpecies.HALF_FLOATS;
@@ -59,6 +59,7 @@ final class VectorOctetLoops extends OctetLoops {
     /** Tells the second int of each lane from the first. */
     private static final int[] SECONDS =
             IntStream.range(0, 2 * LANES).map(i -> i & 1).toArray();
+
     private static final byte[] OCTET_NUMBERS = new byte[OctetAdder.OCTETS];
 
     static {
@@ -385,7 +386,8 @@ final class VectorOctetLoops extends OctetLoops {
                 for (int i = 0; i < length; i += LANES) {
                     DoubleVector.fromArray(DOUBLES, byRank, rank + i)
                             .reinterpretAsLongs()
-                            .and(LongVector.fromArray(LONGS, LONG_MASKS, ((1 << Math.min(LANES, length - i)) - 1) * LANES))
+                            .and(LongVector.fromArray(
+                                    LONGS, LONG_MASKS, ((1 << Math.min(LANES, length - i)) - 1) * LANES))
                             .reinterpretAsDoubles()
                             .add(DoubleVector.fromArray(DOUBLES, sums, at + i))
                             .intoArray(sums, at + i);

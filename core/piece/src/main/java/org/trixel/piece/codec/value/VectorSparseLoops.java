@@ -1,6 +1,5 @@
 package org.trixel.piece.codec.value;
 
-import static org.trixel.piece.simd.LaneMasks.INT_MASKS;
 import static jdk.incubator.vector.VectorOperators.AND_NOT;
 import static jdk.incubator.vector.VectorOperators.BIT_COUNT;
 import static jdk.incubator.vector.VectorOperators.F2D;
@@ -17,6 +16,7 @@ import static org.trixel.piece.codec.value.SparseAdder.WORD;
 import static org.trixel.piece.codec.value.SparseAdder.rankIn;
 import static org.trixel.piece.codec.value.SparseAdder.stepIn;
 import static org.trixel.piece.codec.value.SparseAdder.sumIn;
+import static org.trixel.piece.simd.LaneMasks.INT_MASKS;
 import static org.trixel.piece.simd.PreferredSpecies.DOUBLES;
 import static org.trixel.piece.simd.PreferredSpecies.FLOATS;
 import static org.trixel.piece.simd.PreferredSpecies.INTS;
@@ -178,8 +178,7 @@ final class VectorSparseLoops extends SparseLoops {
             } else {
                 bits = IntVector.fromArray(INTS, RANKS, ((int) strip & 0xFF) * Byte.SIZE)
                         .selectFrom(bits)
-                        .and(IntVector.fromArray(
-                                INTS, INT_MASKS, ((int) strip >>> Short.SIZE & 0xFF) * Byte.SIZE));
+                        .and(IntVector.fromArray(INTS, INT_MASKS, ((int) strip >>> Short.SIZE & 0xFF) * Byte.SIZE));
             }
             DoubleVector left = (DoubleVector) bits.reinterpretAsFloats().convertShape(F2D, DOUBLES, 0);
             DoubleVector right = (DoubleVector)
