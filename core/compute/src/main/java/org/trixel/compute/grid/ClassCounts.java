@@ -102,7 +102,8 @@ final class ClassCounts {
         if (size == 1 && added == 0 && classes.tallestBand() < 16 && classes.widestClass() > 1) {
             return drainOnly(classes, places, counts);
         }
-        int levels = Integer.SIZE - Integer.numberOfLeadingZeros(size + added);
+        // One level means a bitmap that still waits. One that was added to make room may have been overwritten.
+        int levels = Math.max(added > 0 ? 2 : 0, Integer.SIZE - Integer.numberOfLeadingZeros(size + added));
         if (levels > 1 && size > 0) {
             addWaiting();
         }

@@ -26,6 +26,21 @@ class ClassCountsTest {
         }
     }
 
+    @Test
+    void aSingleBitmapIsCountedThoughItsRoomWasTakenByARunThatWasNotAdded() {
+        long[] all = new long[ROWS];
+        Arrays.fill(all, -1);
+        GridGrouping whole = new GridGrouping(all, new LocalGroups(List.of(), new long[1]), 1, new long[ROWS]);
+        counts.add(all);
+        assertThat(counts.makeRoomFor(32)).isTrue();
+        Arrays.fill(counts.bitmaps(), counts.nextStart(), 32 * ROWS, 1);
+
+        long[] listed = new long[MAX_CELLS];
+        assertThat(counts.drain(new CellClasses(whole, CellClasses.Grain.GROUP), new int[MAX_CELLS], listed))
+                .isEqualTo(1);
+        assertThat(listed).startsWith(MAX_CELLS);
+    }
+
     private void check(int bandStarts, long runStarts, int bitmaps, long alwaysSet) {
         long[] all = new long[ROWS];
         long[] starts = new long[ROWS];
