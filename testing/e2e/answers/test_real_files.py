@@ -1,6 +1,10 @@
 """Real producers' files give the values that netCDF4, h5py, zarr and cfgrib read from them."""
 
+import math
+
+import numpy as np
 import pytest
+import xarray as xr
 
 from harness.cluster import concurrently
 
@@ -67,6 +71,36 @@ def test_real_joins(mirror, load, driver, partner, join, value):
     job = {"from": driver, "join": {"p": {"dataset": partner, **join}}, "time": FILES[driver][1], "halo": "exchange"}
     report = mirror.check(job | {"group": {"degrees": 2}, "compute": {"x": f"mean({value})"}})
     assert report["unmatched"]["p"] < report["cells_scanned"]
+
+
+def test_the_main_job_on_two_products_agrees_with_xarray(mirror, real_files, tmp_path):
+    """The README's commands, with no option. The expected values owe nothing to the reference."""
+    files = {"air": next(real_files.glob("tas_ANT*")), "gas": next(real_files.glob("SMALL_total*"))}
+    (job := tmp_path / "job.yaml").write_text("""
+    from: air
+    join:
+      gas: {match: cell, within: 30m}
+    time: [2006-01-01, 2006-01-02]
+    where: gas.tcco2 < 382
+    group: {degrees: 1, time: day}
+    compute: {t: mean(air.tas), samples: count(air.tas)}
+    """)
+    for name, file in files.items():
+        mirror.cluster.call("dataset", "create", name, like=file).succeeded()
+        mirror.cluster.call("ingest", name, file).succeeded()
+    mirror.cluster.call("run", job, "-o", tmp_path / "result.nc").succeeded()
+
+    air, gas = xr.load_dataset(files["air"]).tas[0], xr.load_dataset(files["gas"]).tcco2
+    lat, lon = (air[name].astype("f8").round(6) for name in ("lat", "lon"))
+    partners = gas.sel(time=air.time.values).sel(
+        latitude=lat, longitude=(lon + 0.5625) % 360 - 0.5625, method="nearest"
+    )
+    cells = xr.Dataset({"t": air, "row": np.floor(lat) + 0.5, "column": np.floor((lon + 180) % 360) - 179.5})
+    groups = cells.to_dataframe()[partners.values.ravel() < 382].groupby(["row", "column"]).t
+    found = xr.load_dataset(tmp_path / "result.nc")[["t", "samples"]].isel(time=0).to_dataframe().query("samples > 0")
+    assert 1000 < found.samples.sum() < air.size - 1000
+    assert found.samples.to_dict() == groups.count().to_dict()
+    assert found.t.to_dict() == {key: math.fsum(values) / len(values) for key, values in groups}
 
 
 @pytest.mark.parametrize("start", ["SAFNWC", "2A-CS", "GFS_"])
