@@ -66,6 +66,8 @@ def test_a_later_file_must_repeat_the_first_one_s_constants(mirror, tmp_path):
     cases = {
         "global": (lambda data, level: data.assign_attrs(niveau=level), {}),
         "described": (lambda data, level: data.assign(niveau=((), level, {"long_name": "niveau de pression"})), {}),
+        "text": (lambda data, level: data.assign_attrs(niveau=f"{level} hPa"), {}),
+        "steps": (lambda data, level: data.assign(niveau=("time", [level], {"units": "hPa"})), {}),
         "bare": (lambda data, level: data.assign(niveau=level), {"constant": "niveau"}),
         "attribute": (lambda data, level: data.assign(v=data.v.assign_attrs(niveau=level)), {"constant": "niveau"}),
         "new": (lambda data, level: data.assign(niveau=level) if level == 100 else data, {}),
@@ -84,6 +86,16 @@ def test_a_later_file_must_repeat_the_first_one_s_constants(mirror, tmp_path):
 
     each_of(cases, check)
     assert "no such number" in mirror.cluster.call("ingest", "bare", tmp_path / "new0.nc").failed()
+
+
+def test_a_global_of_several_words_is_a_constant_if_it_speaks_of_pressure(mirror, tmp_path):
+    own, other = (
+        save(grid(ONES).assign_attrs(niveau_hPa=level, surface_isobare=f"{level}hPa"), tmp_path / f"{level}.nc")
+        for level in (850, 500)
+    )
+    load(mirror, "isobaric", own)
+    refusal = mirror.cluster.call("ingest", "isobaric", other).failed()
+    assert "`--ignore niveau_hPa`" in refusal and "`--ignore surface_isobare`" in refusal
 
 
 def test_a_packing_of_any_name_is_used_once_it_is_named_and_may_not_get_lost(mirror, tmp_path):
@@ -223,6 +235,26 @@ def test_what_may_be_running_totals_is_asked_about(mirror, tmp_path, random):
     sound += [grid(restarting, units="kg m-2", standard_name="surface_snow_amount")]
     for data in [*sound, grid(showers, units="kg m-2 yr-1", long_name="snow accumulation rate")]:
         trixel("inspect", save(data, tmp_path / "sound.nc")).succeeded()
+
+
+def test_running_totals_are_noticed_from_file_to_file_if_the_sample_has_one_step(mirror, tmp_path):
+    showers = np.float64([[[1 + hour % 2 * 5, 3], [0, 9 - hour]] for hour in range(6)])
+
+    def files(name, values):
+        steps = [grid(values[[hour]], [hour], units="mm", long_name="rain") for hour in range(6)]
+        return [save(step, tmp_path / f"{name}{hour}.nc") for hour, step in enumerate(steps)]
+
+    totals, amounts = files("total", showers.cumsum(axis=0)), files("amount", showers)
+    mirror.cluster.call("dataset", "create", "stepwise", like=amounts[0]).succeeded()
+    mirror.cluster.call("ingest", "stepwise", *amounts).succeeded()
+    for options in ({}, {"keep_last": True}):
+        assert "`--totals v=running`" in mirror.cluster.call("ingest", "stepwise", *totals, **options).failed()
+    assert ask(mirror, "stepwise", "sum(@.v)") == [showers.sum()]
+    mirror.cluster.call("ingest", "stepwise", *totals, totals="v=per-step").succeeded()
+
+    mirror.cluster.call("dataset", "create", "grown", like=totals[0], totals="v=running", restart="never").succeeded()
+    mirror.cluster.call("ingest", "grown", *totals).succeeded()
+    assert ask(mirror, "grown", "max(@.v)") == [39]
 
 
 def test_running_totals_with_bounds_are_stored_once_they_are_declared(mirror, tmp_path):

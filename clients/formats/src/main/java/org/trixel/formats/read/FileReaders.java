@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayFile;
 import org.trixel.formats.read.array.UnreadableFile;
+import org.trixel.formats.read.cf.SeriesTotalsCheck;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
@@ -75,6 +76,12 @@ public final class FileReaders {
     public static CellSource open(Path file, Map<String, String> options, List<String> variables) {
         return FileSource.open(
                 file, new ReadingDraft(Reading.of(options)), variables, Optional.empty(), FileSource::shareOfCache);
+    }
+
+    /** Refuses the files of one ingest for a doubt that only several of them can show. */
+    public static void checkSeries(List<Path> files, Dataset dataset, Reading given) {
+        new SeriesTotalsCheck(dataset.schema(), given.over(Reading.of(dataset.readerOptions())))
+                .run(files, file -> open(file, dataset, given, (_, _) -> {}));
     }
 
     /** Whether a folder is one file of data. */

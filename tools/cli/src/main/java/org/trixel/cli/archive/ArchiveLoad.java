@@ -83,6 +83,7 @@ public final class ArchiveLoad {
         this.progress = progress;
         layout = client.layout(name);
         dataset = layout.dataset();
+        reader.checkSeries(dataset);
         survey = new ArchiveSurvey(reader, dataset);
         report = ArchiveReport.of(new IngestReport(layout.version(), 0, 0, 0), 0, 0);
     }

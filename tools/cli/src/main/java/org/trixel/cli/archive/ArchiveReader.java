@@ -1,13 +1,16 @@
 package org.trixel.cli.archive;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.trixel.formats.read.FileReaders;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.model.cells.CellSource;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.dataset.Geometry;
 import org.trixel.model.error.TrixelException;
 import org.trixel.piece.cut.SchemaCheck;
@@ -16,17 +19,21 @@ import org.trixel.piece.cut.SchemaCheck;
 public final class ArchiveReader {
     private static final int BAND_CELLS = 1 << 20;
 
+    private final List<Path> files;
     private final Reading given;
+    private @Nullable DatasetId checked;
 
     /** By file and unit, since an ingest may read a file in parts, and a part again. */
     private final Map<Path, Map<Integer, Long>> outOfRange = new ConcurrentHashMap<>();
 
     /** @param given the entries that override the dataset's reading */
-    public ArchiveReader(Reading given) {
+    public ArchiveReader(List<Path> files, Reading given) {
+        this.files = files;
         this.given = given;
     }
 
     public CellSource open(Path file, Dataset dataset) {
+        checkSeries(dataset);
         return FileReaders.open(
                 file,
                 dataset,
@@ -34,6 +41,14 @@ public final class ArchiveReader {
                 (unit, count) -> outOfRange
                         .computeIfAbsent(file, _ -> new ConcurrentHashMap<>())
                         .put(unit, count));
+    }
+
+    /** Refuses the files for what they show together. */
+    synchronized void checkSeries(Dataset dataset) {
+        if (!dataset.id().equals(checked)) {
+            FileReaders.checkSeries(files, dataset, given);
+            checked = dataset.id();
+        }
     }
 
     public long outOfRange(Path file) {

@@ -102,7 +102,8 @@ public final class IngestCommand extends NamedDatasetCommand implements IExitCod
     @Override
     public void run() {
         List<Listed> files = FileListing.of(arguments);
-        ArchiveReader reader = new ArchiveReader(options.toReading());
+        ArchiveReader reader =
+                new ArchiveReader(files.stream().map(Listed::path).toList(), options.toReading());
         boolean isPlain = !incremental && !keepLast && files.stream().allMatch(Listed::isNamed);
         ArchiveReport report = mosaic
                 ? ingestMosaic()

@@ -128,6 +128,10 @@ record OtherLevels(
                         directory.lists(other, array) || !Collections.disjoint(other.dimensions(), array.dimensions()));
     }
 
+    static boolean mayBeChosenLevel(FileArray array) {
+        return mayBeLevel(array) && !isMeasured(array);
+    }
+
     private static boolean mayBeLevel(FileArray array) {
         return ScalarCoordinates.isLevel(array)
                 || TimeWords.say(TimeWords.namesOf(array), LEVEL)

@@ -1,22 +1,19 @@
 package org.trixel.formats.read.cf;
 
 import java.io.IOException;
-import java.util.BitSet;
-import java.util.DoubleSummaryStatistics;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 import org.trixel.formats.read.array.ChunkCache;
 import org.trixel.formats.read.array.FileArray;
+import org.trixel.formats.read.cf.Growth.Evidence;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
 import org.trixel.formats.read.reading.ShippedReading;
 import org.trixel.model.cells.IngestUnit;
-import org.trixel.model.cells.LayerValues;
 
 /**
  * Asks whether an accumulation holds running totals, where no bounds say what each step covers. ERA5's rain and
@@ -34,15 +31,9 @@ record RunningTotalsCheck(
     private static final Pattern PER_AREA = Pattern.compile("mm|cm|in(ch(es)?)?|(kg|[kM]?J|W[sh])(m-2|/m2)");
     private static final Pattern PER_TIME =
             Pattern.compile("(s|hr?|hour|d|day|month|yr?|year|a)-1|/(s|hr?|hour|d|day|month|yr?|year|a)\\b");
-    private static final int MAX_STEPS_READ = 64;
 
-    /** The less a variable says of being an amount, the more its values must show. */
-    private enum Evidence {
-        RISES,
-        UNEVEN_RISES,
-        /** Of two neighbours, now one and now the other rises more, as where showers pass. A trend does not do that. */
-        SHIFTING_PATTERN
-    }
+    /** Bounds the size of the reading. */
+    private static final int MAX_UNCHECKED = 16;
 
     /** @param values of a sample file, which are looked at too; a later file is judged by what it says */
     void settle(List<FileArray> variables, Optional<LayerReaders> values, ReadingDraft draft) throws IOException {
@@ -63,6 +54,7 @@ record RunningTotalsCheck(
                 ReadingKey.TOTALS, variables.stream().map(FileArray::name).toList(), doubts);
         if (values.isPresent()) {
             settleRestart(variables, draft);
+            noteUnchecked(variables, draft);
         }
     }
 
@@ -129,104 +121,57 @@ record RunningTotalsCheck(
     }
 
     /**
-     * Whether no cell falls, except at single steps where the totals may begin again. Much else rises steadily, so a
-     * variable that is not named as an amount must do so for longer, and unevenly.
+     * Empty if the variable is no amount. Much else rises steadily, so one that is not named as an amount must do so for
+     * longer, and unevenly.
      */
-    private static boolean growsLikeATotal(FileArray variable, LayerReaders values) throws IOException {
+    private static Optional<Evidence> evidenceNeeded(FileArray variable) {
         String units = unitsOf(variable);
         boolean isNamed = TimeWords.say(namesOf(variable), AMOUNT);
         boolean isAmount = PER_AREA.matcher(units).matches()
                 ? isNamed || CoordinateRole.standardName(variable).matches("|unknown")
                 : (isNamed && units.matches("m(ofwater.*)?|s"))
                         || (units.isEmpty() && variable.name().equals("tp"));
+        if (isAmount) {
+            return Optional.of(isNamed ? Evidence.RISES : Evidence.UNEVEN_RISES);
+        }
         boolean isUnknown = CoordinateRole.standardName(variable).matches("|unknown")
                 && (!Leftovers.hasUnits(variable) || units.equals("m"));
-        if (!(isAmount || isUnknown) || values.units() < 3) {
+        return isUnknown ? Optional.of(Evidence.SHIFTING_PATTERN) : Optional.empty();
+    }
+
+    private static boolean growsLikeATotal(FileArray variable, LayerReaders values) throws IOException {
+        Optional<Evidence> needed = evidenceNeeded(variable);
+        if (needed.isEmpty() || values.units() < 3) {
             return false;
         }
-        Evidence needed = !isAmount ? Evidence.SHIFTING_PATTERN : isNamed ? Evidence.RISES : Evidence.UNEVEN_RISES;
-        return grows(variable, values, needed, 1) || grows(variable, values, needed, -1);
-    }
-
-    /** @param sign -1 for totals below zero, as ECMWF's evaporation is */
-    private static boolean grows(FileArray variable, LayerReaders values, Evidence needed, int sign)
-            throws IOException {
         int layer = values.firstLayerOf(variable);
         int rows = values.bandRows();
-        int firstRow = (values.plane().rows() - rows) / 2;
-        int rises = 0;
-        int restarts = 0;
-        boolean hasJustRestarted = false;
-        var pattern = new RisePattern();
-        var growth = new DoubleSummaryStatistics();
-        LayerValues before = values.read(0, layer, firstRow, rows);
-        for (int step = 1; step < Math.min(values.units(), MAX_STEPS_READ); step++) {
-            LayerValues after = values.read(step, layer, firstRow, rows);
-            double[] each = changesBetween(before, after, sign);
-            DoubleSummaryStatistics changes =
-                    DoubleStream.of(each).filter(Double::isFinite).summaryStatistics();
-            boolean falls = changes.getMin() < -noiseOf(after, variable);
-            if (falls && hasJustRestarted) {
-                return false;
-            }
-            hasJustRestarted = falls;
-            if (falls) {
-                restarts++;
-            } else {
-                rises += changes.getMax() > 0 ? 1 : 0;
-                growth.combine(changes);
-                pattern.add(each, noiseOf(after, variable));
-            }
-            before = after;
+        var growth = new Growth(!variable.numbers().type().isFloat());
+        for (int step = 0; step < values.units() && growth.needsMore(); step++) {
+            growth.add(values.read(step, layer, (values.plane().rows() - rows) / 2, rows));
         }
-        boolean hasThatSign =
-                IntStream.range(0, before.length()).mapToDouble(before::value).anyMatch(value -> sign * value > 0);
-        return hasThatSign
-                && rises >= restarts
-                && switch (needed) {
-                    case RISES -> rises >= 2;
-                    case UNEVEN_RISES -> rises >= 3 && growth.getMin() < growth.getMax() / 4;
-                    case SHIFTING_PATTERN ->
-                        rises >= 3 && growth.getMin() < growth.getMax() / 4 && pattern.hasShifted();
-                };
+        return growth.shows(needed.get());
     }
 
-    private static double[] changesBetween(LayerValues before, LayerValues after, int sign) {
-        return IntStream.range(0, after.length())
-                .mapToDouble(cell -> sign * (after.value(cell) - before.value(cell)))
-                .toArray();
-    }
-
-    private static final class RisePattern {
-        private final BitSet hasLed = new BitSet();
-        private final BitSet hasLagged = new BitSet();
-
-        void add(double[] rises, double noise) {
-            for (int cell = 1; cell < rises.length; cell++) {
-                double lead = rises[cell] - rises[cell - 1];
-                if (Math.abs(lead) > noise) {
-                    (lead > 0 ? hasLed : hasLagged).set(cell);
-                }
+    /** Leaves them to each ingest's {@link SeriesTotalsCheck}. Unnamed integers are mostly masks, which need not pay. */
+    private void noteUnchecked(List<FileArray> variables, ReadingDraft draft) throws IOException {
+        var names = new ArrayList<String>();
+        for (FileArray variable : variables) {
+            boolean mayBeTotal = evidenceNeeded(variable)
+                    .filter(needed -> needed != Evidence.SHIFTING_PATTERN
+                            || variable.numbers().type().isFloat())
+                    .isPresent();
+            if (mayBeTotal
+                    && fileUnits.units().size() < Growth.TELLING_STEPS
+                    && names.size() < MAX_UNCHECKED
+                    && lacksBounds(variable)
+                    && draft.settled()
+                            .choiceFor(ReadingKey.TOTALS, variable.name())
+                            .isEmpty()) {
+                names.add(Reading.asItem(variable.name()));
             }
         }
-
-        boolean hasShifted() {
-            return hasLed.intersects(hasLagged);
-        }
-    }
-
-    /** Totals that were packed step by step, as in GRIB, fall a little where nothing was added. */
-    private static double noiseOf(LayerValues values, FileArray variable) {
-        double largest = IntStream.range(0, values.length())
-                .mapToDouble(values::value)
-                .filter(Double::isFinite)
-                .map(Math::abs)
-                .max()
-                .orElse(0);
-        boolean isCounts =
-                !variable.numbers().type().isFloat() && values.packing().scale() != 1;
-        return Math.max(
-                1e-4 * largest, isCounts ? 1.5 * Math.abs(values.packing().scale()) : 0);
+        draft.settle(ReadingKey.UNCHECKED_AMOUNTS, String.join(",", names));
     }
 
     private static String unitsOf(FileArray variable) {

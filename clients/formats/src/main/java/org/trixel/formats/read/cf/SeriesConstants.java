@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.formats.read.array.ArrayAttributes;
 import org.trixel.formats.read.array.ChunkCache;
@@ -17,6 +20,7 @@ import org.trixel.formats.read.array.UnreadableFile;
 import org.trixel.formats.read.reading.Reading;
 import org.trixel.formats.read.reading.ReadingDraft;
 import org.trixel.formats.read.reading.ReadingKey;
+import org.trixel.model.cells.LayerValues;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.dataset.Variable;
 
@@ -33,10 +37,14 @@ final class SeriesConstants {
     /** Levels and lead times are chosen, and so are round. What was measured seldom is. */
     private static final int MAX_DIGITS = 4;
 
+    private static final Pattern PRESSURE = TimeWords.anyOf("h?pa|mbar");
+    private static final Pattern LEVEL_IN_TEXT = Pattern.compile("(\\d{1,6}(?:\\.\\d{1,6})?) ?(?:h?Pa|mb|mbar|m)");
+
     private final HarmlessNames harmless;
     private final boolean hasCounts;
     private final Map<String, String> numbers = new TreeMap<>();
     private final Set<String> worthKeeping = new TreeSet<>();
+    private final Set<String> levels = new TreeSet<>();
 
     SeriesConstants(
             ArrayDirectory directory,
@@ -48,6 +56,7 @@ final class SeriesConstants {
         this.harmless = harmless;
         addAttributes("", global);
         global.readableNames().forEach(name -> consider(":" + name, name));
+        global.readableNames().forEach(name -> addLevelInText(name, global.text(name)));
         for (FileArray variable : selection.variables()) {
             addAttributes(variable.name(), variable.attributes());
             variable.attributes().readableNames().stream()
@@ -66,6 +75,12 @@ final class SeriesConstants {
                             array.dimensions(), selection.frame().timeDimensions())
                     && Leftovers.isUnlinked(array, selection.variables(), directory, selection.frame())) {
                 addScalar(array, cache);
+            } else if (!array.dimensions().isEmpty()
+                    && selection.frame().stepDimensions().containsAll(array.dimensions())
+                    && OtherLevels.mayBeChosenLevel(array)
+                    && !Leftovers.isBare(array)
+                    && Leftovers.isUnlinked(array, selection.variables(), directory, selection.frame())) {
+                addLevelOfSteps(array, cache);
             }
         }
     }
@@ -87,7 +102,9 @@ final class SeriesConstants {
             // A global of several words says what it is, and is mostly the file's bookkeeping.
             worthKeeping.stream()
                     .filter(place -> !place.startsWith(":")
-                            || TimeWords.split(nameIn(place)).size() == 1)
+                            || TimeWords.split(nameIn(place)).size() == 1
+                            || TimeWords.say(nameIn(place), PRESSURE)
+                            || levels.contains(place))
                     .limit(MAX_KEPT_UNASKED)
                     .forEach(place -> held.put(place, numbers.get(place)));
         }
@@ -132,6 +149,7 @@ final class SeriesConstants {
             if (place.indexOf(':') <= 0
                     && numbers.getOrDefault(place, "").startsWith("0.")
                     && !named.contains(place)
+                    && !levels.contains(place)
                     && !harmless.areIgnored(place)) {
                 draft.ask(
                         ("nothing explains the fraction %1$s, which may be the scale of its integers. If it is, give"
@@ -202,6 +220,45 @@ final class SeriesConstants {
         }
     }
 
+    private void addLevelInText(String name, String text) {
+        Matcher level = LEVEL_IN_TEXT.matcher(text);
+        if (level.matches()) {
+            add(":" + name, Double.parseDouble(level.group(1)));
+            consider(":" + name, name);
+            levels.add(Reading.asItem(":" + name));
+        }
+    }
+
+    /** Joining files along time repeats a level for each step. One that changes in the sample is taken for a measurement. */
+    private void addLevelOfSteps(FileArray array, ChunkCache cache) throws IOException {
+        LayerValues values;
+        try {
+            values = PlaneReader.readAll(array, ArrayPlane.oneColumn(array.dimensions()), cache);
+        } catch (UnreadableFile _) {
+            return;
+        }
+        double[] distinct = IntStream.range(0, values.length())
+                .mapToDouble(values::value)
+                .distinct()
+                .limit(2)
+                .toArray();
+        String place = Reading.asItem(array.name());
+        if (distinct.length == 1) {
+            add(place, distinct[0]);
+            if (distinct[0] != 0 && isRound(place) && !harmless.areListed("varying", array.name())) {
+                levels.add(place);
+                worthKeeping.add(place);
+            }
+        } else {
+            numbers.put(place, "not the same at every step");
+        }
+    }
+
+    private boolean isRound(String place) {
+        String digits = numbers.get(Reading.asItem(place));
+        return digits != null && new BigDecimal(digits).stripTrailingZeros().precision() <= MAX_DIGITS;
+    }
+
     /** As float32, since one file may keep it so and the next as float64. */
     private void add(String place, double value) {
         if (Float.isFinite((float) value)) {
@@ -214,9 +271,7 @@ final class SeriesConstants {
     }
 
     private void consider(String place, String name) {
-        String digits = numbers.get(Reading.asItem(place));
-        if (digits != null
-                && new BigDecimal(digits).stripTrailingZeros().precision() <= MAX_DIGITS
+        if (isRound(place)
                 && Stream.of("attributes", "arrays", "varying").noneMatch(list -> harmless.areListed(list, name))) {
             worthKeeping.add(Reading.asItem(place));
         }

@@ -47,6 +47,8 @@ public enum ReadingKey {
             "Nothing explains these. Move each to 'packing', 'time', 'constant' or 'ignore', and remove this entry."),
     /** What the sample file's own conventions said, as {@code role=array}. */
     FOUND(Kind.LIST, ""),
+    /** Variables that may be running totals, of which the sample had too few steps to tell. */
+    UNCHECKED_AMOUNTS(Kind.LIST, ""),
     /** The version of these keys. Only a stored reading has it, so a client that lacks them refuses to ingest. */
     READING(Kind.CHOICE, "", "1");
 
