@@ -50,6 +50,9 @@ public final class SkewBenchmark {
 
     private static final long FLOOR_LOAD_MILLIS = 1000;
 
+    /** On more nodes the floors fall with a node's share, or they would come to most of it. */
+    private static final double MAX_NODES_AT_FULL_FLOORS = 180;
+
     private final SkewedArchive archive;
     private final double scale;
     private final int repeats;
@@ -128,10 +131,11 @@ public final class SkewBenchmark {
         stages.accept("Splitting, while jobs run");
         long splitsBefore = map(1).getSplits();
         int runsBefore = runner.runs();
+        double floors = scale * Math.min(1, MAX_NODES_AT_FULL_FLOORS / map(1).getNodesCount());
         tiles.setSplitting(SplitSettingsProto.newBuilder()
                 .setOn(true)
-                .setFloorBytes(Math.round(scale * FLOOR_BYTES))
-                .setFloorLoadMillis(Math.round(scale * FLOOR_LOAD_MILLIS))
+                .setFloorBytes(Math.round(floors * FLOOR_BYTES))
+                .setFloorLoadMillis(Math.round(floors * FLOOR_LOAD_MILLIS))
                 .setIntervalMillis(INTERVAL.toMillis())
                 .build());
         try (TaskGroup taskGroup = new TaskGroup(1)) {

@@ -81,7 +81,7 @@ public final class AutomaticSplitter implements MaintenancePlanner {
     private void round(TileMap map, SplitSettings settings) {
         long logIndex = catalog.index();
         LoadSurvey survey = proposer.survey(map);
-        List<HotTile> found = HotTiles.find(survey, settings);
+        List<HotTile> found = HotTiles.find(survey, settings, map.federation()::weight);
         List<HotTile> hot = affordable(found, map, survey);
         Activity now = new Activity(
                 logIndex,
@@ -92,7 +92,7 @@ public final class AutomaticSplitter implements MaintenancePlanner {
         isAtRest = now.equals(seen) && found.stream().allMatch(this::isIndivisible);
         seen = now;
         List<ChildPlacement.Plan> plans = plans(hot, map);
-        proposer.begin(plans, survey, (_, _) -> {});
+        proposer.begin(plans, (_, _) -> {});
         plans.forEach(plan -> begun.put(plan.tileLoad().tile(), true));
     }
 

@@ -2,6 +2,7 @@ package org.trixel.node.maintenance.split;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,15 +20,21 @@ import org.trixel.protocol.v1.PeersGrpc;
  * it takes a new survey.
  */
 record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
-    /** One tile's bytes (of one copy) and its scan load at each site, combined from its holders' reports. */
-    record TileLoad(Tile tile, long bytes, Map<String, Double> loadBySite) {
+    /** One tile's bytes (of one copy) and its scan load at each holder, combined from their reports. */
+    record TileLoad(Tile tile, long bytes, Map<Member, Double> loadByNode) {
         double load() {
-            return loadBySite.values().stream().mapToDouble(Double::doubleValue).sum();
+            return loadByNode.values().stream().mapToDouble(Double::doubleValue).sum();
+        }
+
+        Map<String, Double> loadBySite() {
+            Map<String, Double> loads = new HashMap<>();
+            loadByNode.forEach((node, load) -> loads.merge(node.site(), load, Double::sum));
+            return loads;
         }
 
         private TileLoad combine(TileLoad other) {
-            Map<String, Double> loads = new HashMap<>(loadBySite);
-            other.loadBySite.forEach((site, load) -> loads.merge(site, load, Double::sum));
+            Map<Member, Double> loads = new LinkedHashMap<>(loadByNode);
+            loads.putAll(other.loadByNode);
             return new TileLoad(tile, Math.max(bytes, other.bytes), loads);
         }
     }
@@ -42,10 +49,7 @@ record LoadSurvey(Map<Member, NodeLoadReport> nodes) {
         Map<Tile, TileLoad> tiles = new TreeMap<>();
         nodes.forEach((node, report) -> report.getHottestList().forEach(named -> {
             Tile tile = ModelWire.decode(named.getTile());
-            tiles.merge(
-                    tile,
-                    new TileLoad(tile, named.getBytes(), Map.of(node.site(), named.getLoad())),
-                    TileLoad::combine);
+            tiles.merge(tile, new TileLoad(tile, named.getBytes(), Map.of(node, named.getLoad())), TileLoad::combine);
         }));
         return List.copyOf(tiles.values());
     }

@@ -136,7 +136,7 @@ public final class ManualSplit {
                 .map(tile -> plan(tile, forecasts.getOrDefault(tile, List.of(SplitForecast.even(shape, 0))), map))
                 .toList();
         try {
-            proposer.begin(plans, proposer.survey(map), SplitLimits::checkSmallLeaves);
+            proposer.begin(plans, SplitLimits::checkSmallLeaves);
             begun.addAll(next);
         } catch (TrixelException e) {
             if (e.code() != ErrorCode.STALE_MAP) {

@@ -19,6 +19,7 @@ import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.rpc.PeerNetwork;
+import org.trixel.node.rpc.SparedVoters;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.LoadRequest;
@@ -72,13 +73,12 @@ final class SplitProposer {
     }
 
     /**
-     * Places the children and begins the splits. Estimating takes a while, so this goes by the newest map. It fails
-     * with {@code STALE_MAP} if that changes too.
+     * Places the children and begins the splits. Estimating takes a while, so this goes by the newest map, and a survey
+     * of its own. It fails with {@code STALE_MAP} if the map changes too.
      *
      * @param check may refuse the plans, given the very map that they would change
      */
-    void begin(
-            List<ChildPlacement.Plan> plans, LoadSurvey survey, BiConsumer<List<ChildPlacement.Plan>, TileMap> check) {
+    void begin(List<ChildPlacement.Plan> plans, BiConsumer<List<ChildPlacement.Plan>, TileMap> check) {
         TileMap map = catalog.view().tileMap();
         List<ChildPlacement.Plan> open = plans.stream()
                 .filter(plan -> map.splitOf(plan.tileLoad().tile()).isEmpty())
@@ -86,12 +86,25 @@ final class SplitProposer {
         if (!open.isEmpty()) {
             check.accept(open, map);
             Federation nodes = map.federation();
-            List<TileSplit> splits =
-                    ChildPlacement.place(open, map, survey, node -> nodes.isActive(node) ? nodes.weight(node) : 0);
+            List<Member> spared = nodes.sites().stream()
+                    .flatMap(site -> SparedVoters.at(site, catalog.view()).stream())
+                    .toList();
+            List<TileSplit> splits = ChildPlacement.place(
+                    open, map, surveyFor(open, map), node -> nodes.isActive(node) ? nodes.weight(node) : 0, spared);
             catalog.tileMapWriter().begin(map, Map.of(), splits, CATALOG_TIMEOUT);
             splits.forEach(split -> LOG.info(
                     "Splitting {} by {} levels and into {} parts", split.tile(), split.levels(), split.parts()));
         }
+    }
+
+    private LoadSurvey surveyFor(List<ChildPlacement.Plan> plans, TileMap map) {
+        LoadRequest.Builder request = LoadRequest.newBuilder();
+        plans.stream()
+                .map(plan ->
+                        map.tiling().baseOf(plan.tileLoad().tile()).period().start())
+                .distinct()
+                .forEach(request::addBuckets);
+        return LoadSurvey.take(network, map.federation().members(), request.build());
     }
 
     private Optional<List<SplitForecast>> estimateAt(Member holder, Tile tile, List<SplitShape> shapes) {

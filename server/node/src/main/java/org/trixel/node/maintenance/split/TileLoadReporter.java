@@ -4,6 +4,7 @@ import com.google.common.collect.MinMaxPriorityQueue;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -64,7 +65,7 @@ public final class TileLoadReporter {
 
     private NodeLoadReport report(TileSelection selection, LoadRequest request) {
         return cpu.compute(cpu.maintenance(), () -> {
-            Tally tally = new Tally(Math.max(request.getLimit(), 1));
+            Tally tally = new Tally(Math.max(request.getLimit(), 1), Set.copyOf(request.getBucketsList()));
             store.sizes().forEach(selection.times(), (tile, bytes) -> {
                 if (selection.has(tile)) {
                     tally.add(tile, bytes);
@@ -85,14 +86,20 @@ public final class TileLoadReporter {
         private final LongStream.Builder unsplitSizes = LongStream.builder();
         private final Queue<Reading> largest;
         private final Queue<Reading> busiest;
+        private final Set<Long> buckets;
 
-        Tally(int limit) {
+        Tally(int limit, Set<Long> buckets) {
+            this.buckets = buckets;
             largest = top(limit, Comparator.comparingLong(Reading::bytes));
             busiest = top(limit, Comparator.comparingDouble(Reading::load));
         }
 
         /** Hinted copies, and copies that wait to be swept, say nothing of how the map should change. */
         void add(Tile tile, long bytes) {
+            long bucket = map.tiling().baseOf(tile).period().start();
+            if (buckets.contains(bucket) && map.keeps(self, tile)) {
+                totals.putBucketBytes(bucket, totals.getBucketBytesOrDefault(bucket, 0) + bytes);
+            }
             if (!map.holds(self, tile)) {
                 totals.setArrivingBytes(totals.getArrivingBytes() + (map.keeps(self, tile) ? bytes : 0));
                 return;

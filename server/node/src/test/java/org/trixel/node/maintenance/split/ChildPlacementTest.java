@@ -69,8 +69,8 @@ class ChildPlacementTest {
         LoadSurvey survey = nodes.survey();
         TileLoad heat = survey.tiles().getFirst();
         ChildPlacement.Plan plan = new ChildPlacement.Plan(heat, SplitForecast.even(SIXTY, heat.bytes()));
-        TileSplit split =
-                ChildPlacement.place(List.of(plan), nodes.map, survey, weight).getFirst();
+        TileSplit split = ChildPlacement.place(List.of(plan), nodes.map, survey, weight, List.of())
+                .getFirst();
         Multiset<Member> children = HashMultiset.create();
         split.slots().forEach(slot -> children.addAll(nodes.map.holdersOfSlot(slot)));
         return children;

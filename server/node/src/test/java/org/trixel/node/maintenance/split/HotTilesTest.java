@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.trixel.catalog.placement.SplitSettings;
+import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.maintenance.split.HotTiles.HotTile;
 
@@ -22,7 +23,7 @@ class HotTilesTest {
                 .with(tile(132), 50 * GB, 0);
 
         assertThat(hot(large)).containsExactly(tile(132), tile(131));
-        assertThat(HotTiles.find(large.survey(), SplitSettings.DEFAULT)
+        assertThat(HotTiles.find(large.survey(), SplitSettings.DEFAULT, _ -> 1)
                         .getFirst()
                         .childBytes())
                 .isBetween(GB, 3 * GB);
@@ -61,13 +62,28 @@ class HotTilesTest {
     }
 
     @Test
+    void aNodeThatSeveralLesserTilesOverloadShedsTheBusiest() {
+        // Ten slots apart, they have the same first holder.
+        Surveys nodes = new Surveys(3, 1000 * GB, GB, 50)
+                .with(tile(130), GB, 11)
+                .with(tile(140), GB, 9)
+                .with(tile(150), GB, 7);
+
+        assertThat(hot(nodes)).containsExactly(tile(130), tile(140));
+        Member busy = nodes.map.holders(tile(130)).getFirst();
+        assertThat(HotTiles.find(nodes.survey(), SplitSettings.DEFAULT, node -> node.equals(busy) ? 2 : 1))
+                .as("if it has twice the weight")
+                .isEmpty();
+    }
+
+    @Test
     void nothingIsHotWhenNoNodeAnswers() {
-        assertThat(HotTiles.find(new LoadSurvey(Map.of()), SplitSettings.DEFAULT))
+        assertThat(HotTiles.find(new LoadSurvey(Map.of()), SplitSettings.DEFAULT, _ -> 1))
                 .isEmpty();
     }
 
     private static List<Tile> hot(Surveys nodes) {
-        return HotTiles.find(nodes.survey(), SplitSettings.DEFAULT).stream()
+        return HotTiles.find(nodes.survey(), SplitSettings.DEFAULT, _ -> 1).stream()
                 .map(HotTile::tileLoad)
                 .map(LoadSurvey.TileLoad::tile)
                 .toList();

@@ -1,0 +1,25 @@
+package org.trixel.node.maintenance.split;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trixel.catalog.placement.SplitSettings;
+
+class SkewAtScaleTest {
+    private static final long GB = 1_000_000_000;
+    /** Gives each node about 12 GB of the skewed days. */
+    private static final int SCALE_A_NODE = 24;
+
+    @ParameterizedTest(name = "{0} nodes a site, with {1} GB of other years each")
+    @CsvSource({"60, 0", "60, 2000", "333, 0"})
+    void theFullestAndTheBusiestNodeEndNearTheMedian(int nodesASite, long otherGigabytes) {
+        SkewModel.Outcome outcome = new SkewModel(nodesASite, SCALE_A_NODE * nodesASite, 7, otherGigabytes * GB)
+                .settle(SplitSettings.DEFAULT);
+
+        assertThat(outcome.fullest()).isLessThan(1.5);
+        assertThat(outcome.busiest()).isLessThan(1.5);
+        assertThat(outcome.rounds()).isLessThan(16);
+        assertThat(outcome.leaves()).isLessThan(64 * nodesASite);
+    }
+}
