@@ -43,7 +43,7 @@ public final class NodeServices implements AutoCloseable {
             CrashGuard guard,
             ParentBudget heap,
             RpcRoutes routes) {
-        DataServices data = DataServices.create(network, catalog, store, cpu, heap);
+        DataServices data = DataServices.create(network, catalog, store, cpu, heap, results.folder());
         maintenance = new MaintenanceServices(network, catalog, cpu, heap, data, sweepAfter);
         queries = new QueryServices(network, catalog, cpu, heap, data, limits, results, reuse, maintenance.scanLoad());
 

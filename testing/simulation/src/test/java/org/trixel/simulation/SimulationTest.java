@@ -32,6 +32,7 @@ import org.trixel.simulation.scenario.Player;
 import org.trixel.simulation.scenario.Schedules;
 import org.trixel.simulation.scenario.SharedEntries;
 import org.trixel.simulation.scenario.Summaries;
+import org.trixel.simulation.scenario.TimelessSplits;
 import org.trixel.simulation.scenario.WideSites;
 
 /**
@@ -114,6 +115,7 @@ class SimulationTest {
             Map.entry("wide", WideSites.class),
             Map.entry("shared", SharedEntries.class),
             Map.entry("bulk", BulkIngests.class),
+            Map.entry("timeless", TimelessSplits.class),
             Map.entry("backups", BackupSchedules.class),
             Map.entry("healing", Healing.class));
 
@@ -194,6 +196,25 @@ class SimulationTest {
                         "piece copied in peace",
                         "nodes made up for while a site is lost",
                         "ambush after SWITCH_OVER");
+    }
+
+    @Test
+    @DisabledIfSystemProperty(named = "replay", matches = ".+")
+    void timelessTilesAreSplitAndJoinedWhateverFails() {
+        List<Outcome> outcomes =
+                new Schedules(folder, jvm, TimelessSplits.class).play(seeds(System.getProperty("seeds", "1-20")), JVMS);
+
+        assertThat(outcomes.stream()
+                        .filter(outcome -> !outcome.failure().isEmpty())
+                        .map(outcome -> "\n-Dtimeless -Dreplay=%d %s".formatted(outcome.seed(), outcome.failure())))
+                .isEmpty();
+        assertThat(outcomes)
+                .flatMap(outcome -> outcome.tally().keySet())
+                .contains(
+                        "pages of a bucket",
+                        "pages of a timeless child",
+                        "scan of a part of a leaf",
+                        "worst loss in a timeless split");
     }
 
     @Test

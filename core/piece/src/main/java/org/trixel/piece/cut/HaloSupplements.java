@@ -64,7 +64,8 @@ public final class HaloSupplements {
         return TrixelCover.mayBeWithin(trixel, other, millimetres(dataset, halo));
     }
 
-    private static long millimetres(Dataset dataset, Halo halo) {
+    /** How far from a tile the centre of a cell in its halo may lie. */
+    public static long millimetres(Dataset dataset, Halo halo) {
         return dataset.schema().geometry() instanceof RectilinearGrid grid
                 ? Math.max(halo.millimetres(), GridExtents.of(grid).maxRadiusMillimetres())
                 : halo.millimetres();

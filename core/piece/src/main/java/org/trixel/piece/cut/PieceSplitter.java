@@ -71,9 +71,11 @@ public final class PieceSplitter {
      * {@link #to} would have given it, but each block is cut as it is read. Any other is returned as it is.
      */
     public static Piece lazily(Tile tile, Piece stored, Dataset dataset, Halo halo, Tiling tiling) {
-        if (!stored.isUncut()) {
-            return stored;
-        }
+        return stored.isUncut() ? lazilyTo(tile, stored, dataset, halo, tiling) : stored;
+    }
+
+    /** As {@link #to}, but each block is cut only as it is read. */
+    public static Piece lazilyTo(Tile tile, Piece stored, Dataset dataset, Halo halo, Tiling tiling) {
         LazySlices slices = new LazySlices(stored.format());
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
         PatchCutter.forEachPatch(

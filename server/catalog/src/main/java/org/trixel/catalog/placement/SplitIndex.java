@@ -45,7 +45,7 @@ final class SplitIndex {
 
     @Nullable
     TileSplit of(Tile tile) {
-        return byBucket.isEmpty() || tile.isTimeless()
+        return byBucket.isEmpty()
                 ? null
                 : byBucket.getOrDefault(bucketOf(tile), Map.of()).get(tile);
     }

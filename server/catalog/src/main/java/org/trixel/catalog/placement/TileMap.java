@@ -98,6 +98,21 @@ public final class TileMap {
                         .toList();
     }
 
+    /** The leaves that share cells with any tile, even one that this map does not know. */
+    public List<Tile> leavesOver(Tile tile) {
+        return leaves(
+                tiling().baseOf(tile),
+                other -> other.period().overlaps(tile.period())
+                        && (other.trixel().contains(tile.trixel())
+                                || tile.trixel().contains(other.trixel())));
+    }
+
+    /** The smallest tile that contains any tile, among the leaves and the tiles that they were split from. */
+    public Tile around(Tile tile) {
+        Place place = placeOf(tile);
+        return place.isPending() ? place.above().getLast() : place.tile();
+    }
+
     public boolean isLeaf(Tile tile) {
         Place place = placeOf(tile);
         return place.tile().equals(tile) && !place.isPending() && !isSplit(tile);
@@ -195,11 +210,19 @@ public final class TileMap {
     /**
      * Whether every node of a site keeps a batch's piece of a tile. A join takes its partners from its own site. So where
      * there are over three sites, a placed tile lies on every node of those that have none of its holders.
+     * A batch that is not placed keeps its base tiles on every node after a split, and its leaves on their holders too.
      *
      * @param isPlaced as {@link TimelessPlacement} has decided for the batch
      */
     public boolean isOnEveryNodeAt(String site, Tile tile, boolean isPlaced) {
-        return tile.isTimeless() && !(isPlaced && isAt(site, slotOf(tile)));
+        if (!tile.isTimeless()) {
+            return false;
+        }
+        Place place = placeOf(tile);
+        return place.tile().equals(tile)
+                && (isPlaced
+                        ? !isSplit(tile) && !isAt(site, place.slot())
+                        : place.above().isEmpty());
     }
 
     private boolean isAt(String site, int slot) {

@@ -88,8 +88,8 @@ public record TileSplit(Tile tile, int levels, int parts, List<Integer> slots, b
     }
 
     private static int childCount(Tile tile, int levels, int parts) {
-        if (tile.isTimeless()) {
-            throw refusal("Timeless tiles are not split.");
+        if (tile.isTimeless() && parts != 1) {
+            throw refusal("A timeless tile can be split only in space.");
         }
         if (levels < 0 || levels > FINEST_LEVEL - tile.trixel().level()) {
             throw refusal("Tiles go no finer than level %d; this one is of level %d."

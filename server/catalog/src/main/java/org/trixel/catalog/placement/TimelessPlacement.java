@@ -16,11 +16,16 @@ public final class TimelessPlacement {
 
     private TimelessPlacement() {}
 
+    /** Whether a federation of this format may place and split timeless tiles. */
+    public static boolean isIn(int format) {
+        return format >= FIRST_FORMAT;
+    }
+
     /**
      * The catalog decides at each commit. A writer that still goes by an earlier format only makes more copies than are needed.
      */
     public static boolean appliesTo(Schema schema, int format) {
-        return format >= FIRST_FORMAT
+        return isIn(format)
                 && switch (schema.timing()) {
                     case INSTANTS -> false;
                     case BOUNDED ->

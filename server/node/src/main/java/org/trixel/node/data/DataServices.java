@@ -3,6 +3,7 @@ package org.trixel.node.data;
 import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
+import java.nio.file.Path;
 import org.trixel.catalog.Catalog;
 import org.trixel.disk.PieceStore;
 import org.trixel.node.rpc.PeerNetwork;
@@ -25,7 +26,7 @@ public record DataServices(
         HaloExchange haloExchange,
         PieceTaskRunner pieceTasks) {
     public static DataServices create(
-            PeerNetwork network, Catalog catalog, PieceStore store, CpuScheduler cpu, ParentBudget heap) {
+            PeerNetwork network, Catalog catalog, PieceStore store, CpuScheduler cpu, ParentBudget heap, Path scratch) {
         PieceTaskRunner pieceTasks = new PieceTaskRunner(cpu, heap);
         LocalPieces pieces = new LocalPieces(store);
         DatasetLookup datasets = new DatasetLookup(catalog);
@@ -33,7 +34,7 @@ public record DataServices(
         return new DataServices(
                 store,
                 pieces,
-                new SitePieces(network, catalog.view(), store, heap.heapBytes()),
+                new SitePieces(network, catalog.view(), store, heap.heapBytes(), scratch),
                 datasets,
                 haloExchange,
                 pieceTasks);

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.trixel.model.error.ErrorCode;
@@ -23,12 +24,18 @@ final class PagedBytes implements PieceBytes {
     static final int MAX_PAGES_AT_ONCE = 64;
 
     private final int length;
+    private final IntPredicate isCached;
     private final IntFunction<Optional<ByteString>> cached;
-    private final Function<List<Integer>, List<ByteString>> fetch;
+    private final Function<List<Integer>, ByteString> fetch;
     private final NavigableSet<Integer> noted = new ConcurrentSkipListSet<>();
 
-    /** @param fetch gives pages by their numbers, and offers them to the cache */
-    PagedBytes(int length, IntFunction<Optional<ByteString>> cached, Function<List<Integer>, List<ByteString>> fetch) {
+    /** @param fetch gives the first of some pages, and offers all to the cache */
+    PagedBytes(
+            int length,
+            IntPredicate isCached,
+            IntFunction<Optional<ByteString>> cached,
+            Function<List<Integer>, ByteString> fetch) {
+        this.isCached = isCached;
         this.length = length;
         this.cached = cached;
         this.fetch = fetch;
@@ -67,7 +74,7 @@ final class PagedBytes implements PieceBytes {
     public PieceBytes prefetch(int offset, int count) {
         int end = Math.ceilDiv(Math.clamp((long) offset + count, 0, length), PAGE_BYTES);
         IntStream.range(Math.max(0, offset) / PAGE_BYTES, end)
-                .filter(number -> cached.apply(number).isEmpty())
+                .filter(isCached.negate())
                 .forEach(noted::add);
         return this;
     }
@@ -79,10 +86,11 @@ final class PagedBytes implements PieceBytes {
     }
 
     private ByteString fetchFrom(int first) {
+        noted.removeIf(isCached::test);
         List<Integer> numbers = Stream.concat(Stream.of(first), noted.tailSet(first, false).stream())
                 .limit(MAX_PAGES_AT_ONCE)
                 .toList();
         numbers.forEach(noted::remove);
-        return fetch.apply(numbers).getFirst();
+        return fetch.apply(numbers);
     }
 }

@@ -6,16 +6,20 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.disk.PieceStore;
@@ -30,6 +34,7 @@ import org.trixel.piece.Piece;
 import org.trixel.piece.PieceBytes;
 import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.GiveReceiptsRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PagesRequest;
@@ -38,12 +43,18 @@ import org.trixel.protocol.v1.PiecePages;
 
 /**
  * Remote reads, for joins with placed timeless tiles: a scan reads such a piece from a node of its own site, a few pages at
- * a time, through a cache. So only the layers and places that it needs move, and no cell crosses a link. It is both ends of
+ * a time, through a cache in the heap and a larger one on disk. So only the layers and places that it needs move, and no
+ * cell crosses a link. A scan at the holder of such a tile reads its other pieces in the same way. It is both ends of
  * the {@code ReadPages} call. Thread-safe.
  */
 public final class SitePieces {
     private static final Logger LOG = LoggerFactory.getLogger(SitePieces.class);
     private static final int HEAP_SHARE = 32;
+    /** The index of the cache on disk then takes about a hundredth of the heap. */
+    private static final int HEAPS_ON_DISK = 2;
+
+    private static final int FREE_DISK_SHARE = 16;
+    private static final int FETCH_STRIPES = 64;
     private static final int BYTES_A_CACHED_PAGE = 200;
     private static final int MAX_COPIES_KNOWN = 8192;
 
@@ -56,15 +67,23 @@ public final class SitePieces {
     private final CatalogView catalog;
     private final PieceStore store;
     private final Cache<Page, ByteString> pages;
+    private final PageFile<Page> pagesOnDisk;
+
+    /** The chunks of a job want the same pages at the same moment, and only the first should fetch them. */
+    private final Striped<Semaphore> fetching = Striped.semaphore(FETCH_STRIPES, 1);
+
     private final Cache<PieceKey, Copy> copies = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumSize(MAX_COPIES_KNOWN)
             .build();
 
-    public SitePieces(PeerNetwork network, CatalogView catalog, PieceStore store, long heapBytes) {
+    /** @param scratch a folder that is emptied at each start */
+    public SitePieces(PeerNetwork network, CatalogView catalog, PieceStore store, long heapBytes, Path scratch) {
         this.network = network;
         this.catalog = catalog;
         this.store = store;
+        long room = Math.min(HEAPS_ON_DISK * heapBytes, scratch.toFile().getUsableSpace() / FREE_DISK_SHARE);
+        pagesOnDisk = new PageFile<>(scratch.resolve("pages"), room, store::hasRoom);
         pages = CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .maximumWeight(heapBytes / HEAP_SHARE)
@@ -79,8 +98,35 @@ public final class SitePieces {
         Copy copy = known != null ? known : copyOf(key, ask(batch, key, List.of(0), _ -> true, traffic));
         return new PagedBytes(
                 copy.length(),
-                number -> Optional.ofNullable(pages.getIfPresent(new Page(copy, number))),
-                numbers -> ask(batch, key, numbers, copy::equals, traffic).getPagesList());
+                number -> pages.asMap().containsKey(new Page(copy, number)) || pagesOnDisk.has(new Page(copy, number)),
+                number -> cached(new Page(copy, number)),
+                numbers -> fetch(batch, copy, numbers, traffic));
+    }
+
+    /** The tile map by which pieces are found. */
+    public TileMap map() {
+        return catalog.tileMap();
+    }
+
+    private Optional<ByteString> cached(Page page) {
+        return Optional.ofNullable(pages.getIfPresent(page)).or(() -> {
+            Optional<ByteString> read = pagesOnDisk.get(page);
+            read.ifPresent(bytes -> pages.put(page, bytes));
+            return read;
+        });
+    }
+
+    /** Returns the first of the pages, and caches all. */
+    private ByteString fetch(StoredBatch batch, Copy copy, List<Integer> numbers, JobTrafficCounter traffic) {
+        Semaphore turn = fetching.get(copy.key());
+        InterruptibleWaits.acquire(turn, 1);
+        try {
+            return cached(new Page(copy, numbers.getFirst()))
+                    .orElseGet(() -> ask(batch, copy.key(), numbers, copy::equals, traffic)
+                            .getPages(0));
+        } finally {
+            turn.release();
+        }
     }
 
     /** For a piece that may be corrupt. Has its sources verify it, after which one that has a bad copy withholds and repairs it. */
@@ -91,6 +137,7 @@ public final class SitePieces {
         var _ = network.askAll(sources(batch, tile), PeersGrpc.getGiveReceiptsMethod(), request.build());
         copies.invalidate(key);
         pages.asMap().keySet().removeIf(page -> page.copy().key().equals(key));
+        pagesOnDisk.clear();
     }
 
     private PiecePages ask(
@@ -107,13 +154,21 @@ public final class SitePieces {
                 Streams.forEachPair(
                         numbers.stream(),
                         reply.get().getPagesList().stream(),
-                        (number, page) -> pages.put(new Page(copy, number), page));
+                        (number, page) -> keep(new Page(copy, number), page));
                 copies.put(key, copy);
                 return reply.get();
             }
         }
         copies.invalidate(key);
         throw new TrixelException(ErrorCode.DATA_UNAVAILABLE, "No node of this site has %s.", key);
+    }
+
+    /** Other tiles serve only one bucket, so their pages are not worth the disk. */
+    private void keep(Page page, ByteString bytes) {
+        pages.put(page, bytes);
+        if (page.copy().key().tile().isTimeless()) {
+            pagesOnDisk.put(page, bytes);
+        }
     }
 
     private Optional<PiecePages> ask(Member source, PagesRequest request, JobTrafficCounter traffic) {

@@ -57,9 +57,11 @@ final class LeafParcels {
     private final PieceTaskRunner work;
     private final Parcel parcel;
     private final Halo halo;
+    private final boolean isPlaced;
     private Position position = Position.startOf(0);
 
-    LeafParcels(TileMap map, PieceTaskRunner work, ReplicateRequest request) {
+    LeafParcels(TileMap map, PieceTaskRunner work, ReplicateRequest request, boolean isPlaced) {
+        this.isPlaced = isPlaced;
         this.map = map;
         this.work = work;
         this.parcel = request.getParcel();
@@ -68,7 +70,7 @@ final class LeafParcels {
 
     void forEach(Supplier<Dataset> dataset, Consumer<Parcel> send) {
         boolean needsCuts =
-                parcel.getPiecesList().stream().anyMatch(piece -> map.isSplit(ModelWire.decode(piece.getTile())));
+                parcel.getPiecesList().stream().anyMatch(piece -> needsCut(ModelWire.decode(piece.getTile())));
         if (!needsCuts && parcel.getSerializedSize() <= FULL_PARCEL_BYTES) {
             send.accept(parcel);
             return;
@@ -83,6 +85,11 @@ final class LeafParcels {
                 position = part.next();
             });
         }
+    }
+
+    /** A piece that goes to every node stays whole. The holders of its leaves cut theirs from it, as a repair. */
+    private boolean needsCut(Tile tile) {
+        return map.isSplit(tile) && (isPlaced || !tile.isTimeless());
     }
 
     private Part nextPart(Dataset dataset) {
@@ -102,7 +109,7 @@ final class LeafParcels {
         TilePiece whole = parcel.getPieces(from.piece());
         Tile tile = ModelWire.decode(whole.getTile());
         Position nextPiece = Position.startOf(from.piece() + 1);
-        if (!map.isSplit(tile)) {
+        if (!needsCut(tile)) {
             return new Part(List.of(whole), nextPiece);
         }
         List<Tile> leaves = map.leaves(tile);

@@ -96,7 +96,7 @@ final class ParcelReplicator {
                 && request.getParcel().getPiecesList().stream()
                         .anyMatch(piece -> tileOf(piece).isTimeless())
                 && TimelessPlacement.appliesTo(dataset.get().schema(), catalog.format());
-        new LeafParcels(catalog.tileMap(), work, request)
+        new LeafParcels(catalog.tileMap(), work, request, isPlaced)
                 .forEach(
                         dataset,
                         parcel -> replicate(parcel, isPlaced, receipts, timeout, stallTimeout, request.getIsPatient()));

@@ -60,6 +60,7 @@ final class Rewriter {
             "org/trixel/protocol/security/AccessToken.drawForUser",
             "org/trixel/catalog/state/commands/Installation.workOfEntry",
             "org/trixel/catalog/placement/TimelessPlacement.maxValuesOnEveryNode",
+            "org/trixel/node/query/merge/HeavyPartners.margin",
             "org/trixel/job/group/Grouping.groupsPerChunk",
             "org/trixel/compute/ChunkMerge.bands",
             "org/trixel/node/query/coordinator/ResultPath.gainsFor",

@@ -104,6 +104,11 @@ public final class Substitutes {
         return Host.current().world().knobs().placesMasks() ? 0 : Long.MAX_VALUE;
     }
 
+    /** All simulated pieces are about as small, so the schedule says whether partners are heavy. */
+    public static double margin() {
+        return Host.current().world().hasHeavyPartners() ? Double.MIN_NORMAL : Double.MAX_VALUE;
+    }
+
     public static int groupsPerChunk(Grouping grouping) {
         return Math.min(
                 grouping.groupsPerChunk(), Host.current().world().knobs().groupsPerChunk());

@@ -52,13 +52,22 @@ record Copies(Cluster cluster) {
     boolean keeps(Machine machine, StoredBatch batch, Tile tile) {
         return isHolder(machine, batch, tile)
                 || (tile.isTimeless()
+                        && batch.isPlaced()
+                        && catalog().tileMap().isLeaf(tile)
                         && catalog().tileMap().holders(tile).stream()
                                 .noneMatch(holder ->
                                         holder.site().equals(machine.member().site())));
     }
 
+    /** Such a base tile stays on every node when it is split. */
+    boolean isOnEveryNode(StoredBatch batch, Tile tile) {
+        return tile.isTimeless()
+                && !batch.isPlaced()
+                && catalog().tileMap().lineage(tile).isEmpty();
+    }
+
     boolean isHolder(Machine machine, StoredBatch batch, Tile tile) {
-        return tile.isTimeless() && !batch.isPlaced()
+        return isOnEveryNode(batch, tile)
                 ? catalog().federation().members().contains(machine.member())
                 : catalog().tileMap().holds(machine.member(), tile);
     }
@@ -85,6 +94,11 @@ record Copies(Cluster cluster) {
 
     /** Counts only copies that may not be swept: a holder's, and a hinted copy of the leaf or of a tile around it. */
     void checkRule(String moment, Part part, BiPredicate<Machine, PieceKey> has) {
+        Tile base = catalog().tileMap().tiling().baseOf(part.leaf());
+        checkCopies(moment, isOnEveryNode(part.batch(), base) ? new Part(part.batch(), base) : part, has);
+    }
+
+    private void checkCopies(String moment, Part part, BiPredicate<Machine, PieceKey> has) {
         List<Member> copies = cluster.members().stream()
                 .filter(machine -> (isHolder(machine, part.batch(), part.leaf()) && has.test(machine, part.key()))
                         || hintedTilesAt(machine, part.batch()).stream()

@@ -224,8 +224,12 @@ public final class DiskAudit {
             HintedCopy hintedCopy = hintedCopies.getFirst();
             return Optional.of(hintedCopy.handoffNode().member() + " still has a hinted copy of " + hintedCopy.tile());
         }
-        List<PieceKey> wanted =
-                copies.batches().flatMap(copies::parts).map(Part::key).toList();
+        List<PieceKey> wanted = copies.batches()
+                .flatMap(batch -> Stream.concat(
+                        copies.parts(batch), batch.footprint().stream().map(base -> new Part(batch, base))))
+                .map(Part::key)
+                .distinct()
+                .toList();
         return cluster.members().stream()
                 .flatMap(machine -> Stream.concat(
                         wanted.stream()

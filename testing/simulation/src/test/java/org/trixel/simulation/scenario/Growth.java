@@ -39,6 +39,11 @@ record Growth(
         return new Growth(rest.reshapes, rest.splitsByItself, false, rest.compacts, rest.retention, rest.drops);
     }
 
+    static Growth drawWithSplits(Dice dice) {
+        Growth rest = draw(dice);
+        return new Growth(true, rest.splitsByItself, rest.changesMembers, rest.compacts, rest.retention, rest.drops);
+    }
+
     private static Duration drawTime(Dice dice) {
         return Duration.ofSeconds(dice.pick(List.of(1, 1, 3, 10)));
     }

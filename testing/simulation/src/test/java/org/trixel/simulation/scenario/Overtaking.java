@@ -31,6 +31,7 @@ record Overtaking(Cluster cluster, Reshaper reshaper) {
             InterruptibleWaits.sleep(TO_ASK);
             List<Tile> chosen = cluster.world().dice().shuffled(asked).stream()
                     .filter(tile -> !tile.isTimeless())
+                    .map(cluster.log().view().tileMap()::around)
                     .limit(1)
                     .toList();
             for (Tile tile : chosen) {

@@ -35,12 +35,24 @@ final class Reshaper {
     private final Cluster cluster;
     private final Dice dice;
     /** Few base tiles, so that changes meet. */
-    private final List<Tile> hot;
+    private List<Tile> hot;
 
     Reshaper(Cluster cluster) {
         this.cluster = cluster;
         dice = cluster.world().dice();
         hot = dice.shuffled(Archive.tiles(cluster.initialMembers().tiling())).subList(0, dice.between(1, 4));
+    }
+
+    /** From now on, two thirds of the changes concern the timeless tiles of the hot trixels. */
+    void favourTimelessTiles() {
+        hot = hot.stream()
+                .flatMap(tile -> Stream.of(Tile.timeless(tile.trixel()), Tile.timeless(tile.trixel()), tile))
+                .toList();
+    }
+
+    void splitTimeless() {
+        Tile base = Tile.timeless(drawHotTile().trixel());
+        onAnyNode(catalog -> split(catalog, dice.pick(catalog.view().tileMap().leaves(base))));
     }
 
     Tile drawHotTile() {
@@ -102,7 +114,7 @@ final class Reshaper {
     private void split(Catalog catalog, Tile leaf) {
         TileMap map = catalog.view().tileMap();
         if (map.splitOf(leaf).isEmpty() && map.lineage(leaf).size() < 3) {
-            Shape shape = dice.pick(SHAPES);
+            Shape shape = leaf.isTimeless() ? SHAPES.getFirst() : dice.pick(SHAPES);
             List<Integer> slots = TileSplit.childrenOf(leaf, shape.levels(), shape.parts()).stream()
                     .map(_ -> drawSlotAtTheSitesOf(map, leaf))
                     .toList();

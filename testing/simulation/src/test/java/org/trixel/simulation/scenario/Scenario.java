@@ -6,12 +6,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.trixel.catalog.placement.TileMap;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.ModelWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.CompactionSettings;
 import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.JobFrame;
+import org.trixel.protocol.v1.PagesRequest;
+import org.trixel.protocol.v1.ScanRequest;
 import org.trixel.protocol.v1.SplitSettingsProto;
 import org.trixel.simulation.machine.CatalogLog;
 import org.trixel.simulation.machine.Cluster;
@@ -52,6 +57,8 @@ final class Scenario {
     private final VersionAudit versions;
     private Optional<BackupSchedules> backups = Optional.empty();
     private Optional<Healing> outages = Optional.empty();
+
+    private boolean splitsTimeless;
 
     /** @param strike what each of the storm's faults does */
     Scenario(Host director, Path folder, Function<Dice, Growth> drawGrowth, BiConsumer<Nemesis, Growth> strike) {
@@ -128,6 +135,32 @@ final class Scenario {
         play();
     }
 
+    void playWithTimelessSplits() {
+        splitsTimeless = true;
+        reshaper.favourTimelessTiles();
+        if (dice.chance(0.6)) {
+            world.makePartnersHeavy();
+        }
+        cluster.sockets().tap((_, _, _, message) -> {
+            TileMap map = cluster.log().view().tileMap();
+            if (message instanceof PagesRequest request) {
+                Tile tile = ModelWire.decode(request.getKey()).tile();
+                world.count(
+                        !tile.isTimeless()
+                                ? "pages of a bucket"
+                                : map.lineage(tile).isEmpty()
+                                        ? "pages of a timeless tile"
+                                        : "pages of a timeless child");
+            } else if (message instanceof ScanRequest request
+                    && request.getTilesList().stream()
+                            .map(ModelWire::decode)
+                            .anyMatch(tile -> !map.around(tile).equals(tile))) {
+                world.count("scan of a part of a leaf");
+            }
+        });
+        play();
+    }
+
     void playWithBackups() {
         backups = Optional.of(new BackupSchedules(cluster, requests));
         play();
@@ -142,7 +175,7 @@ final class Scenario {
         InterruptibleWaits.sleep(Duration.ofSeconds(2));
         TaskGroup.forEach(List.of(Archive.values()), archive -> {
             users.create(archive);
-            if (archive == Archive.RAIN || dice.chance(0.6)) {
+            if (archive == Archive.RAIN || splitsTimeless || dice.chance(0.6)) {
                 users.change(Change.drawIngest(archive, dice));
             }
         });
@@ -180,6 +213,8 @@ final class Scenario {
         }
         if (outages.isPresent()) {
             outages.get().play(() -> awaitOrder(false));
+        } else if (splitsTimeless) {
+            loseTheWorstInATimelessSplit();
         } else if (dice.chance(0.5)) {
             loseTheWorst();
         }
@@ -232,7 +267,8 @@ final class Scenario {
             grow(taskGroup, nemesis);
             backups.ifPresent(script -> taskGroup.start(() -> useForAWhile(script::backUp)));
             for (int user = 0; user < USERS; user++) {
-                taskGroup.start(() -> useForAWhile(users::doAnything));
+                taskGroup.start(
+                        () -> useForAWhile(splitsTimeless ? users::doAnythingWithLongSteps : users::doAnything));
             }
             taskGroup.start(() -> useForAWhile(users::doAnythingWithLongSteps));
             // In few schedules, since halo supplements take more steps than all the rest.
@@ -315,6 +351,19 @@ final class Scenario {
         return disks.anyDisorder()
                 .or(() -> withoutGarbage ? versions.anyGarbage() : Optional.empty())
                 .or(() -> users.isFullyReplicatedAndBalanced() ? Optional.empty() : Optional.of("status says so"));
+    }
+
+    private void loseTheWorstInATimelessSplit() {
+        reshaper.splitTimeless();
+        InterruptibleWaits.sleep(dice.millis(1, 1500));
+        if (!cluster.log().view().tileMap().pendingSplits().isEmpty()) {
+            world.count("worst loss in a timeless split");
+        }
+        loseTheWorst();
+        users.change(Change.drawIngest(dice.pick(List.of(Archive.LAND, Archive.MEANS)), dice));
+        for (int job = 0; job < 5; job++) {
+            users.run(Question.drawOfLongSteps(dice));
+        }
     }
 
     private void loseTheWorst() {

@@ -215,7 +215,7 @@ final class Users {
 
     /** Of a base tile, which no view can fail to know. */
     void split(Tile tile) {
-        int levels = dice.between(0, 1);
+        int levels = tile.isTimeless() ? 1 : dice.between(0, 1);
         requests.make(
                 "split by hand",
                 tile,

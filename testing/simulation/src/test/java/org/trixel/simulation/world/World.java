@@ -37,6 +37,7 @@ public final class World {
     private final long seed;
     private final Dice dice;
     private Knobs knobs;
+    private boolean hasHeavyPartners;
     private final long salt;
     private final Trace trace;
     private long posted;
@@ -63,6 +64,15 @@ public final class World {
     /** Before any job has run. */
     public void enlargeResults() {
         knobs = new Knobs(knobs.cores(), 1, knobs.groupsPerBand(), knobs.sweepAfter(), knobs.removalDelay(), true);
+    }
+
+    /** From now on, the holders of placed timeless tiles scan the jobs that join them. */
+    public void makePartnersHeavy() {
+        hasHeavyPartners = true;
+    }
+
+    public boolean hasHeavyPartners() {
+        return hasHeavyPartners;
     }
 
     public Knobs knobs() {

@@ -70,8 +70,12 @@ record MapView(
             return new Leaf(
                     tile.trixel().id(),
                     tile.trixel().level(),
-                    Calendar.STANDARD.format(tile.period().start()),
-                    Calendar.STANDARD.format(tile.period().end()),
+                    tile.isTimeless()
+                            ? ""
+                            : Calendar.STANDARD.format(tile.period().start()),
+                    tile.isTimeless()
+                            ? ""
+                            : Calendar.STANDARD.format(tile.period().end()),
                     leaf.getSlot(),
                     leaf.getHoldersList(),
                     leaf.getReport().getBytes(),

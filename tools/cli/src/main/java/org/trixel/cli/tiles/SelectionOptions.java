@@ -28,14 +28,20 @@ final class SelectionOptions {
             description = "The tiles of an instant, or from a start to an end (excluded); ISO 8601.")
     List<String> time = List.of();
 
+    @Option(names = "--timeless", description = "The tiles of masks and monthly data, instead of those of a time.")
+    boolean isTimeless;
+
     TileSelectionProto selection() {
+        if (isTimeless && !time.isEmpty()) {
+            throw refusal("Give --time or --timeless, not both.");
+        }
         TileSelectionProto.Builder selection = TileSelectionProto.newBuilder();
         trixel.ifPresent(selection::setTrixel);
         if (!position.isEmpty()) {
             selection.setTrixel(finestTrixel());
         }
-        if (!time.isEmpty()) {
-            selection.setTimes(ModelWire.encode(times()));
+        if (isTimeless || !time.isEmpty()) {
+            selection.setTimes(ModelWire.encode(isTimeless ? TimeRange.ALWAYS : times()));
         }
         return selection.build();
     }

@@ -58,7 +58,8 @@ public final class SplitCommand extends ClientCommand {
         TileSelectionProto selection = tiles.selection();
         if (!selection.hasTrixel() || !selection.hasTimes()) {
             throw new TrixelException(
-                    ErrorCode.BAD_ARGUMENT, "Name the tiles by a place (--trixel or --at) and a --time.");
+                    ErrorCode.BAD_ARGUMENT,
+                    "Name the tiles by a place (--trixel or --at) and a --time, or --timeless.");
         }
         Done done = request("Splitting", (client, progress) -> split(client.tiles(), selection, progress));
         terminal().answer(done, done::describe);

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
+import org.trixel.catalog.placement.TimelessPlacement;
 import org.trixel.catalog.state.tables.BackupHolds;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.StateTransition;
@@ -219,6 +220,8 @@ record TileMapCommands(StateTransition transition) {
         checkArgument(
                 split.isPending()
                         && tile.trixel().level() >= map.tiling().level()
+                        && (!tile.isTimeless()
+                                || TimelessPlacement.isIn(transition.head().getFormat()))
                         && map.isLeaf(tile)
                         && map.splitOf(tile).isEmpty(),
                 "%s is not a tile that can be split now",

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
@@ -94,7 +95,7 @@ final class CompactionAttempt {
         TileMap map = catalog.view().tileMap();
         Map<Member, List<Tile>> shares = new LinkedHashMap<>();
         boolean arePlaced = batches.stream().anyMatch(StoredBatch::isPlaced);
-        for (Tile leaf : leaves(map)) {
+        for (Tile leaf : tiles(map, arePlaced)) {
             List<Member> builders = (leaf.isTimeless() && !arePlaced
                             ? map.federation().members()
                             : map.holders(leaf))
@@ -108,11 +109,12 @@ final class CompactionAttempt {
         return shares;
     }
 
-    private List<Tile> leaves(TileMap map) {
+    /** What lies on every node stays whole. The holders of its leaves cut theirs later, as a repair. */
+    private List<Tile> tiles(TileMap map, boolean arePlaced) {
         List<Tile> leaves = batches.stream()
                 .flatMap(batch -> batch.footprint().stream())
                 .distinct()
-                .flatMap(base -> map.leaves(base).stream())
+                .flatMap(base -> base.isTimeless() && !arePlaced ? Stream.of(base) : map.leaves(base).stream())
                 .limit(StoredBatch.MAX_TILES + 1)
                 .toList();
         if (leaves.size() > StoredBatch.MAX_TILES) {

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.federation.Member;
@@ -21,9 +23,11 @@ final class OwnLeaves {
     /** A tile that this node keeps. It is pending if only a pending split or move puts it here. */
     record Leaf(Tile tile, int slot, boolean isPending) {}
 
+    private record Key(Tile base, boolean isPlaced) {}
+
     private final Member self;
     private final TileMap map;
-    private final Map<Tile, List<Leaf>> cache = new ConcurrentHashMap<>();
+    private final Map<Key, List<Leaf>> cache = new ConcurrentHashMap<>();
     private final AtomicInteger size = new AtomicInteger();
 
     OwnLeaves(Member self, TileMap map) {
@@ -36,26 +40,30 @@ final class OwnLeaves {
     }
 
     List<Leaf> within(Tile base, StoredBatch batch) {
-        if (base.isTimeless() && map.isOnEveryNodeAt(self.site(), base, batch.isPlaced())) {
-            return List.of(new Leaf(base, map.slotOf(base), false));
-        }
-        List<Leaf> known = cache.get(base);
+        Key key = new Key(base, base.isTimeless() && batch.isPlaced());
+        List<Leaf> known = cache.get(key);
         if (known != null) {
             return known;
         }
-        List<Leaf> found = find(base);
+        List<Leaf> found = find(base, key.isPlaced());
         if (size.addAndGet(1 + found.size()) > MAX_CACHED) {
             cache.clear();
             size.set(1 + found.size());
         }
-        cache.put(base, found);
+        cache.put(key, found);
         return found;
     }
 
-    private List<Leaf> find(Tile base) {
-        return map.leavesNowAndNext(base)
-                .filter(tile -> map.keeps(self, tile))
-                .map(tile -> new Leaf(tile, map.slotOf(tile), !map.holds(self, tile)))
+    private List<Leaf> find(Tile base, boolean isPlaced) {
+        Predicate<Tile> isOnEveryNode = tile -> map.isOnEveryNodeAt(self.site(), tile, isPlaced);
+        return (map.isSplit(base)
+                        ? Stream.concat(Stream.of(base), map.leavesNowAndNext(base))
+                        : map.leavesNowAndNext(base))
+                .filter(isOnEveryNode.or(tile -> map.keeps(self, tile)))
+                .map(tile -> new Leaf(
+                        tile,
+                        map.slotOf(tile),
+                        isOnEveryNode.test(tile) ? !map.around(tile).equals(tile) : !map.holds(self, tile)))
                 .toList();
     }
 }

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import org.trixel.catalog.Catalog;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.placement.TileSplit;
+import org.trixel.catalog.placement.TimelessPlacement;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
@@ -51,8 +52,10 @@ final class SplitProposer {
     }
 
     LoadSurvey survey(TileMap map) {
-        LoadRequest request =
-                LoadRequest.newBuilder().setLimit(TILES_PER_REPORT).build();
+        LoadRequest request = LoadRequest.newBuilder()
+                .setLimit(TILES_PER_REPORT)
+                .setWithTimeless(TimelessPlacement.isIn(catalog.view().format()))
+                .build();
         return LoadSurvey.take(network, map.federation().members(), request);
     }
 
@@ -98,7 +101,7 @@ final class SplitProposer {
     }
 
     private LoadSurvey surveyFor(List<ChildPlacement.Plan> plans, TileMap map) {
-        LoadRequest.Builder request = LoadRequest.newBuilder();
+        LoadRequest.Builder request = LoadRequest.newBuilder().setWithTimeless(true);
         plans.stream()
                 .map(plan ->
                         map.tiling().baseOf(plan.tileLoad().tile()).period().start())

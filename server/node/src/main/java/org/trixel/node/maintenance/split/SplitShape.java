@@ -13,7 +13,7 @@ record SplitShape(int levels, int parts) {
     /** The shapes that an automatic split chooses from. There are none if the tile is as small as tiles get. */
     static List<SplitShape> possibleFor(Tile tile) {
         List<SplitShape> shapes = new ArrayList<>();
-        long maxParts = tile.period().length() / TileSplit.MIN_PERIOD_MILLIS;
+        long maxParts = tile.isTimeless() ? 1 : tile.period().length() / TileSplit.MIN_PERIOD_MILLIS;
         for (int levels = 0; tile.trixel().level() + levels <= TileSplit.FINEST_LEVEL; levels++) {
             for (int parts = levels == 0 ? 2 : 1;
                     parts <= Math.min(maxParts, MAX_CHILDREN >> (2 * levels));

@@ -67,7 +67,7 @@ public final class TileLoadReporter {
         return cpu.compute(cpu.maintenance(), () -> {
             Tally tally = new Tally(Math.max(request.getLimit(), 1), Set.copyOf(request.getBucketsList()));
             store.sizes().forEach(selection.times(), (tile, bytes) -> {
-                if (selection.has(tile)) {
+                if (selection.has(tile) || (tile.isTimeless() && request.getWithTimeless())) {
                     tally.add(tile, bytes);
                 }
             });

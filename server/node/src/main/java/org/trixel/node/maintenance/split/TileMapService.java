@@ -15,6 +15,7 @@ import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.tile.Tiling;
+import org.trixel.model.time.TimeRange;
 import org.trixel.node.maintenance.split.LoadSurvey.TileLoad;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.protocol.ModelWire;
@@ -95,11 +96,13 @@ public final class TileMapService {
     private static Stream<Tile> leavesOf(TileSelection selection, TileMap map) {
         Tiling tiling = map.tiling();
         List<Trixel> trixels = selection.trixels(tiling.level());
-        return Stream.iterate(
+        Stream<TimeRange> periods = selection.isTimeless()
+                ? Stream.of(TimeRange.ALWAYS)
+                : Stream.iterate(
                         tiling.bucketOf(selection.times().start()),
                         bucket -> bucket.start() < selection.times().end(),
-                        bucket -> tiling.bucketOf(bucket.end()))
-                .flatMap(bucket -> trixels.stream().map(trixel -> new Tile(trixel, bucket)))
+                        bucket -> tiling.bucketOf(bucket.end()));
+        return periods.flatMap(bucket -> trixels.stream().map(trixel -> new Tile(trixel, bucket)))
                 .flatMap(base -> map.leaves(base).stream())
                 .filter(selection::has);
     }

@@ -12,22 +12,23 @@ import org.trixel.protocol.v1.TileSelectionProto;
 
 /**
  * The filter of {@code trixel map} and of load reports: selects the tiles that overlap a trixel, if one is given, and a
- * range of time. It never selects timeless tiles, which are not split.
+ * range of time. Timeless tiles are selected only by their own period, and then no others are.
  */
-record TileSelection(Optional<Trixel> place, TimeRange times) {
+record TileSelection(Optional<Trixel> place, TimeRange times, boolean isTimeless) {
 
     static TileSelection of(TileSelectionProto proto) {
         try {
             return new TileSelection(
                     proto.hasTrixel() ? Optional.of(new Trixel(proto.getTrixel())) : Optional.empty(),
-                    proto.hasTimes() ? ModelWire.decode(proto.getTimes()) : TimeRange.ALWAYS);
+                    proto.hasTimes() ? ModelWire.decode(proto.getTimes()) : TimeRange.ALWAYS,
+                    proto.getTimes().equals(ModelWire.encode(TimeRange.ALWAYS)));
         } catch (IllegalArgumentException e) {
             throw new TrixelException(ErrorCode.BAD_ARGUMENT, "%s.", e.getMessage());
         }
     }
 
     boolean has(Tile tile) {
-        return !tile.isTimeless() && times.overlaps(tile.period()) && has(tile.trixel());
+        return tile.isTimeless() == isTimeless && times.overlaps(tile.period()) && has(tile.trixel());
     }
 
     List<Trixel> trixels(int level) {

@@ -89,6 +89,11 @@ public final class ChunkResultCache {
         return stages;
     }
 
+    /** It is emptied at each start, so other scratch files of jobs may lie there too. */
+    public Path folder() {
+        return folder;
+    }
+
     /** Waits for the chunk, starting the work unless it is kept or under way. Empty if that failed, for any reason. */
     Optional<Chunk> computeOnce(JobId job, long snapshot, int index, Consumer<Consumer<JobFrame>> work) {
         return Optional.ofNullable(

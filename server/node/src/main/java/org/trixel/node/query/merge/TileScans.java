@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ final class TileScans {
     private final Chunk chunk;
     private final boolean scansAtSite;
     private final JobTrafficCounter traffic;
+    private final Optional<HeavyPartners> heavyPartners;
 
     TileScans(MergerResources node, MergeOrder order, Chunk chunk, JobTrafficCounter traffic) {
         this.node = node;
@@ -48,6 +50,8 @@ final class TileScans {
         this.chunk = chunk;
         this.traffic = traffic;
         plan = order.plan();
+        heavyPartners = HeavyPartners.of(
+                plan, chunk, node.catalog(), node.network().self().site());
         scansAtSite = order.staysAtSite()
                 || plan.job().hasRunningValues()
                 || plan.inputs().stream().anyMatch(JobPlan::isUnreduced);
@@ -79,7 +83,9 @@ final class TileScans {
 
     /** A tile may have been split since it was listed, and then its holders let go of it. */
     List<Tile> leavesOf(Tile tile) {
-        return node.catalog().tileMap().leaves(tile, chunk::mayTouch);
+        return heavyPartners.isPresent()
+                ? heavyPartners.get().partsOf(tile)
+                : node.catalog().tileMap().leaves(tile, chunk::mayTouch);
     }
 
     /** The leaves for which every node that may be asked is suspect. */
@@ -159,6 +165,7 @@ final class TileScans {
         return ScanRequest.newBuilder()
                 .setJob(plan.reference())
                 .addAllChunk(Longs.asList(chunk.toLongs()))
+                .setReadsFromSite(heavyPartners.isPresent())
                 .setStayAtSite(order.staysAtSite())
                 .setJobCells(plan.estimate().cells());
     }
@@ -172,7 +179,8 @@ final class TileScans {
             return ReplicaLocator.anyOf(
                     node.catalog().federation().membersAt(node.network().self().site()));
         }
-        ReplicaLocator<Tile> all = new TileReplicaLocator<>(node.catalog(), tile -> tile, batchesOf);
+        ReplicaLocator<Tile> own = new TileReplicaLocator<>(node.catalog(), tile -> tile, batchesOf);
+        ReplicaLocator<Tile> all = heavyPartners.map(heavy -> heavy.before(own)).orElse(own);
         return scansAtSite ? all.only(node.network()::isAtThisSite) : all;
     }
 

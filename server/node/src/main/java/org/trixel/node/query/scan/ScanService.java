@@ -178,6 +178,7 @@ public final class ScanService {
         private final List<Carry> carries;
         private final boolean mayShareValues;
         private final boolean isProbe;
+        private final boolean readsFromSite;
         private final JobShare share;
         private final JobTrafficCounter traffic;
         private final Consumer<JobFrame.Builder> out;
@@ -205,6 +206,7 @@ public final class ScanService {
                     .toList();
             mayShareValues = network.isAtThisSite(caller);
             isProbe = request.getIsProbe();
+            readsFromSite = request.getReadsFromSite();
             share = plan.share(request.getJobCells());
             summaries = trixelSummaryService.new Gatherer(plan, !request.getStayAtSite(), traffic);
             stages = stageLoader
@@ -226,7 +228,7 @@ public final class ScanService {
         }
 
         private TileInputLoader loaderOf(Tile tile) {
-            return new TileInputLoader(plan, tile, pieces).alsoFrom(new SiteReads(sitePieces, traffic));
+            return new TileInputLoader(plan, tile, pieces).alsoFrom(new SiteReads(sitePieces, traffic, readsFromSite));
         }
 
         /**

@@ -2,6 +2,7 @@ package org.trixel.node.query.scan;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.tile.Tile;
 import org.trixel.node.data.SitePieces;
@@ -14,11 +15,22 @@ final class SiteReads {
 
     private final SitePieces pieces;
     private final JobTrafficCounter traffic;
+    private final boolean readsTimed;
     private final List<Opened> opened = new ArrayList<>();
 
-    SiteReads(SitePieces pieces, JobTrafficCounter traffic) {
+    /** @param readsTimed whether the scan was sent to its partners, and not to its own tile */
+    SiteReads(SitePieces pieces, JobTrafficCounter traffic, boolean readsTimed) {
+        this.readsTimed = readsTimed;
         this.pieces = pieces;
         this.traffic = traffic;
+    }
+
+    boolean mayRead(StoredBatch batch, Tile tile) {
+        return tile.isTimeless() ? batch.isPlaced() : readsTimed;
+    }
+
+    TileMap map() {
+        return pieces.map();
     }
 
     PieceBytes open(StoredBatch batch, Tile tile) {

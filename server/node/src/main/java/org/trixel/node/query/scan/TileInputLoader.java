@@ -70,7 +70,7 @@ final class TileInputLoader {
 
     private final JobPlan plan;
     private final Tile tile;
-    /** Timeless tiles are never split, so this one may be far larger. */
+    /** That of the base trixel, so it may be far larger. */
     private final Tile timeless;
 
     private final LocalPieces pieces;
@@ -103,7 +103,7 @@ final class TileInputLoader {
         this.pieces = pieces;
     }
 
-    /** Lets it read the pieces of placed timeless tiles that this node lacks. */
+    /** Lets it read some pieces that this node lacks. */
     TileInputLoader alsoFrom(SiteReads others) {
         site = Optional.of(others);
         return this;
@@ -163,6 +163,10 @@ final class TileInputLoader {
         for (StoredBatch batch : plan.batches(dataset, reached)) {
             if (join.eligibility() instanceof TimeEligibility.Bounds) {
                 longSteps(join, batch, reached).forEach(patches::add);
+            }
+            if (isInLeaves(batch, home)) {
+                fromTimeless(join, batch, wanted).forEach(patches::add);
+                continue;
             }
             if (batch.halo().covers(reach)) {
                 stored(dataset, batch, home, wanted).forEach(patches::add);
@@ -342,6 +346,7 @@ final class TileInputLoader {
                 home,
                 plan.batches(dataset, timesReached(dataset, times, reach)).stream()
                         .filter(batch -> !batch.halo().covers(reach)
+                                && !isInLeaves(batch, home)
                                 && storedSupplement(dataset, batch, home, reach).isEmpty())
                         .toList());
     }
@@ -386,20 +391,43 @@ final class TileInputLoader {
                 : EVERY_UNIT;
     }
 
-    /**
-     * Every node can read all timeless tiles, so a join that reaches past the halo reads the neighbours and needs no
-     * halo supplement.
-     */
     private Stream<Patch> longSteps(Join join, StoredBatch batch, TimeRange times) {
-        Wanted wanted = new Wanted(served(join, timeless, times), placesOf(join), plan.piecesNeeded(join, times));
+        return fromTimeless(
+                join, batch, new Wanted(served(join, timeless, times), placesOf(join), plan.piecesNeeded(join, times)));
+    }
+
+    /**
+     * Every node can read all timeless tiles. So if no one piece has all the partners, it takes from each neighbour the
+     * cells that that owns, and needs no halo.
+     */
+    private Stream<Patch> fromTimeless(Join join, StoredBatch batch, Wanted wanted) {
+        Dataset dataset = join.dataset();
         Halo reach = plan.reach(join);
-        if (batch.halo().covers(reach)) {
-            return stored(join.dataset(), batch, timeless, wanted);
+        List<Tile> homes = isInLeaves(batch, timeless)
+                ? site.orElseThrow().map().leavesOver(Tile.timeless(tile.trixel()))
+                : List.of(timeless);
+        if (homes.size() == 1 && batch.halo().covers(reach)) {
+            return stored(dataset, batch, homes.getFirst(), wanted);
         }
-        return HaloSupplements.neighbours(join.dataset(), timeless.trixel(), reach).stream()
-                .flatMap(trixel -> stored(join.dataset(), batch, Tile.timeless(trixel), wanted))
+        Predicate<Tile> isNear = leaf -> HaloSupplements.areNeighbours(dataset, leaf.trixel(), tile.trixel(), reach);
+        long millimetres = HaloSupplements.millimetres(dataset, reach);
+        return HaloSupplements.neighbours(dataset, timeless.trixel(), reach).stream()
+                .map(Tile::timeless)
+                .filter(isNear)
+                .flatMap(base -> isInLeaves(batch, base)
+                        ? site.orElseThrow().map().leaves(base, isNear).stream()
+                        : Stream.of(base))
+                .flatMap(source -> stored(dataset, batch, source, wanted))
                 .filter(patch ->
-                        patch.isOwned() && TrixelCover.mayBeWithin(tile.trixel(), patch.extent(), reach.millimetres()));
+                        patch.isOwned() && TrixelCover.mayBeWithin(tile.trixel(), patch.extent(), millimetres));
+    }
+
+    /** A batch that lies on every node stays whole there, even if its timeless tile is split. */
+    private boolean isInLeaves(StoredBatch batch, Tile base) {
+        return base.isTimeless()
+                && batch.isPlaced()
+                && site.isPresent()
+                && site.get().map().isSplit(base);
     }
 
     private List<Patch> owned(Dataset dataset, List<StoredBatch> batches, Wanted wanted) {
@@ -422,14 +450,7 @@ final class TileInputLoader {
             return Stream.empty();
         }
         try {
-            PieceKey key = new PieceKey(batch.id(), home);
-            Piece piece = home.isTimeless() && batch.isPlaced() && site.isPresent() && !pieces.has(key)
-                    ? Piece.openWithin(site.get().open(batch, home), dataset, wanted.places())
-                            .readBy(reads)
-                    : open(key, dataset, wanted);
-            return visible(
-                    PieceSplitter.lazily(home, piece, dataset, batch.halo(), plan.tiling()), dataset, batch, wanted)
-                    .stream();
+            return visible(pieceOf(dataset, batch, home, wanted), dataset, batch, wanted).stream();
         } catch (TrixelException e) {
             boolean isLost = e.code() == ErrorCode.DATA_UNAVAILABLE || e.code() == ErrorCode.CORRUPT_DATA;
             if (isLost && !wanted.pieces().test(batch, home)) {
@@ -437,6 +458,19 @@ final class TileInputLoader {
             }
             throw e;
         }
+    }
+
+    private Piece pieceOf(Dataset dataset, StoredBatch batch, Tile home, Wanted wanted) {
+        boolean mayRead = site.isPresent() && site.get().mayRead(batch, home);
+        Tile source = mayRead ? site.get().map().around(home) : home;
+        PieceKey key = new PieceKey(batch.id(), source);
+        Piece piece = mayRead && !pieces.has(key)
+                ? Piece.openWithin(site.get().open(batch, source), dataset, wanted.places())
+                        .readBy(reads)
+                : open(key, dataset, wanted);
+        return source.equals(home)
+                ? PieceSplitter.lazily(home, piece, dataset, batch.halo(), plan.tiling())
+                : PieceSplitter.lazilyTo(home, piece, dataset, batch.halo(), plan.tiling());
     }
 
     /** Swaths are not narrowed, since the maps of their nearest partners serve jobs of any region. */
