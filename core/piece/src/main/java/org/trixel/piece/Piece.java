@@ -86,6 +86,11 @@ public final class Piece {
         return piece;
     }
 
+    /** As {@link #isUncut}, without reading the header. */
+    public static boolean isMarkedUncut(byte[] piece) {
+        return ByteBuffer.wrap(piece).order(ByteOrder.LITTLE_ENDIAN).getInt() == PieceHeader.UNCUT_MAGIC;
+    }
+
     /** Whether it has the cells of a larger tile than the one that it is stored for. It then gives no patches. */
     public boolean isUncut() {
         return header.isUncut();

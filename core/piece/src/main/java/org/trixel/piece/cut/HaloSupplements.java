@@ -106,12 +106,14 @@ public final class HaloSupplements {
      * other is returned as it is.
      */
     public static Piece lazily(Tile source, Piece part, Dataset dataset, Tile target, Halo halo, Tiling tiling) {
-        if (!part.isUncut()) {
-            return part;
-        }
-        LazySlices slices = new LazySlices(part.format());
+        return part.isUncut() ? lazilyFrom(source, part, dataset, target, halo, tiling) : part;
+    }
+
+    /** As {@link #extract}, from a tile's piece as it is stored, but each block is cut only as it is read. */
+    public static Piece lazilyFrom(Tile source, Piece stored, Dataset dataset, Tile target, Halo halo, Tiling tiling) {
+        LazySlices slices = new LazySlices(stored.format());
         PatchCutter cutter = new PatchCutter(dataset.schema(), halo, tiling);
-        PatchCutter.forEachPatch(PieceSplitter.lazily(source, part, dataset, Halo.NONE, tiling), dataset, patch -> {
+        PatchCutter.forEachPatch(PieceSplitter.lazily(source, stored, dataset, Halo.NONE, tiling), dataset, patch -> {
             if (patch.isOwned()) {
                 cutter.partsOf(patch).apply(target).stream()
                         .filter(slice -> !slice.isOwned())

@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.mesh.Trixel;
@@ -69,6 +70,9 @@ public final class HaloExchange {
     private static final int MAX_SOURCES_AT_ONCE = 2048;
 
     private static final int MAX_OVERSIZED_KEPT = 4096;
+    /** An earlier node would store the empty answer that stands for an uncut piece. */
+    private static final int FIRST_FORMAT_OF_UNCUT_MARKS = 7;
+
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(5);
 
     private final PeerNetwork network;
@@ -77,7 +81,7 @@ public final class HaloExchange {
     private final LocalPieces pieces;
     private final PieceTaskRunner work;
 
-    /** Supplements of a usable halo that repair found too large to store. A job fetches them into its own memory. */
+    /** Supplements of a usable halo that repair found too large to store. Jobs read their cells {@link #inPlace}. */
     private final Cache<PieceKey, Boolean> oversized =
             CacheBuilder.newBuilder().maximumSize(MAX_OVERSIZED_KEPT).build();
 
@@ -127,13 +131,39 @@ public final class HaloExchange {
                         || source.period().widenedBy(halo.millis()).overlaps(target.period()));
     }
 
-    /** From now on, and until this node restarts, jobs here fetch that supplement whatever its size. */
+    /** From now on, and until this node restarts, jobs here get its cells whatever its size. */
     public void noteOversized(PieceKey supplement) {
         oversized.put(supplement, true);
     }
 
     public boolean isOversized(PieceKey supplement) {
         return oversized.getIfPresent(supplement) != null;
+    }
+
+    /** Whether a job within the dataset's halo needs a supplement that is too large to store. */
+    public boolean isOversized(Dataset dataset, BatchId batch, Tile target, Halo reach) {
+        return dataset.halo().covers(reach) && isOversized(new PieceKey(batch, target, dataset.halo()));
+    }
+
+    /**
+     * Returns a supplement's parts without gathering them. Each is cut from a neighbour's piece as it is read, so only
+     * headers take memory. Empty if a piece cannot be had.
+     */
+    public Optional<List<Piece>> inPlace(
+            Dataset dataset, StoredBatch batch, Tile target, Halo reach, Function<Tile, Piece> open) {
+        TileMap map = catalog.tileMap();
+        try {
+            return Optional.of(sources(dataset, batch, target, reach, map.tiling())
+                    .flatMap(base -> map.leaves(base, tile -> mayContribute(dataset, tile, target, reach)).stream())
+                    .map(leaf ->
+                            HaloSupplements.lazilyFrom(leaf, open.apply(leaf), dataset, target, reach, map.tiling()))
+                    .toList());
+        } catch (TrixelException e) {
+            if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     /**
@@ -156,8 +186,7 @@ public final class HaloExchange {
                     halo,
                     isNeeded,
                     jobTrafficCounter,
-                    (batch, tile) ->
-                            dataset.halo().covers(halo) && isOversized(new PieceKey(batch, tile, dataset.halo())));
+                    (batch, tile) -> isOversized(dataset, batch, tile, halo));
         } catch (TrixelException e) {
             if (e.code() == ErrorCode.LIMIT_EXCEEDED && dataset.halo().covers(halo)) {
                 throw new TrixelException(
@@ -312,7 +341,8 @@ public final class HaloExchange {
 
     /**
      * If an uncut piece would give too large a part, a job gets the piece itself, which repair could not store. A job at another
-     * site gets no answer, so that its tile is scanned again at a site that has the piece.
+     * site gets no answer, so that its tile is scanned again at a site that has the piece. Repair gets an uncut piece
+     * without cells, which tells it to store nothing.
      */
     private Optional<byte[]> extractOrLeaveUncut(
             Extraction item, Dataset dataset, Halo halo, Tiling tiling, boolean mayGiveUncut, boolean isForJob) {
@@ -327,14 +357,16 @@ public final class HaloExchange {
                                     tiling)
                             .orElse(new byte[0]));
         } catch (TrixelException e) {
-            if (e.code() != ErrorCode.LIMIT_EXCEEDED || !isForJob) {
+            if (e.code() != ErrorCode.LIMIT_EXCEEDED || (!isForJob && catalog.format() < FIRST_FORMAT_OF_UNCUT_MARKS)) {
                 throw e;
             }
             Optional<byte[]> stored = pieces.readCharged(item.source());
             if (stored.isPresent() && !Piece.open(PieceBytes.of(stored.get())).isUncut()) {
                 throw e;
             }
-            return stored.filter(_ -> mayGiveUncut);
+            return isForJob
+                    ? stored.filter(_ -> mayGiveUncut)
+                    : stored.map(_ -> Piece.markUncut(Piece.concatenate(List.of())));
         }
     }
 }

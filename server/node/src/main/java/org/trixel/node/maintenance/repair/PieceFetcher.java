@@ -190,7 +190,7 @@ public final class PieceFetcher {
      */
     private void checkNotInDoubt(ExpectedPiece supplement) {
         if (supplement.batch().bytes() > HaloExchange.MAX_SUPPLEMENT_BYTES
-                && !pieces.has(supplement.key())
+                && lacks(supplement.key())
                 && isWanted(supplement.dataset().id(), supplement.key().supplement())) {
             throw new TrixelException(
                     ErrorCode.DATA_UNAVAILABLE,
@@ -375,18 +375,19 @@ public final class PieceFetcher {
                     group.dataset().name());
         }
         Map<PieceKey, byte[]> supplements = new LinkedHashMap<>();
+        Consumer<PieceKey> join = key -> {
+            List<byte[]> parts =
+                    requireNonNull(gathered.get(key.tile())).parts().getOrDefault(key.batch(), List.of()).stream()
+                            .map(GatheredSupplements.Part::bytes)
+                            .toList();
+            if (parts.stream().anyMatch(Piece::isMarkedUncut)) {
+                exchange.noteOversized(key);
+            } else {
+                supplements.put(key, HaloSupplements.join(parts));
+            }
+        };
         MemoryAccount account = MemoryAccount.current();
-        cpu.run(
-                cpu.maintenance(),
-                () -> account.run(() -> whole.forEach(key -> supplements.put(
-                        key,
-                        HaloSupplements.join(
-                                requireNonNull(gathered.get(key.tile()))
-                                        .parts()
-                                        .getOrDefault(key.batch(), List.of())
-                                        .stream()
-                                        .map(GatheredSupplements.Part::bytes)
-                                        .toList())))));
+        cpu.run(cpu.maintenance(), () -> account.run(() -> whole.forEach(join)));
         pieces.put(supplements);
     }
 

@@ -228,7 +228,8 @@ public final class ScanService {
         }
 
         private TileInputLoader loaderOf(Tile tile) {
-            return new TileInputLoader(plan, tile, pieces).alsoFrom(new SiteReads(sitePieces, traffic, readsFromSite));
+            return new TileInputLoader(plan, tile, pieces)
+                    .alsoFrom(new SiteReads(sitePieces, supplements, traffic, readsFromSite));
         }
 
         /**

@@ -5,6 +5,7 @@ import java.util.List;
 import org.trixel.catalog.placement.TileMap;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.tile.Tile;
+import org.trixel.node.data.HaloExchange;
 import org.trixel.node.data.SitePieces;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.piece.PieceBytes;
@@ -14,19 +15,25 @@ final class SiteReads {
     private record Opened(StoredBatch batch, Tile tile) {}
 
     private final SitePieces pieces;
+    private final HaloExchange halos;
     private final JobTrafficCounter traffic;
     private final boolean readsTimed;
     private final List<Opened> opened = new ArrayList<>();
 
     /** @param readsTimed whether the scan was sent to its partners, and not to its own tile */
-    SiteReads(SitePieces pieces, JobTrafficCounter traffic, boolean readsTimed) {
+    SiteReads(SitePieces pieces, HaloExchange halos, JobTrafficCounter traffic, boolean readsTimed) {
         this.readsTimed = readsTimed;
         this.pieces = pieces;
+        this.halos = halos;
         this.traffic = traffic;
     }
 
     boolean mayRead(StoredBatch batch, Tile tile) {
         return tile.isTimeless() ? batch.isPlaced() : readsTimed;
+    }
+
+    HaloExchange halos() {
+        return halos;
     }
 
     TileMap map() {

@@ -177,7 +177,8 @@ final class TileInputLoader {
             storedSupplement(dataset, batch, home, reach)
                     .ifPresentOrElse(
                             key -> patches.addAll(visible(open(key, dataset, wanted), dataset, batch, wanted)),
-                            () -> withoutSupplement.add(batch));
+                            () -> oversizedSupplement(dataset, batch, home, reach, wanted)
+                                    .ifPresentOrElse(patches::addAll, () -> withoutSupplement.add(batch)));
         }
         Map<BatchId, List<GatheredSupplements.Part>> fetched = withoutSupplement.isEmpty()
                 ? Map.of()
@@ -347,6 +348,7 @@ final class TileInputLoader {
                 plan.batches(dataset, timesReached(dataset, times, reach)).stream()
                         .filter(batch -> !batch.halo().covers(reach)
                                 && !isInLeaves(batch, home)
+                                && !isOversized(dataset, batch, home, reach)
                                 && storedSupplement(dataset, batch, home, reach).isEmpty())
                         .toList());
     }
@@ -445,6 +447,32 @@ final class TileInputLoader {
                 .findFirst();
     }
 
+    private boolean isOversized(Dataset dataset, StoredBatch batch, Tile home, Halo reach) {
+        return site.isPresent() && site.get().halos().isOversized(dataset, batch.id(), home, reach);
+    }
+
+    /** Reads it from the neighbours' own pieces. Empty if it is not too large to store, or this site lacks one of them. */
+    private Optional<List<Patch>> oversizedSupplement(
+            Dataset dataset, StoredBatch batch, Tile home, Halo reach, Wanted wanted) {
+        if (!isOversized(dataset, batch, home, reach)) {
+            return Optional.empty();
+        }
+        return site.orElseThrow()
+                .halos()
+                .inPlace(dataset, batch, home, reach, source -> openAtSite(dataset, batch, source, wanted))
+                .map(parts -> parts.stream()
+                        .flatMap(part -> visible(part, dataset, batch, wanted).stream())
+                        .toList());
+    }
+
+    private Piece openAtSite(Dataset dataset, StoredBatch batch, Tile source, Wanted wanted) {
+        PieceKey key = new PieceKey(batch.id(), source);
+        return pieces.has(key)
+                ? open(key, dataset, wanted)
+                : Piece.openWithin(site.orElseThrow().open(batch, source), dataset, wanted.places())
+                        .readBy(reads);
+    }
+
     private Stream<Patch> stored(Dataset dataset, StoredBatch batch, Tile home, Wanted wanted) {
         if (!batch.has(home)) {
             return Stream.empty();
@@ -463,11 +491,9 @@ final class TileInputLoader {
     private Piece pieceOf(Dataset dataset, StoredBatch batch, Tile home, Wanted wanted) {
         boolean mayRead = site.isPresent() && site.get().mayRead(batch, home);
         Tile source = mayRead ? site.get().map().around(home) : home;
-        PieceKey key = new PieceKey(batch.id(), source);
-        Piece piece = mayRead && !pieces.has(key)
-                ? Piece.openWithin(site.get().open(batch, source), dataset, wanted.places())
-                        .readBy(reads)
-                : open(key, dataset, wanted);
+        Piece piece = mayRead
+                ? openAtSite(dataset, batch, source, wanted)
+                : open(new PieceKey(batch.id(), home), dataset, wanted);
         return source.equals(home)
                 ? PieceSplitter.lazily(home, piece, dataset, batch.halo(), plan.tiling())
                 : PieceSplitter.lazilyTo(home, piece, dataset, batch.halo(), plan.tiling());

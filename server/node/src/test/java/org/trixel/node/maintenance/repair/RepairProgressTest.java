@@ -66,7 +66,6 @@ import org.trixel.protocol.v1.CopiedPieces;
 import org.trixel.protocol.v1.ExtractRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.PeersGrpc;
-import org.trixel.testing.KnownBug;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /** Repair on a node whose parent budget has nothing to lend, and beside sources that fail. */
@@ -224,19 +223,22 @@ class RepairProgressTest {
     }
 
     @Test
-    void knownBugAJobWithLittleMemoryCannotFetchASupplementThatIsTooLargeToStore() {
+    void aJobWithLittleMemoryReadsASupplementThatIsTooLargeToStoreInPlace() {
         var _ = letFirstSourceBeTooLarge();
         assertThat(gather(1, 128)).isEmpty();
-        List<HaloExchange.Target> targets = List.of(new HaloExchange.Target(tile(128), List.of(batchOf(1))));
-        Runnable fetch = () -> exchange.gather(DATASET, targets, WIDER, (_, _) -> true, new JobTrafficCounter(network));
-        fetch.run();
+        List<Tile> opened = new ArrayList<>();
 
-        TrixelException failure = catchThrowableOfType(
-                TrixelException.class,
-                () -> MemoryAccount.currentOrLimitedTo(HaloExchange.MAX_SUPPLEMENT_BYTES)
-                        .run(fetch));
+        Optional<List<Piece>> parts = MemoryAccount.currentOrLimitedTo(1 << 20)
+                .call(() -> exchange.inPlace(DATASET, batchOf(1), tile(128), WIDER, source -> {
+                    opened.add(source);
+                    return Piece.open(PieceBytes.of(SamplePiece.bytes()));
+                }));
 
-        KnownBug.breaks("S9", "a job within the halo gets it, with little memory too", failure == null);
+        assertThat(exchange.isOversized(DATASET, BATCH, tile(128), WIDER)).isTrue();
+        assertThat(parts).isPresent();
+        assertThat(opened)
+                .isEqualTo(HaloExchange.sources(DATASET, batchOf(1), tile(128), WIDER, Tiling.DEFAULT)
+                        .toList());
     }
 
     @Test
