@@ -12,7 +12,7 @@
 - A supplement takes its source's patches whole where slices would be larger than the source. A halo may have cells too many. So it is hardly larger than the pieces that it draws on, as the limits on compaction assumed.
 - A supplement that is over 64 MiB all the same is not stored, and does not count as missing. Jobs fetch it, within their own memory.
 
-**Tests.** `hostile/test_cutting_down.py` commits such a piece after a split. `PieceSplitterPropertiesTest` compares uncut pieces with cut ones. `SupplementMemoryTest`, `RepairProgressTest`. `known/test_uncut_pieces.py` shows what is left.
+**Tests.** `hostile/test_cutting_down.py` commits such a piece after a split. `PieceSplitterPropertiesTest` compares uncut pieces with cut ones. `SupplementMemoryTest`, `RepairProgressTest`.
 
 **Cost.** Pieces have a second magic, which older nodes take for corruption. An uncut piece is slower to scan (not measured), and its batch is not compacted. A supplement that is not stored is fetched by every job, and needs that
 much of the job's memory.
@@ -27,7 +27,7 @@ much of the job's memory.
 Nothing is stored, so no stored format changes, and only a job that would have failed takes this way.
 At first the piece also went to other sites, as an independent tester saw. It has cells outside the halo, so that broke promise 5, and it now stays within its site.
 
-**Tests.** `known/test_uncut_pieces.py` asserts the join, which was its expected failure. `PieceSplitterPropertiesTest` compares the cells with those that a cut piece gives. `RepairProgressTest.anUncutPieceIsGivenWholeOnlyWithinItsSite`.
+**Tests.** `growth/test_uncut_pieces.py` asserts the join, which was its expected failure. `PieceSplitterPropertiesTest` compares the cells with those that a cut piece gives. `RepairProgressTest.anUncutPieceIsGivenWholeOnlyWithinItsSite`.
 
 **Cost.** Such a job is slow: the neighbour first finds that its answer is too large, every time. An older node takes the answer for corruption.
 
@@ -36,8 +36,17 @@ At first the piece also went to other sites, as an independent tester saw. It ha
 The holder there refused, and a refusal ends the job. Sending the halo in parts looked necessary, but the work can move instead. The holder now gives no answer,
 so the scan leaves the tile out, and the merger asks for it at another site, where the piece is at hand. `RepairProgressTest` checks the holder's part.
 
+## A widening was refused, and a job needed a whole supplement in memory
+
+**How it showed.** A widening that needed over 32 MiB from one uncut piece was cancelled. A job could lack the memory for a supplement of over 64 MiB.
+
+**Wrong guess.** Both seemed to need a new stored format, or a spill to disk. But [pages of a piece](../decisions/placed-timeless-tiles.md) can be read from any node of the site, so nothing need be stored or gathered.
+
+**Fix.** A scan opens the neighbours' own pieces, and cuts each block to the halo as it is read (`HaloExchange.inPlace`). Only headers take memory.
+To a widening, the holder of an uncut piece gives an empty one with the same mark, and the supplement is noted as too large to store. That waits for format 7, since an earlier node would store it.
+
+**Tests.** `growth/test_uncut_pieces.py` widens and joins, on one node. `RepairProgressTest` checks only which pieces are opened. No test joins through a real supplement of over 64 MiB.
+
 ## What is left
 
-- A widening that needs over 32 MiB from one uncut piece is refused and cancelled (`known/test_uncut_pieces.py`). A stored supplement does not say which leaf each part came from, so an uncut part needs a new stored format. `halo: exchange` gives the same answer.
-- A job may lack the memory for a supplement of over 64 MiB (`RepairProgressTest`). Uncut pieces do not help: such a supplement is already no larger than the pieces that it draws on, and a scan needs all of a tile's partners at once.
-  It would have to be stored in parts, under a new kind of key, or be spilled to a disk that may be full. Neither was tried.
+If the job's site lacks a neighbour, the supplement is still gathered from another site into the job's memory.

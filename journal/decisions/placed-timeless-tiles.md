@@ -38,6 +38,5 @@ A join from 40 days of a coarse grid was exact, and read 1,083 MB from other nod
 
 ## What is left
 
-- Timeless tiles are not split. There are 128 at the default level, so a site of 60 nodes has about four on each, but one of 333 has none on a quarter of its nodes.
-  A split needs `SplitIndex` to take them, and a scan to read the leaves around its trixel and keep each halo cell once.
+- The repeated reads and the splitting of timeless tiles [came later](heavy-partners.md).
 - A timeless dataset is still one unit, which one node cuts, even if it comes from [many files](mosaics.md).
