@@ -44,11 +44,6 @@
     </dependency>
     <dependency>
       <groupId>org.trixel</groupId>
-      <artifactId>trixel-synthetic</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.trixel</groupId>
       <artifactId>trixel-testing</artifactId>
       <scope>test</scope>
     </dependency>

@@ -196,7 +196,7 @@ class TileMapCommandsTest {
         assertRefused(
                 ErrorCode.BAD_ARGUMENT,
                 () -> beginSplit(new Tile(new Trixel(129), new TimeRange(0, Samples.HOUR)), 1, 1));
-        assertRefused(ErrorCode.BAD_ARGUMENT, () -> beginSplit(Tile.timeless(TILE.trixel()), 1, 1));
+        assertRefused(ErrorCode.BAD_ARGUMENT, () -> beginSplit(Tile.timeless(TILE.trixel()), 1, 2));
         assertRefused(
                 ErrorCode.BAD_ARGUMENT,
                 () -> tileMapWriter.begin(map(), Map.of(slot, holders.subList(0, 4)), List.of(), WAIT));

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.trixel.catalog.placement.TileMap;
@@ -81,7 +82,7 @@ final class HeavyPartners {
     }
 
     /** How many times a bucket's bytes a partner must have. A method, so that the simulation can replace it. */
-    static double margin() {
+    public static double margin() {
         return 2;
     }
 
@@ -127,9 +128,10 @@ final class HeavyPartners {
     }
 
     /**
-     * Puts the holders of heavy partners first. Those of the driver follow, since any node of a site can do the scan.
+     * Gives a tile to the holders of its heavy partners. Any other node would have to read those, so the driver's holders
+     * are asked only at a site where none is up, and hinted copies may serve.
      */
-    ReplicaLocator<Tile> before(ReplicaLocator<Tile> ofDriver) {
+    ReplicaLocator<Tile> before(ReplicaLocator<Tile> ofDriver, Predicate<Member> isSuspect) {
         return new ReplicaLocator<>() {
             @Override
             public List<Member> holders(Tile part) {
@@ -148,6 +150,9 @@ final class HeavyPartners {
                 Tile leaf = catalog.tileMap().around(part);
                 return isHeavy(part)
                         ? Stream.concat(ofDriver.holders(leaf).stream(), ofDriver.handoffNodes(leaf).stream())
+                                .filter(node -> holders(part).stream()
+                                        .filter(holder -> holder.site().equals(node.site()))
+                                        .allMatch(isSuspect))
                                 .distinct()
                                 .toList()
                         : ofDriver.handoffNodes(leaf);

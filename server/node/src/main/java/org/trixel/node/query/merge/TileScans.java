@@ -180,7 +180,9 @@ final class TileScans {
                     node.catalog().federation().membersAt(node.network().self().site()));
         }
         ReplicaLocator<Tile> own = new TileReplicaLocator<>(node.catalog(), tile -> tile, batchesOf);
-        ReplicaLocator<Tile> all = heavyPartners.map(heavy -> heavy.before(own)).orElse(own);
+        ReplicaLocator<Tile> all = heavyPartners
+                .map(heavy -> heavy.before(own, node.network()::isSuspect))
+                .orElse(own);
         return scansAtSite ? all.only(node.network()::isAtThisSite) : all;
     }
 

@@ -6,6 +6,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.trixel.catalog.placement.SplitSettings;
 
+/** It is in this module for the benchmark's archive, and in this package for the splitter's decisions. */
 class SkewAtScaleTest {
     private static final long GB = 1_000_000_000;
     /** Gives each node about 12 GB of the skewed days. */
