@@ -36,7 +36,7 @@ A mosaic of 20 files of 3,600 cells square (259 million cells of 30 m, 134 MB) l
 | With a running value, so with the cache on disk alone | 114, 0.2, 0.2 | 41, 24, 24 |
 | The same after the splits, with empty caches, once | 326 | 80 |
 
-The machine's load was about 200, so the times say little. The cache on disk had been partly filled by the row above.
+The machine's load was about 200, so the times say little. The second row had partly filled the caches for the fifth.
 The splits took the nodes' shares from 0 to 134 MB, to 67 to 72 MB.
 
 ## What failed
