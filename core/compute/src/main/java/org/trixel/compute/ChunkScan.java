@@ -12,6 +12,7 @@ import org.trixel.compute.plain.RunningScanner;
 import org.trixel.compute.point.PointScanner;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
+import org.trixel.compute.series.SeriesScanner;
 import org.trixel.compute.state.Carry;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TileInput;
@@ -28,8 +29,8 @@ import org.trixel.model.work.MemoryUse;
  * The map side of a job: scans tiles for one pass over one chunk of the result, and aggregates their cells into a
  * {@link Partial} for the {@link ChunkMerge}. A node's {@code ScanService} makes one for each lane of a scan request.
  *
- * <p>It picks the fastest scanner that supports the job: {@link GridScanner}, then {@link PointScanner}, then
- * {@link PlainScanner}. All three give the same answer (see docs/compute.md). Its memory grows with the groups that it
+ * <p>It picks the fastest scanner that supports the job: {@link SeriesScanner}, {@link GridScanner}, {@link PointScanner},
+ * and then the general path. All give the same answer (see docs/compute.md). Its memory grows with the groups that it
  * has met, not with the chunk's size. Used by one thread at a time.
  */
 public final class ChunkScan {
@@ -60,21 +61,27 @@ public final class ChunkScan {
     }
 
     private static TileScanner fastestScanner(Job job, ScanState state) {
-        if (job.hasRunningValues()) {
-            return new RunningScanner(job, state);
-        }
-        if (job.spaceGroups() instanceof Regridding regridding) {
-            return new RegridScanner(job, state, regridding);
+        if (SeriesScanner.canScan(job)) {
+            return new SeriesScanner(job, state);
         }
         if (GridScanner.canScan(job)) {
             return new GridScanner(job, state);
         }
-        return PointScanner.canScan(job) ? new PointScanner(job, state) : new PlainScanner(job, state);
+        return PointScanner.canScan(job) ? new PointScanner(job, state) : generalScanner(job, state);
+    }
+
+    static TileScanner generalScanner(Job job, ScanState state) {
+        if (job.hasRunningValues()) {
+            return new RunningScanner(job, state);
+        }
+        return job.spaceGroups() instanceof Regridding regridding
+                ? new RegridScanner(job, state, regridding)
+                : new PlainScanner(job, state);
     }
 
     /** Takes the running values that earlier tiles have left, from {@link ChunkMerge#carries}. */
     public void resumeFrom(List<Carry> carries) {
-        state.running().receive(carries);
+        state.carries().receive(carries);
     }
 
     /**

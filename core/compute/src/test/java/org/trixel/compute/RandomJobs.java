@@ -61,11 +61,53 @@ final class RandomJobs {
         return "for_each: {k: %s}\n".formatted(pick("[1]", "[2, 0.5]", "-1..1")) + job();
     }
 
+    /** A job of sums and extremes by cell or by row, perhaps regridded, and perhaps with running values. */
+    String nextSeries() {
+        uniforms.clear();
+        uniforms.addAll(List.of("k", "hour"));
+        StringBuilder text = source().append("for_each: {k: %s}\n".formatted(pick("[1]", "[2, 0.5]")));
+        boolean runs = random.nextBoolean();
+        if (runs) {
+            text.append("running: {r: {start: '%s', next: 'if(%s, r + 1, u)'}, u: {start: 0, next: 'r - %s'}}\n"
+                            .formatted(
+                                    number(1),
+                                    pick("missing(d.a) or d.a > 0", condition(1)),
+                                    pick("k", "lat", number(1))))
+                    .append(pick("", "restart: day\n", "restart: 7h\n"));
+        }
+        String coarse = "grid: {lat: {start: -90, step: 6, count: 31}, lon: {start: 1, step: 5, count: 72}}";
+        String grid = text.indexOf("region") >= 0 ? coarse : pick(coarse, "grid: d", "grid: d", "grid: p");
+        String space = runs && random.nextInt(4) == 0
+                ? pick("", "degrees: 7")
+                : grid
+                        + pick(
+                                "",
+                                "",
+                                ", keep: lat",
+                                ", keep: lon",
+                                ", regrid: nearest",
+                                ", regrid: bilinear",
+                                ", regrid: conservative");
+        return text.append(random.nextInt(3) == 0 ? "where: '" + condition(1) + "'\n" : "")
+                .append(groupOf(
+                        space,
+                        pick("", "time: day", "time: 17h"),
+                        pick("", "by: {k: each}", "by: {h: {of: hour, bins: [0, 9, 20]}}")))
+                .append("compute: {m: 'mean(%s, %s)', s: 'sum(%s)', x: '%s(%s)'}\n"
+                        .formatted(
+                                number(0),
+                                space.contains("regrid") ? "weight" : number(1),
+                                runs ? "r" : "d.a",
+                                pick("count", "min", "max", "sum"),
+                                number(2)))
+                .toString();
+    }
+
     private boolean drawsAnalysis(int oneIn) {
         return !uniforms.isEmpty() && random.nextInt(oneIn) == 0;
     }
 
-    private String job() {
+    private StringBuilder source() {
         aliases.clear();
         aliases.add("d");
         StringBuilder text = new StringBuilder("from: d\n").append(joins());
@@ -75,6 +117,11 @@ final class RandomJobs {
                 "",
                 "region: {south: 20.1, north: 90, west: 171.3, east: -171}\n",
                 "region: {south: -30, north: 25, west: 10, east: 179}\n"));
+        return text;
+    }
+
+    private String job() {
+        StringBuilder text = source();
         text.append(random.nextInt(5) == 0 ? "" : "where: '" + condition(2) + "'\n")
                 .append(group(text.indexOf("region") >= 0))
                 .append("compute:\n");
@@ -146,6 +193,10 @@ final class RandomJobs {
         String by = drawsAnalysis(2)
                 ? pick("by: {k: each}", "by: {c: {of: '%s', bins: [-1, 0, 1, 280]}, k: each}".formatted(number(0)))
                 : "";
+        return groupOf(space, time, by);
+    }
+
+    private static String groupOf(String space, String time, String by) {
         String keys = Stream.of(space, time, by).filter(key -> !key.isEmpty()).collect(Collectors.joining(", "));
         return keys.isEmpty() ? "" : "group: {" + keys + "}\n";
     }

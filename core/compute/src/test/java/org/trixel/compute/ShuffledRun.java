@@ -3,15 +3,19 @@ package org.trixel.compute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.trixel.compute.reuse.LaneScans;
 import org.trixel.compute.reuse.TileWork;
+import org.trixel.compute.state.Carry;
 import org.trixel.compute.task.Partial;
 import org.trixel.compute.task.TileInput;
 import org.trixel.compute.task.TooManyGroups;
@@ -64,7 +68,9 @@ final class ShuffledRun {
                         job.spaceGroups(),
                         job.region(),
                         groupsPerChunk,
-                        job.grouping().stamps())
+                        job.grouping().stamps(),
+                        job.grouping().restarts(),
+                        /* mayCutSpaceFirst= */ true)
                 .chunks(store.tiling())
                 .forEach(run::compute);
         return Answer.of(job, run.groups, run.cellsScanned, run.unmatched);
@@ -75,7 +81,9 @@ final class ShuffledRun {
             ChunkMerge merge = new ChunkMerge(job, chunk);
             List<TileInput> tiles = store.tilesOf(job, chunk);
             do {
-                scan(chunk, tiles, merge.quantileQuery()).forEach(merge::add);
+                for (List<TileInput> round : rounds(tiles)) {
+                    scan(chunk, round, merge.quantileQuery(), merge.carries()).forEach(merge::add);
+                }
             } while (merge.nextPass());
             List<Chunk> bands = merge.bands(1 + random.nextInt(GROUPS_PER_BLOCK));
             List<Supplier<ResultBlock>> blocks = bands.isEmpty()
@@ -91,12 +99,22 @@ final class ShuffledRun {
         }
     }
 
-    private List<Partial> scan(Chunk chunk, List<TileInput> tiles, byte[] query) {
+    private Collection<List<TileInput>> rounds(List<TileInput> tiles) {
+        return job.hasRunningValues()
+                ? tiles.stream()
+                        .collect(Collectors.groupingBy(
+                                each -> each.tile().period().start(), TreeMap::new, Collectors.toList()))
+                        .values()
+                : List.of(tiles);
+    }
+
+    private List<Partial> scan(Chunk chunk, List<TileInput> tiles, byte[] query, List<Carry> carries) {
         LaneScans near = new LaneScans(() -> scans.start(job, chunk, query, true));
         LaneScans far = new LaneScans(() -> scans.start(job, chunk, query, false));
+        near.total().resumeFrom(carries);
         Function<Tile, TileWork> works = reuse.of(job, chunk);
         List<Partial> partials = new ArrayList<>();
-        double shareNear = random.nextInt(3) / 2.0;
+        double shareNear = job.hasRunningValues() ? 1 : random.nextInt(3) / 2.0;
         Collections.shuffle(tiles, random);
         for (TileInput tile : tiles) {
             LaneScans scan = random.nextDouble() < shareNear ? near : far;

@@ -2,12 +2,14 @@ package org.trixel.compute;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
@@ -25,6 +27,16 @@ final class Store {
     Store(Map<String, Archive> archives, Tiling tiling, Random random) {
         this.tiling = tiling;
         new TreeMap<>(archives).forEach((name, archive) -> patches.put(name, archive.cut(tiling, random)));
+    }
+
+    /** As if those buckets' tiles had been split into the other store's, which are a level deeper. */
+    void takeEveryOtherBucketFrom(Store finer) {
+        Predicate<Tile> isSplit = tile -> tile.period().start() / tiling.bucketMillis() % 2 == 0;
+        patches.forEach((name, tiles) -> {
+            tiles.keySet().removeIf(tile -> !tile.isTimeless() && isSplit.test(tile));
+            tiles.putAll(Maps.filterKeys(
+                    requireNonNull(finer.patches.get(name)), tile -> tile.isTimeless() || isSplit.test(tile)));
+        });
     }
 
     Tiling tiling() {

@@ -264,6 +264,10 @@ public final class PartnerGrid {
         return steps.closestTo(time);
     }
 
+    public long timeOf(int step) {
+        return steps.timeOf(step);
+    }
+
     /** The steps that are eligible for a driving time, up to a number. */
     public int[] stepsAt(long time, int max) {
         return steps.eligibleFor(time, max);

@@ -1,6 +1,8 @@
 package org.trixel.compute.cell;
 
 import java.util.Arrays;
+import org.trixel.compute.eval.RowBitmaps;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
 
 /**
@@ -13,6 +15,24 @@ public record PatchFootprint(int firstRow, int firstColumn, long[] rows) {
 
     public PatchFootprint(GridPatch patch) {
         this(patch.firstRow(), patch.firstColumn(), patch.rowMasks());
+    }
+
+    public int cellCount() {
+        return RowBitmaps.count(rows);
+    }
+
+    /** Of each row of its rectangle. Rows beyond the grid's edge repeat its last. */
+    public int[] latitudesIn(RectilinearGrid grid) {
+        int[] latitudes = new int[GridPatch.ROWS];
+        Arrays.setAll(latitudes, row -> grid.latitude(Math.min(firstRow + row, grid.rows() - 1)));
+        return latitudes;
+    }
+
+    /** Likewise. */
+    public int[] longitudesIn(RectilinearGrid grid) {
+        int[] longitudes = new int[GridPatch.COLUMNS];
+        Arrays.setAll(longitudes, column -> grid.longitude(Math.min(firstColumn + column, grid.columns() - 1)));
+        return longitudes;
     }
 
     @Override

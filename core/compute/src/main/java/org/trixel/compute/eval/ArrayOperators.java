@@ -10,6 +10,10 @@ import org.trixel.job.expression.UnaryOperator;
  * that the JIT auto-vectorises them: a comparison is the sign of a difference, which is exact and carries NaN along.
  */
 final class ArrayOperators {
+    private static final long INFINITY_BITS = Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
+    private static final long NAN_BITS = Double.doubleToRawLongBits(Double.NaN);
+    private static final long ONE_BITS = Double.doubleToRawLongBits(1);
+
     private ArrayOperators() {}
 
     static void apply(UnaryOperator operator, double[] x, double[] out, int count) {
@@ -29,7 +33,10 @@ final class ArrayOperators {
             case FLOOR -> {
                 for (int i = 0; i < count; i++) out[i] = Math.floor(x[i]);
             }
-            case MISSING, RADIANS, EXP, LOG, SIN, COS -> applyToEachRun(operator, x, out, count);
+            case MISSING -> {
+                for (int i = 0; i < count; i++) out[i] = Double.longBitsToDouble(ONE_BITS & onesIfMissing(x[i]));
+            }
+            case RADIANS, EXP, LOG, SIN, COS -> applyToEachRun(operator, x, out, count);
         }
     }
 
@@ -119,7 +126,11 @@ final class ArrayOperators {
 
     static void choose(double[] condition, double[] then, double[] otherwise, double[] out, int count) {
         for (int i = 0; i < count; i++) {
-            out[i] = Expression.If.apply(condition[i], then[i], otherwise[i]);
+            long size = Double.doubleToRawLongBits(condition[i]) & Long.MAX_VALUE;
+            long ifTrue = -size >> 63;
+            long chosen = (Double.doubleToRawLongBits(then[i]) & ifTrue)
+                    | (Double.doubleToRawLongBits(otherwise[i]) & ~ifTrue);
+            out[i] = Double.longBitsToDouble(chosen | (NAN_BITS & onesIfMissing(condition[i])));
         }
     }
 
@@ -127,6 +138,10 @@ final class ArrayOperators {
         for (int i = 0; i < count; i++) {
             out[i] = Expression.Bits.apply(value[i], first[i], width[i]);
         }
+    }
+
+    private static long onesIfMissing(double value) {
+        return (INFINITY_BITS - (Double.doubleToRawLongBits(value) & Long.MAX_VALUE)) >> 63;
     }
 
     /** Turns an infinity into NaN, since infinity times zero is NaN. */

@@ -61,6 +61,17 @@ public final class ExactSums {
         }
     }
 
+    /** Adds a double-double. */
+    public void add(int index, double high, double low) {
+        if (parts[2 * index] == 0 && parts[2 * index + 1] == 0) {
+            parts[2 * index] = high;
+            parts[2 * index + 1] = low;
+        } else {
+            add(index, high);
+            add(index, low);
+        }
+    }
+
     /**
      * Adds each value to the sum at the same place in {@code indexes}, and counts it. Skips NaN and negative indexes.
      */
@@ -137,7 +148,7 @@ public final class ExactSums {
     }
 
     /** Knuth's two-sum: what {@code sum = a + b} lost by rounding. */
-    static double errorOfSum(double a, double b, double sum) {
+    public static double errorOfSum(double a, double b, double sum) {
         double fromB = sum - a;
         return (a - (sum - fromB)) + (b - fromB);
     }

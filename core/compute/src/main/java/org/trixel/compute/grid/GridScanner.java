@@ -26,7 +26,6 @@ import org.trixel.compute.scan.VisitCursor;
 import org.trixel.compute.task.RecentValues;
 import org.trixel.compute.task.TileInput;
 import org.trixel.job.Job;
-import org.trixel.job.expression.Expression;
 import org.trixel.job.group.ValueAxis;
 import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
@@ -79,10 +78,7 @@ public final class GridScanner implements TileScanner {
                 && job.joins().stream().allMatch(GridScanner::supports)
                 && !job.hasRunningValues()
                 && job.spaceGroups().followFromCentres()
-                && job.grouping().by().areUniform()
-                && job.formulas().selections().stream()
-                        .flatMap(selection -> selection.coordinates().stream())
-                        .allMatch(Expression::isUniform);
+                && VisitCursor.decidesLayersAndCategories(job);
     }
 
     private static boolean supports(Join join) {

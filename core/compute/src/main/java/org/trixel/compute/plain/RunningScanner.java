@@ -1,21 +1,14 @@
 package org.trixel.compute.plain;
 
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import org.trixel.compute.eval.ExpressionProgram;
 import org.trixel.compute.eval.RowBitmaps;
 import org.trixel.compute.scan.PatchPruner;
 import org.trixel.compute.scan.PeriodFinder;
+import org.trixel.compute.scan.RunningSteps;
 import org.trixel.compute.scan.ScanState;
 import org.trixel.compute.scan.TileScanner;
 import org.trixel.compute.scan.VisitCursor;
@@ -48,12 +41,9 @@ public final class RunningScanner implements TileScanner {
     private final CellCounts ofOtherChunks;
     private final int[] rowOfCell = new int[Patch.MAX_CELLS];
 
-    /** Steps of one patch, between which the tile has no other. Ingests may have interleaved their steps. */
-    private record Run(Patch patch, int first, int end) {}
-
     public RunningScanner(Job job, ScanState state) {
         List<RunningValue> values = job.formulas().running();
-        table = state.running();
+        table = new RunningTable(state.carries(), job.formulas().runningColumns());
         patchPruner = new PatchPruner(state.chunk());
         periods = new PeriodFinder(state.chunk());
         steps = job.spaceGroups() instanceof Regridding regridding
@@ -70,75 +60,32 @@ public final class RunningScanner implements TileScanner {
 
     @Override
     public void scan(TileInput tile) {
-        List<Patch> patches = patchPruner.patchesOf(tile);
-        NavigableMap<Long, Integer> restartPeriods = restartPeriodsOf(patches);
-        if (restartPeriods.isEmpty()) {
+        RunningSteps order = new RunningSteps(patchPruner.patchesOf(tile), periods);
+        if (order.isEmpty()) {
             return;
         }
-        Set<Long> restarting = new HashSet<>();
-        int period = table.enter(tile.tile().trixel());
-        for (Map.Entry<Long, Integer> step : restartPeriods.entrySet()) {
-            if (step.getValue() != period) {
-                restarting.add(step.getKey());
-                period = step.getValue();
-            }
-        }
-
+        int periodBefore = table.enter(tile.tile().trixel());
         inputs.enter(tile);
-        runsOf(patches, restartPeriods.navigableKeySet()).forEach(run -> scan(run, restarting));
+        order.runs().forEach(run -> scan(run, stamp -> order.restartsAt(stamp, periodBefore)));
         inputs.leaveTile();
-        table.leave(tile.tile().trixel(), period);
+        table.leave(tile.tile().trixel(), order.lastPeriod());
     }
 
-    /** By stamp, for each step that must be run. */
-    private NavigableMap<Long, Integer> restartPeriodsOf(List<Patch> patches) {
-        NavigableMap<Long, Integer> found = new TreeMap<>();
-        for (Patch patch : patches) {
-            YieldPoint.offer();
-            for (int step = 0; step < patch.stepCount(); step++) {
-                if (!found.containsKey(patch.time(step, 0))) {
-                    found.put(patch.time(step, 0), periods.restartPeriodOf(patch, step));
-                }
-            }
-        }
-        found.values().removeIf(period -> period == PeriodFinder.OUTSIDE);
-        return found;
-    }
-
-    /** In order of their first steps, which gives each cell its steps in order of time. */
-    private static List<Run> runsOf(List<Patch> patches, NavigableSet<Long> stamps) {
-        List<Run> runs = new ArrayList<>();
-        for (Patch patch : patches) {
-            YieldPoint.offer();
-            for (int first = 0, end = 1; first < patch.stepCount(); first = end++) {
-                if (stamps.contains(patch.time(first, 0))) {
-                    while (end < patch.stepCount()
-                            && Objects.equals(stamps.higher(patch.time(end - 1, 0)), patch.time(end, 0))) {
-                        end++;
-                    }
-                    runs.add(new Run(patch, first, end));
-                }
-            }
-        }
-        runs.sort(Comparator.comparingLong(run -> run.patch.time(run.first, 0)));
-        return runs;
-    }
-
-    private void scan(Run run, Set<Long> restarting) {
-        Patch patch = run.patch;
+    private void scan(RunningSteps.Run run, LongPredicate restartsAt) {
+        Patch patch = run.patch();
         int[] cells = steps.enter(patch);
         if (cells.length == 0) {
             return;
         }
-        findRows(patch, cells, restarting.contains(patch.time(run.first, 0)));
-        for (int step = run.first; step < run.end; step++) {
+        findRows(patch, cells, restartsAt.test(patch.time(run.first(), 0)));
+        for (int step = run.first(); step < run.end(); step++) {
             int period = periods.periodOf(patch, step);
             if (period == PeriodFinder.OUTSIDE) {
                 inputs.moveTo(step, cells, ofOtherChunks);
             } else {
                 steps.moveTo(step);
             }
-            advance(cells, restarting.contains(patch.time(step, 0)));
+            advance(cells, restartsAt.test(patch.time(step, 0)));
             if (period != PeriodFinder.OUTSIDE) {
                 steps.collect(period);
             }

@@ -10,13 +10,13 @@ import java.util.function.Consumer;
 import org.trixel.compute.quantile.QuantileCandidates;
 import org.trixel.compute.quantile.QuantileQuery;
 import org.trixel.compute.state.AggregateStates;
+import org.trixel.compute.state.CarryExchange;
 import org.trixel.compute.state.CellCounts;
 import org.trixel.compute.state.GroupState;
 import org.trixel.compute.state.GroupTable;
 import org.trixel.compute.state.MergedState;
 import org.trixel.compute.state.Moments;
 import org.trixel.compute.state.PairState;
-import org.trixel.compute.state.RunningTable;
 import org.trixel.compute.state.StatePlan;
 import org.trixel.compute.state.ValueState;
 import org.trixel.compute.task.Partial;
@@ -71,8 +71,9 @@ public final class ScanState {
 
     private final CellCounts cellCounts;
     private final GroupTable groups;
-    private final RunningTable running;
+    private final CarryExchange carries = new CarryExchange();
     private final WireWriter out = new WireWriter();
+    private Runnable flush = () -> {};
     private long drains;
 
     public ScanState(Job job, Chunk chunk, byte[] queryBytes, boolean mayShareValues) {
@@ -85,7 +86,6 @@ public final class ScanState {
         }
         this.quantileQuery = QuantileQuery.parse(queryBytes, quantiles);
         this.cellCounts = new CellCounts(job);
-        running = new RunningTable(job);
         if (quantileQuery.isFirst()) {
             new AggregateStates(plan)
                     .forEach(
@@ -164,8 +164,8 @@ public final class ScanState {
         return groups.find(key);
     }
 
-    public RunningTable running() {
-        return running;
+    public CarryExchange carries() {
+        return carries;
     }
 
     public CellCounts cellCounts() {
@@ -195,7 +195,18 @@ public final class ScanState {
         return drains;
     }
 
+    /** Gives the index of each of some groups in space, plus an offset. Only in the first pass. */
+    public void indexGroups(long[] spaceGroups, long offset, int[] groupIndexes) {
+        groups.addAll(spaceGroups, 0, offset, groupIndexes);
+    }
+
+    /** For a scanner that holds totals back from tile to tile. */
+    public void beforeEachDrain(Runnable flush) {
+        this.flush = flush;
+    }
+
     public Partial drain() {
+        flush.run();
         drains++;
         out.clear();
         out.writeUnsigned(quantileQuery.pass());
@@ -209,7 +220,7 @@ public final class ScanState {
             // The buffer doubles as it grows, and is then copied.
             MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
         }
-        rawBytes += running.drain(out);
+        rawBytes += job.hasRunningValues() ? carries.drain(out) : 0;
         MemoryAccount.current().raiseTo(MemoryUse.PARTIALS, 3L * out.size());
         clearGroups();
         return new Partial(out.toBytes(), rawBytes);
@@ -289,7 +300,7 @@ public final class ScanState {
 
     public long bytesHeld() {
         return groups.bytesHeld()
-                + running.bytesHeld()
+                + carries.bytesHeld()
                 + states().stream().mapToLong(GroupState::bytesHeld).sum();
     }
 }

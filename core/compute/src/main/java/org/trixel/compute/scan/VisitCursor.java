@@ -44,6 +44,14 @@ public final class VisitCursor {
         hasCategoryForAllTimes = by.areUniform() && by.keys().stream().noneMatch(VisitCursor::readsTime);
     }
 
+    /** Whether all cells of a grid's step have the same, at any one visit. */
+    public static boolean decidesLayersAndCategories(Job job) {
+        return job.grouping().by().areUniform()
+                && job.formulas().selections().stream()
+                        .flatMap(selection -> selection.coordinates().stream())
+                        .allMatch(Expression::isUniform);
+    }
+
     public static boolean readsTime(Expression expression) {
         return expression.contains(Expression.OfTime.class::isInstance);
     }

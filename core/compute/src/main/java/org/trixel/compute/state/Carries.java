@@ -10,7 +10,7 @@ import org.trixel.model.work.MemoryUse;
 public final class Carries {
     private final List<Carry> latest = new ArrayList<>();
 
-    /** Takes what {@link RunningTable#drain} wrote. */
+    /** Takes what {@link CarryExchange#drain} wrote. */
     public void merge(WireReader in) {
         for (int left = in.readLength(); left > 0; left--) {
             Carry carry = Carry.of(in.readBytes());

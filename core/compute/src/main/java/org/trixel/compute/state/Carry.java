@@ -9,7 +9,7 @@ import org.trixel.model.error.TrixelException;
  * The running values of one tile's cells after its last step. A scan hands them to the merger, which hands them to the
  * scans of the next tiles at that place. They are raw, and so stay within a site.
  *
- * @param bytes the trixel's id, and then what a {@link RunningTable} has written
+ * @param bytes the trixel's id, the period between restarts, and then the values as the job's scanner keeps them
  */
 public record Carry(Trixel trixel, byte[] bytes) {
     /** Two must fit in a message, since a tile that is split in time may follow both a smaller and a larger one. */
@@ -17,6 +17,11 @@ public record Carry(Trixel trixel, byte[] bytes) {
 
     public static Carry of(byte[] bytes) {
         return new Carry(new Trixel(new WireReader(bytes).readUnsigned()), bytes);
+    }
+
+    /** In one tile, if each has so many values. */
+    public static int maxCells(int columns) {
+        return MAX_BYTES / Double.BYTES / (columns + 1);
     }
 
     public static TrixelException tooLarge() {

@@ -129,6 +129,14 @@ public final class Moments implements ValueState, MergedState {
         return hasSquares;
     }
 
+    public void addCount(int groupIndex, long more) {
+        counts[groupIndex] += more;
+    }
+
+    public void addSum(int groupIndex, double high, double low) {
+        sums.add(groupIndex, high, low);
+    }
+
     public void addCounts(int[] groupIndexes, long[] more, int count) {
         for (int i = 0; i < count; i++) {
             if (groupIndexes[i] != NO_GROUP) {

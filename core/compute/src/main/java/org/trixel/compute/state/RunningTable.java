@@ -2,13 +2,10 @@ package org.trixel.compute.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import org.trixel.compute.wire.WireReader;
 import org.trixel.compute.wire.WireWriter;
-import org.trixel.job.Job;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
@@ -19,9 +16,6 @@ import org.trixel.model.work.MemoryUse;
  * thread-safe.
  */
 public final class RunningTable {
-    /** The period between restarts, before any step has been run. */
-    public static final int NO_PERIOD = -1;
-
     private static final int BYTES_PER_POSITION = 40;
 
     private final int columns;
@@ -30,36 +24,22 @@ public final class RunningTable {
     /** The rows of the tile's own cells. A carry from a larger tile brings others too. */
     private final BitSet own = new BitSet();
 
-    private final List<byte[]> unsent = new ArrayList<>();
-    private long unsentBytes;
-    private List<Carry> received = List.of();
+    private final CarryExchange carries;
     private double[] values = {};
 
-    public RunningTable(Job job) {
-        columns = job.formulas().running().size() * job.formulas().loops().visits();
+    public RunningTable(CarryExchange carries, int columns) {
+        this.carries = carries;
+        this.columns = columns;
     }
 
-    /** Takes the carries of the tiles before those that will be scanned, oldest first. */
-    public void receive(List<Carry> carries) {
-        received = carries;
-    }
-
-    /** Begins a tile. Returns the period between restarts of the last step before it, or {@link #NO_PERIOD}. */
+    /** As {@link CarryExchange#enter}. */
     public int enter(Trixel trixel) {
         positions.clear();
         own.clear();
-        int period = NO_PERIOD;
-        for (Carry carry : received) {
-            if (carry.overlaps(trixel)) {
-                period = Math.max(period, read(new WireReader(carry.bytes())));
-            }
-        }
-        return period;
+        return carries.enter(trixel, this::read);
     }
 
-    private int read(WireReader in) {
-        var _ = in.readUnsigned();
-        int period = Math.toIntExact(in.readUnsigned());
+    private void read(WireReader in) {
         int[] rows = new int[Math.toIntExact(in.readUnsigned())];
         long[] keys = in.readColumn(rows.length);
         for (int i = 0; i < rows.length; i++) {
@@ -71,7 +51,6 @@ public final class RunningTable {
                 set(rows[i], column, Double.longBitsToDouble(bits[i]));
             }
         }
-        return period;
     }
 
     /** The row of one of the tile's positions. It must have values already, unless they are about to be started. */
@@ -85,7 +64,7 @@ public final class RunningTable {
     private int add(long position) {
         int row = positions.add(position);
         if ((row + 1L) * columns > values.length) {
-            int maxRows = Carry.MAX_BYTES / Double.BYTES / (columns + 1);
+            int maxRows = Carry.maxCells(columns);
             if (row >= maxRows) {
                 throw Carry.tooLarge();
             }
@@ -106,12 +85,13 @@ public final class RunningTable {
         values[row * columns + column] = value;
     }
 
-    /** Ends a tile whose last step lay in a period between restarts. */
+    /** As {@link CarryExchange#leave}. */
     public void leave(Trixel trixel, int period) {
+        carries.leave(trixel, period, this::write);
+    }
+
+    private void write(WireWriter out) {
         int[] rows = own.stream().toArray();
-        WireWriter out = new WireWriter();
-        out.writeUnsigned(trixel.id());
-        out.writeUnsigned(period);
         out.writeUnsigned(rows.length);
         long[] keys = out.column(rows.length);
         for (int i = 0; i < rows.length; i++) {
@@ -121,24 +101,5 @@ public final class RunningTable {
         for (int column = 0; column < columns; column++) {
             out.writeColumn(values, column, columns, rows);
         }
-        unsent.add(out.toBytes());
-        unsentBytes += out.size();
-    }
-
-    /** Of the carries that are waiting for a {@link #drain}. */
-    public long bytesHeld() {
-        return unsentBytes;
-    }
-
-    /** Writes the carries of the tiles since the last call, and returns how many bytes that took. */
-    public int drain(WireWriter out) {
-        int before = out.size();
-        if (columns > 0) {
-            out.writeUnsigned(unsent.size());
-            unsent.forEach(out::writeBytes);
-            unsent.clear();
-            unsentBytes = 0;
-        }
-        return out.size() - before;
     }
 }

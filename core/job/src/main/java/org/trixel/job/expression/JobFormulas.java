@@ -84,4 +84,9 @@ public record JobFormulas(
             collectValues(operand, join, values);
         }
     }
+
+    /** How many running values each position has, with those of all its visits. */
+    public int runningColumns() {
+        return running.size() * loops.visits();
+    }
 }
