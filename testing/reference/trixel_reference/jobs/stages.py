@@ -3,7 +3,7 @@
 import math
 import re
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -59,14 +59,18 @@ class Stage:
         further = {name: tuple(values) for name, values in periods.items() if name != "time"}
         further |= {name: tuple(by.labels) for name, by in job.by.items()}
         further |= {name: tuple(values) for name, values in job.space_groups.dimensions.items() if name == "region"}
-        grid, self.columns = _grid_of(job.space_groups)
-        rows, columns = np.divmod(np.arange(grid.height * grid.width), grid.width)
         sampling = {"method": ["mean"]} if job.shifts != (0,) else {}
         variables = {name: Description(None, further, sampling=sampling) for name in job.entries}
         calendar = job.driver.schema.calendar if "time" in periods else None
-        self.schema = Schema(
-            "rectilinear", calendar, variables, grid, Positions(grid.rows[rows], wrap(grid.columns[columns]))
-        )
+        if "x" in job.space_groups.dimensions:
+            self.schema = replace(job.driver.schema, calendar=calendar, variables=variables)
+            self.map_size, self.groups = self.schema.placed.size, np.flatnonzero(self.schema.placed)
+        else:
+            grid, order = _grid_of(job.space_groups)
+            rows, columns = np.divmod(np.arange(grid.height * grid.width), grid.width)
+            positions = Positions(grid.rows[rows], wrap(grid.columns[columns]))
+            self.schema = Schema("rectilinear", calendar, variables, grid, positions)
+            self.map_size, self.groups = len(rows), rows * grid.width + order[columns]
         by_step = isinstance(job.time_groups, Steps)
         self.has_bounds = job.driver.has_bounds if by_step else bool(calendar)
         self.default_time = calendar and (job.time if by_step else (int(periods["time"][0]), job.time[1]))
@@ -90,10 +94,9 @@ class Stage:
         return self.computed[snapshot]
 
     def _by_step_and_cell(self, values: np.ndarray, dimensions: list[str]) -> np.ndarray:
-        grid = self.schema.grid
         further = [size for name, size in zip(dimensions, values.shape, strict=True) if name in self._further()]
-        values = values.reshape(len(values) if self.schema.calendar else 1, *further, grid.height, grid.width)
-        return np.moveaxis(values[..., self.columns].reshape(*values.shape[:-2], grid.height * grid.width), -1, 1)
+        values = values.reshape(len(values) if self.schema.calendar else 1, *further, self.map_size)
+        return np.moveaxis(values[..., self.groups], -1, 1)
 
     def _further(self) -> dict:
         return next(iter(self.schema.variables.values())).further
@@ -110,7 +113,7 @@ class Stage:
 
 def _grid_of(groups: Any) -> tuple[Grid, np.ndarray]:
     """Returns the grid, and for each of its columns that of the result."""
-    require(not {"trixel", "x"} & set(groups.dimensions), "these groups make no rectilinear grid")
+    require("trixel" not in groups.dimensions, "these groups make no grid")
     (rows, south, north), (columns, west, east) = (
         groups.extents(name) if name in groups.dimensions else _WHOLE[name] for name in ("lat", "lon")
     )

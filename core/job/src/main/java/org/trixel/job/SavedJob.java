@@ -24,7 +24,7 @@ public record SavedJob(Stage stage, String fingerprint) {
         parts.put("with", Maps.transformValues(job.spec().stages(), SavedJob::withoutTime));
         add(List.of(parts, regionsGeoJson), hasher);
         SavedJob saved = new SavedJob(
-                Stage.of(dataset, job, job.spec().get("group")), hasher.hash().toString());
+                Stage.of(dataset, job), hasher.hash().toString());
         saved.checkWholePeriods(saved.range().start());
         return saved;
     }

@@ -43,7 +43,7 @@ import org.trixel.model.work.MemoryUse;
  * and cells to the job's entries and groups. Its periods are the steps, unless they are a cycle. A cycle, each
  * {@code by} and the regions are, in that order, the further dimensions of one variable for each entry. Immutable.
  */
-public record Stage(Job job, Dataset dataset, StageGrid grid) {
+public record Stage(String name, Job job, Dataset dataset, StageGrid grid) {
     private static final int MAX_LAYERS = 1 << 22;
     private static final Halo ANY_REACH = new Halo(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -54,8 +54,10 @@ public record Stage(Job job, Dataset dataset, StageGrid grid) {
      */
     public record Field(int entry, int period, int category, int region) {}
 
-    static Stage of(String name, Job job, JobField group) {
-        StageGrid grid = StageGrid.of(job.spaceGroups(), group);
+    /** Refuses a job that can be no stage. */
+    public static Stage of(String name, Job job) {
+        JobField group = job.spec().get("group");
+        StageGrid grid = StageGrid.of(job.spaceGroups(), job.driver().schema().geometry(), group);
         List<Variable.Dimension> dimensions = dimensionsOf(job.grouping());
         long layers = dimensions.stream()
                 .mapToLong(each -> each.values().size())
@@ -79,7 +81,7 @@ public record Stage(Job job, Dataset dataset, StageGrid grid) {
         Map<String, Map<String, Object>> names = entries.stream()
                 .collect(Collectors.toMap(ResultLayout.Entry::name, entry -> Map.of("long_name", entry.longName())));
         DatasetMetadata metadata = new DatasetMetadata(Map.of(), names, Optional.empty(), 0);
-        return new Stage(job, new Dataset(name, schema, ANY_REACH, Map.of()).with(metadata), grid);
+        return new Stage(name, job, new Dataset(name, schema, ANY_REACH, Map.of()).with(metadata), grid);
     }
 
     private static Schema.Timing timingOf(Job job) {
@@ -117,13 +119,14 @@ public record Stage(Job job, Dataset dataset, StageGrid grid) {
         return grouping.space().coordinates().contains("region");
     }
 
-    public String name() {
-        return dataset.name();
+    /** For a hidden stage, whose name should be one that no job can give. */
+    public Stage named(String other) {
+        return new Stage(other, job, dataset, grid);
     }
 
     /** The same stage, once its job has been given the steps of a snapshot. */
     public Stage with(Job planned) {
-        return new Stage(planned, dataset, grid);
+        return new Stage(name, planned, dataset, grid);
     }
 
     /** Roughly, in the heap, without the stages that it reads. */

@@ -52,7 +52,7 @@ final class StageBinder {
                                         .collect(Collectors.joining(", ")),
                                 name);
             }
-            bound.put(name, Stage.of(name, bind(spec), spec.get("group")));
+            bound.put(name, Stage.of(name, bind(spec)));
             beingBound.removeLast();
         }
         return Optional.ofNullable(bound.get(name));

@@ -27,6 +27,7 @@ public final class PointBuffer {
     private PointShape shape;
     private ByteReader timesPart;
     private ByteReader indexesPart;
+    private int count;
     private boolean hasDelays;
     private boolean hasTimes;
 
@@ -43,6 +44,7 @@ public final class PointBuffer {
     /** Finds the parts of a patch's block, and decodes none. Returns that of the latitudes and longitudes. */
     ByteReader open(PieceBytes bytes, PatchEntry entry) {
         shape = (PointShape) entry.shape();
+        count = shape.cellCount();
         entry.readBlock(bytes, 0, block);
         ByteReader in = ChecksummedBlock.open(block);
         ByteReader places = in.readPart();
@@ -66,8 +68,15 @@ public final class PointBuffer {
         return this;
     }
 
+    /** For a grid's cells that are in no piece. */
+    public void load(CellPositions positions) {
+        count = positions.latitudes().length;
+        System.arraycopy(positions.latitudes(), 0, latitudes, 0, count);
+        System.arraycopy(positions.longitudes(), 0, longitudes, 0, count);
+    }
+
     public int count() {
-        return shape.cellCount();
+        return count;
     }
 
     public int[] latitudes() {

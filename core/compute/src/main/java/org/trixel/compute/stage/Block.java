@@ -3,6 +3,7 @@ package org.trixel.compute.stage;
 import java.util.stream.IntStream;
 import org.trixel.job.group.StageGrid;
 import org.trixel.mesh.Box;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.GridExtents;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
@@ -10,7 +11,7 @@ import org.trixel.piece.GridPatch;
 /** One of the rectangles of {@link GridPatch#ROWS} by {@link GridPatch#COLUMNS} into which a stage's grid is cut. */
 public record Block(int firstRow, int firstColumn, int rows, int columns) {
     /** Blocks are numbered in row-major order. Those at the grid's ends may be smaller. */
-    public static Block of(RectilinearGrid grid, int number) {
+    public static Block of(Geometry.Grid grid, int number) {
         int firstRow = number / perRow(grid) * GridPatch.ROWS;
         int firstColumn = number % perRow(grid) * GridPatch.COLUMNS;
         return new Block(
@@ -21,7 +22,7 @@ public record Block(int firstRow, int firstColumn, int rows, int columns) {
     }
 
     /** The numbers of the blocks that have any of a range of rows. */
-    public static IntStream inRows(RectilinearGrid grid, int firstRow, int endRow) {
+    public static IntStream inRows(Geometry.Grid grid, int firstRow, int endRow) {
         return IntStream.range(
                 firstRow / GridPatch.ROWS * perRow(grid), Math.ceilDiv(endRow, GridPatch.ROWS) * perRow(grid));
     }
@@ -36,7 +37,7 @@ public record Block(int firstRow, int firstColumn, int rows, int columns) {
                 .filter(number -> of(grid, number).extentIn(grid).overlaps(box));
     }
 
-    private static int perRow(RectilinearGrid grid) {
+    private static int perRow(Geometry.Grid grid) {
         return Math.ceilDiv(grid.columns(), GridPatch.COLUMNS);
     }
 

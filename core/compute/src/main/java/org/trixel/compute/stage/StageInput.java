@@ -3,12 +3,10 @@ package org.trixel.compute.stage;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.trixel.compute.plain.JoinMatchers;
@@ -25,13 +23,11 @@ import org.trixel.mesh.Box;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Geometry;
-import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.model.work.MemoryUse;
 import org.trixel.model.work.YieldPoint;
-import org.trixel.piece.GridPatch;
 import org.trixel.piece.Patch;
 
 /**
@@ -40,42 +36,36 @@ import org.trixel.piece.Patch;
  * into {@link #pages} before it scans.
  */
 public record StageInput(List<Patch> patches, List<StagePage.Address> wanted, Map<StagePage.Address, StagePage> pages) {
-    private static final int BYTES_PER_PATCH = 256;
+    static final int BYTES_PER_PATCH = 256;
 
     /** The cells that a tile owns, of a stage that drives the job. */
-    public static StageInput driving(Job job, Chunk chunk, Stage stage, Tile tile, OwnedCells owned) {
-        RectilinearGrid grid = stage.grid().grid();
-        Box box = chunk.box();
-        Map<Integer, long[]> blocks = new TreeMap<>(owned.of(grid, tile.trixel()));
-        blocks.keySet()
-                .removeIf(number -> !Block.of(grid, number).extentIn(grid).overlaps(box));
+    public static StageInput driving(Job job, Chunk chunk, Stage stage, StageCells cells, Tile tile) {
         IntStream steps = stage.stepsIn(chunk.times().intersection(tile.period()))
                 .filter(step -> chunk.mayTouch(
                         IngestUnit.Step.at(stage.step(step).time()).span()));
-        StageInput input = of(stage, blocks, steps);
+        StageInput input = of(stage, cells.ownedBy(tile.trixel(), chunk.box()), steps);
         input.want(layersRead(job, chunk, Expression.Value.DRIVER, input.patches));
         return input;
     }
 
     /** The cells of a stage that may be partners of some driving patches. */
-    public static StageInput partners(Job job, Chunk chunk, Stage stage, Join join, List<Patch> patches) {
+    public static StageInput partners(
+            Job job, Chunk chunk, Stage stage, StageCells cells, Join join, List<Patch> patches) {
         Box box = chunk.box();
         List<Patch> driving = patches.stream()
                 .filter(patch ->
                         patch.times().overlaps(chunk.times()) && patch.extent().overlaps(box))
                 .toList();
         if (driving.isEmpty()) {
-            return of(stage, Map.of(), IntStream.empty());
+            return of(stage, List.of(), IntStream.empty());
         }
-        RectilinearGrid grid = stage.grid().grid();
-        Box ofChunk = reachOf(join, box);
-        Map<Integer, long[]> blocks = new TreeMap<>();
-        driving.stream()
-                .map(Patch::extent)
-                .distinct()
-                .flatMapToInt(extent -> Block.meeting(grid, reachOf(join, extent)))
-                .filter(number -> Block.of(grid, number).extentIn(grid).overlaps(ofChunk))
-                .forEach(number -> blocks.computeIfAbsent(number, _ -> allCellsOf(Block.of(grid, number))));
+        List<StageCells.Shape> blocks = cells.meeting(
+                reachOf(join, box),
+                driving.stream()
+                        .map(Patch::extent)
+                        .distinct()
+                        .map(extent -> reachOf(join, extent))
+                        .toList());
         TimeRange stamps =
                 driving.stream().map(Patch::times).reduce(TimeRange::span).orElseThrow();
         StageInput input = of(stage, blocks, stage.stepsFor(join, stamps.intersection(chunk.times())));
@@ -89,21 +79,12 @@ public record StageInput(List<Patch> patches, List<StagePage.Address> wanted, Ma
         return join.match() instanceof Match.Cell ? driving : TrixelCover.around(driving, millimetres);
     }
 
-    private static long[] allCellsOf(Block block) {
-        YieldPoint.offer();
-        MemoryAccount.current().add(MemoryUse.PATCHES, BYTES_PER_PATCH);
-        long[] cells = new long[GridPatch.ROWS];
-        Arrays.fill(cells, 0, block.rows(), -1L >>> -block.columns());
-        return cells;
-    }
-
-    private static StageInput of(Stage stage, Map<Integer, long[]> blocks, IntStream steps) {
+    private static StageInput of(Stage stage, List<StageCells.Shape> blocks, IntStream steps) {
         StageInput input = new StageInput(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
         for (List<Integer> numbers : Lists.partition(Ints.asList(steps.toArray()), Patch.MAX_STEPS)) {
             MemoryAccount.current().add(MemoryUse.PATCHES, (long) BYTES_PER_PATCH * (blocks.size() + numbers.size()));
-            StagePatch.Steps shared = StagePatch.Steps.of(stage, numbers);
-            blocks.forEach(
-                    (number, cells) -> input.patches.add(new StagePatch(stage, number, cells, shared, input.pages)));
+            BlockPatch.Steps shared = BlockPatch.Steps.of(stage, numbers);
+            blocks.forEach(shape -> input.patches.add((Patch) shape.at(shared, input.pages)));
         }
         return input;
     }
@@ -111,7 +92,7 @@ public record StageInput(List<Patch> patches, List<StagePage.Address> wanted, Ma
     private void want(int[] layers) {
         for (Patch each : patches) {
             YieldPoint.offer();
-            StagePatch patch = (StagePatch) each;
+            BlockPatch patch = (BlockPatch) each;
             MemoryAccount.current()
                     .add(MemoryUse.PARTNERS, (long) patch.bytesOfAPage() * layers.length * patch.stepCount());
             for (int layer : layers) {

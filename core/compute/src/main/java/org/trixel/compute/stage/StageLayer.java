@@ -12,14 +12,19 @@ import org.trixel.piece.codec.value.FrameReader;
 /** A layer of a {@link StagePatch}. Its values are plain doubles, so it offers none of the short cuts of encoded ones. */
 final class StageLayer implements Layer {
     private final long[] cells;
+    private final int ownBytes;
     private final IntFunction<StagePage> pages;
     private final long[] missing = new long[WORDS];
     private final long[] nonZero = new long[WORDS];
     private @Nullable StagePage page;
     private int current;
 
-    /** @param pages by step */
-    StageLayer(long[] cells, IntFunction<StagePage> pages) {
+    /**
+     * @param ownBytes of a page, if it is made for this layer alone
+     * @param pages by step
+     */
+    StageLayer(long[] cells, int ownBytes, IntFunction<StagePage> pages) {
+        this.ownBytes = ownBytes;
         this.cells = cells;
         this.pages = pages;
     }
@@ -99,7 +104,7 @@ final class StageLayer implements Layer {
 
     @Override
     public int bytesHeld() {
-        return 3 * Long.BYTES * WORDS;
+        return ownBytes + 3 * Long.BYTES * WORDS;
     }
 
     @Override

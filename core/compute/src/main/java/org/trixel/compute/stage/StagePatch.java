@@ -1,61 +1,27 @@
 package org.trixel.compute.stage;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.List;
 import java.util.Map;
-import org.trixel.job.Stage;
 import org.trixel.mesh.Box;
-import org.trixel.model.cells.IngestUnit;
-import org.trixel.model.time.TimeRange;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.piece.GridPatch;
 import org.trixel.piece.Layer;
 import org.trixel.piece.codec.BlockBuffer;
 
-/** Some cells of one {@link Block} of a stage, at some steps, which scanners read as they do a stored patch. */
-final class StagePatch implements GridPatch {
-    /** Steps of a stage, by their numbers there. The patches of all blocks share them. */
-    record Steps(List<Integer> numbers, List<IngestUnit.Step> units, long[] times) {
-        static Steps of(Stage stage, List<Integer> numbers) {
-            List<IngestUnit.Step> units = numbers.stream().map(stage::step).toList();
-            return new Steps(
-                    numbers,
-                    units,
-                    units.stream().mapToLong(IngestUnit.Step::time).toArray());
-        }
-    }
-
-    private final Stage stage;
-    private final int number;
-    private final Block block;
+/** A {@link BlockPatch} of a rectilinear stage. */
+final class StagePatch extends BlockPatch implements GridPatch {
+    private final RectilinearGrid grid;
     private final long[] cells;
-    private final int cellCount;
-    private final Steps steps;
-    private final Map<StagePage.Address, StagePage> pages;
 
     /** For each row, how many cells lie before it. */
     private final int[] rowStarts = new int[ROWS + 1];
 
-    /** @param pages must have every page that is read, by the time that it is */
-    StagePatch(Stage stage, int number, long[] cells, Steps steps, Map<StagePage.Address, StagePage> pages) {
-        this.stage = stage;
-        this.number = number;
+    StagePatch(RectilinearGrid grid, int number, long[] cells, Steps steps, Map<StagePage.Address, StagePage> pages) {
+        super(number, steps, pages);
+        this.grid = grid;
         this.cells = cells;
-        this.steps = steps;
-        this.pages = pages;
-        block = Block.of(stage.grid().grid(), number);
         for (int row = 0; row < ROWS; row++) {
             rowStarts[row + 1] = rowStarts[row] + Long.bitCount(cells[row]);
         }
-        cellCount = rowStarts[ROWS];
-    }
-
-    StagePage.Address addressOf(int layer, int step) {
-        return new StagePage.Address(stage.fieldOf(layer, steps.numbers.get(step)), number);
-    }
-
-    int bytesOfAPage() {
-        return StagePage.bytesFor(block.cellCount());
     }
 
     @Override
@@ -65,8 +31,7 @@ final class StagePatch implements GridPatch {
 
     @Override
     public Layer layer(int layer) {
-        return new StageLayer(
-                cells, step -> requireNonNull(pages.get(addressOf(layer, step)), "A page was not fetched"));
+        return new StageLayer(cells, 0, step -> pageOf(layer, step));
     }
 
     private int rowOf(int cell) {
@@ -79,54 +44,24 @@ final class StagePatch implements GridPatch {
 
     @Override
     public int latitude(int cell) {
-        return stage.grid().grid().latitude(block.firstRow() + rowOf(cell));
+        return grid.latitude(block.firstRow() + rowOf(cell));
     }
 
     @Override
     public int longitude(int cell) {
         int row = rowOf(cell);
         int column = Long.numberOfTrailingZeros(Long.expand(1L << (cell - rowStarts[row]), cells[row]));
-        return stage.grid().grid().longitude(block.firstColumn() + column);
-    }
-
-    @Override
-    public boolean isOwned() {
-        return true;
+        return grid.longitude(block.firstColumn() + column);
     }
 
     @Override
     public int cellCount() {
-        return cellCount;
+        return rowStarts[ROWS];
     }
 
     @Override
     public Box extent() {
-        return block.extentIn(stage.grid().grid());
-    }
-
-    @Override
-    public TimeRange times() {
-        return new TimeRange(steps.times[0], steps.times[steps.times.length - 1] + 1);
-    }
-
-    @Override
-    public int stepCount() {
-        return steps.times.length;
-    }
-
-    @Override
-    public IngestUnit unit(int step) {
-        return steps.units.get(step);
-    }
-
-    @Override
-    public int unitIndex(int step) {
-        return steps.numbers.get(step);
-    }
-
-    @Override
-    public long time(int step, int cell) {
-        return steps.times[step];
+        return block.extentIn(grid);
     }
 
     @Override
@@ -151,6 +86,6 @@ final class StagePatch implements GridPatch {
 
     @Override
     public long[] stepTimes() {
-        return steps.times;
+        return steps.times();
     }
 }

@@ -1,5 +1,6 @@
 package org.trixel.job.group;
 
+import org.trixel.model.dataset.Geometry;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.trixel.model.dataset.RectilinearGrid;
  * @param firstGroupColumn the column of groups that is the grid's first. A result's columns begin at its region's
  *     western edge, and a grid's at its seam.
  */
-public record StageGrid(RectilinearGrid grid, int firstGroupColumn) {
+public record StageGrid(Geometry.Grid grid, int firstGroupColumn) {
     private static final List<RegridMethod.Target> ALL_LATITUDES =
             List.of(new RegridMethod.Target(0, -Microdegrees.HALF_TURN, Microdegrees.HALF_TURN));
     private static final List<RegridMethod.Target> ALL_LONGITUDES =
@@ -25,7 +26,10 @@ public record StageGrid(RectilinearGrid grid, int firstGroupColumn) {
     private record Lines(List<RegridMethod.Target> rows, List<RegridMethod.Target> columns, int firstGroupColumn) {}
 
     /** @param group where to refuse groups that make no grid */
-    public static StageGrid of(SpaceGroups space, JobField group) {
+    public static StageGrid of(SpaceGroups space, Geometry driver, JobField group) {
+        if (space instanceof SpaceGroups.CurvilinearCells) {
+            return new StageGrid((Geometry.Grid) driver, 0);
+        }
         Lines lines = linesOf(space, group);
         int[] longitudes = lines.columns.stream()
                 .mapToInt(column -> Microdegrees.wrap(column.centre()))
@@ -63,9 +67,10 @@ public record StageGrid(RectilinearGrid grid, int firstGroupColumn) {
                         ? new Lines(lines.rows, ALL_LONGITUDES, 0)
                         : new Lines(ALL_LATITUDES, lines.columns, lines.firstGroupColumn);
             }
-            case SpaceGroups.Trixels _, SpaceGroups.CurvilinearCells _ ->
+            case SpaceGroups.Trixels _ ->
                 throw group.refusal(
-                        "a stage cannot group by trixels, or by a curvilinear grid. Use 'degrees', or a rectilinear 'grid'.");
+                        "a stage cannot group by trixels. Use 'degrees', or a 'grid'.");
+            case SpaceGroups.CurvilinearCells _ -> throw new IllegalArgumentException("These cells lie in no lines");
         };
     }
 

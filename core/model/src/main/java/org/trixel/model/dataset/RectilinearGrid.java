@@ -16,7 +16,7 @@ import org.trixel.mesh.Microdegrees;
  * rows run northward, and columns eastward from the seam, which is the widest gap between them. Longitudes are wrapped
  * into [-180, 180) degrees, so they may fall once along a row. Immutable.
  */
-public final class RectilinearGrid implements Geometry {
+public final class RectilinearGrid implements Geometry.Grid {
     public static final List<String> AXES = List.of("lat", "lon");
 
     private final int[] latitudes;
@@ -70,10 +70,12 @@ public final class RectilinearGrid implements Geometry {
                 && IntStream.range(0, columns()).allMatch(column -> own.columnOf(longitudes[column]) == column);
     }
 
+    @Override
     public int rows() {
         return latitudes.length;
     }
 
+    @Override
     public int columns() {
         return longitudes.length;
     }

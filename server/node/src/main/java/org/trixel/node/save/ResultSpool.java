@@ -1,5 +1,9 @@
 package org.trixel.node.save;
 
+import org.trixel.model.result.ResultLayout;
+import org.trixel.model.result.ResultAxis;
+import java.util.Optional;
+import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ContiguousSet;
@@ -35,6 +39,7 @@ final class ResultSpool implements CellSource {
     private final Stage stage;
     private final FileChannel file;
     private final long groups;
+    private Optional<ResultAxis.Curvilinear> cells = Optional.empty();
 
     ResultSpool(Stage stage, ScratchSpace scratch) {
         this.stage = stage;
@@ -50,6 +55,13 @@ final class ResultSpool implements CellSource {
             file = scratch.newFile();
         } catch (IOException e) {
             throw failure(e);
+        }
+    }
+
+    /** Takes a curvilinear result's positions from its layout. */
+    void locate(ResultLayout layout) {
+        if (!layout.axes().isEmpty() && layout.axes().getLast() instanceof ResultAxis.Curvilinear axis) {
+            cells = Optional.of(axis);
         }
     }
 
@@ -123,7 +135,12 @@ final class ResultSpool implements CellSource {
 
     @Override
     public CellPositions positions(int firstRow, int rowCount) {
-        throw new IllegalStateException("A rectilinear grid's positions are its axes");
+        int from = firstRow * columns();
+        int to = from + rowCount * columns();
+        return new CellPositions(
+                Arrays.copyOfRange(cells.orElseThrow().latitudes(), from, to),
+                Arrays.copyOfRange(cells.orElseThrow().longitudes(), from, to),
+                new long[0]);
     }
 
     @Override

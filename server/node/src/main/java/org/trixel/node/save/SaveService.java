@@ -79,6 +79,8 @@ public record SaveService(
                 routes.answer(caller, ClientsGrpc.getFetchMethod(), fetchOf(request), frame -> {
                     if (frame.hasBlock()) {
                         result.add((ResultBlock.Dense) ResultWire.decode(frame.getBlock()));
+                    } else if (frame.hasLayout()) {
+                        result.locate(ResultWire.decode(frame.getLayout()));
                     }
                     replies.accept(frame.toBuilder().clearBlock().build());
                 });

@@ -1,5 +1,6 @@
 package org.trixel.node.query.coordinator;
 
+import org.trixel.node.query.plan.PositionsJob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,10 +18,7 @@ import org.trixel.model.time.TimeRange;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.StoredSteps;
 
-/**
- * The positions that the layout of a curvilinear result needs. The catalog does not have them, since they are stored
- * with the cells. So the coordinator first runs a small job at the same snapshot, which reads them from any one step.
- */
+/** The positions that the layout of a curvilinear result needs. The coordinator first runs a {@link PositionsJob} for them. */
 final class GridPositions {
     private final SpaceGroups.CurvilinearCells cells;
 
@@ -31,26 +29,6 @@ final class GridPositions {
         this.cells = cells;
         microdegrees = new int[2][(int) cells.count()];
         Stream.of(microdegrees).forEach(each -> Arrays.fill(each, ResultAxis.Curvilinear.NOWHERE));
-    }
-
-    /** The text of that job. Empty if none of the job's datasets on its grid has a step. */
-    static Optional<String> jobFor(JobPlan plan) {
-        Job job = plan.job();
-        return Stream.of(job.time(), TimeRange.ALWAYS)
-                .flatMap(times -> job.datasets()
-                        .filter(dataset -> dataset.schema()
-                                .geometry()
-                                .equals(job.driver().schema().geometry()))
-                        .flatMap(dataset ->
-                                StoredSteps.anyOf(plan, dataset, times).map(stamp -> jobAt(dataset, stamp)).stream()))
-                .findFirst();
-    }
-
-    /** A job may take the step to be a millisecond before its stamp. */
-    private static String jobAt(Dataset dataset, long stamp) {
-        Calendar calendar = dataset.schema().calendar();
-        return "{from: '%1$s', time: ['%2$s', '%3$s'], group: {grid: '%1$s'}, compute: {north: min(lat), east: min(lon)}}"
-                .formatted(dataset.name(), calendar.format(stamp - 1), calendar.format(stamp + 1));
     }
 
     /** Takes a block of that job's result. */

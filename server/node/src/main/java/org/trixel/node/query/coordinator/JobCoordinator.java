@@ -1,5 +1,6 @@
 package org.trixel.node.query.coordinator;
 
+import org.trixel.node.query.plan.PositionsJob;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -257,7 +258,7 @@ public final class JobCoordinator {
         FetchRequest whole = FetchRequest.newBuilder()
                 .setTimeoutMillis(request.getTimeoutMillis())
                 .build();
-        GridPositions.jobFor(plan)
+        PositionsJob.of(plan, plan.job()).map(PositionsJob::text)
                 .ifPresent(text -> streams.deliver(admission.helperOf(plan, text), whole, traffic, frame -> {
                     if (frame.hasBlock()) {
                         positions.add(ResultWire.decode(frame.getBlock()));

@@ -1,5 +1,6 @@
 package org.trixel.node.query.merge;
 
+import org.trixel.model.dataset.Geometry;
 import java.util.BitSet;
 import java.util.IntSummaryStatistics;
 import java.util.Optional;
@@ -29,6 +30,10 @@ final class StageChunksRead {
     /** Their indices. */
     static BitSet of(JobPlan reader, Chunk part, JobPlan input) {
         StageChunksRead found = new StageChunksRead(input);
+        if (!reader.inputs().contains(input)) {
+            // It has the positions of another, which every scan reads whole.
+            found.read.set(0, found.chunks.size());
+        }
         if (reader.planOf(reader.job().driver()).equals(Optional.of(input))) {
             found.add(found.stage.stepsIn(part.times()), part.box());
         }
@@ -40,11 +45,11 @@ final class StageChunksRead {
         return found.read;
     }
 
-    /** A scan reads whole blocks, so all the rows of those count. */
+    /** A scan reads whole blocks, so all the rows of those count. Any block of a curvilinear grid may meet the box. */
     private void add(IntStream steps, Box box) {
-        RectilinearGrid grid = stage.grid().grid();
+        Geometry.Grid grid = stage.grid().grid();
         IntSummaryStatistics range = steps.summaryStatistics();
-        IntSummaryStatistics blocks = Block.meeting(grid, box).summaryStatistics();
+        IntSummaryStatistics blocks = (grid instanceof RectilinearGrid lines ? Block.meeting(lines, box) : Block.inRows(grid, 0, grid.rows())).summaryStatistics();
         if (range.getCount() == 0 || blocks.getCount() == 0) {
             return;
         }

@@ -68,7 +68,7 @@ final class StagePreparation implements MergeProgress.Wait {
                 .membersAt(node.network().self().site())
                 .size();
         try (TaskGroup tasks = new TaskGroup(Math.min(MAX_CHUNKS_AT_ONCE, nodes + 2))) {
-            for (JobPlan stage : order.plan().inputs()) {
+            for (JobPlan stage : order.plan().inputsWithPositions()) {
                 Set<Integer> known = node.keptStages().of(stage);
                 node.cpu().compute(order.share(), () -> StageChunksRead.of(order.plan(), part, stage)).stream()
                         .filter(chunk -> !known.contains(chunk))
@@ -83,7 +83,7 @@ final class StagePreparation implements MergeProgress.Wait {
 
     /** For when tiles were left unscanned, which may be because a chunk of a stage has been lost since. */
     void doubt() {
-        order.plan().inputs().forEach(stage -> node.keptStages().of(stage).clear());
+        order.plan().inputsWithPositions().forEach(stage -> node.keptStages().of(stage).clear());
     }
 
     private void keep(JobPlan stage, int chunk) {

@@ -110,8 +110,7 @@ public record CostEstimate(
         long values =
                 (long) job.formulas().running().size() * job.formulas().loops().visits();
         long positions = switch (job.driver().schema().geometry()) {
-            case RectilinearGrid grid -> values == 0 ? 0 : cellsIn(grid, box);
-            case Geometry.CurvilinearGrid grid -> (long) grid.rows() * grid.columns();
+            case Geometry.Grid grid -> values == 0 ? 0 : cellsIn(grid, box);
             case Geometry.Swath _ -> 0;
         };
         return LongMath.saturatedMultiply(positions, Double.BYTES * values);
@@ -217,7 +216,11 @@ public record CostEstimate(
                 .orElse(batch.times());
     }
 
-    private static long cellsIn(RectilinearGrid grid, Box region) {
+    /** Of a curvilinear grid, whose positions the catalog does not have, it counts all. */
+    private static long cellsIn(Geometry.Grid cells, Box region) {
+        if (!(cells instanceof RectilinearGrid grid)) {
+            return (long) cells.rows() * cells.columns();
+        }
         long rows = IntStream.range(0, grid.rows())
                 .map(grid::latitude)
                 .filter(region::containsLatitude)

@@ -1,5 +1,6 @@
 package org.trixel.node.query.plan;
 
+import org.trixel.model.dataset.Geometry;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -87,8 +88,24 @@ public final class JobPlan {
         for (Stage stage : job.stages()) {
             outer.stagePlans.put(
                     stage.name(), outer.with(stage.job(), Optional.of(stage)).withSteps());
+            if (stage.grid().grid() instanceof Geometry.CurvilinearGrid grid && outer.positionsOf(grid).isEmpty()) {
+                memory.step(record.getUser(), () -> PositionsJob.of(outer, stage.job()).map(found -> found.asStageOf(job)))
+                        .ifPresent(outer::addPositions);
+            }
         }
         return outer.withSteps();
+    }
+
+    private void addPositions(Stage positions) {
+        JobPlan plan = with(positions.job(), Optional.of(positions));
+        // It has no values of cells, and every result on the grid shows as much.
+        plan.isUnreduced = false;
+        stagePlans.put(positions.name(), plan);
+    }
+
+    /** The hidden stage that has the positions of a stage's grid. Empty if no step gives them, so that it has no cells. */
+    public Optional<JobPlan> positionsOf(Geometry.CurvilinearGrid grid) {
+        return Optional.ofNullable(stagePlans.get(PositionsJob.nameFor(grid)));
     }
 
     private JobPlan with(Job other, Optional<Stage> asStage) {
@@ -156,6 +173,15 @@ public final class JobPlan {
                 .flatMap(dataset -> planOf(dataset).stream())
                 .distinct()
                 .toList();
+    }
+
+    /** The {@link #inputs}, after the hidden stages that have the positions of curvilinear ones. */
+    public List<JobPlan> inputsWithPositions() {
+        Stream<JobPlan> positions = inputs().stream()
+                .flatMap(input -> input.stage.orElseThrow().grid().grid() instanceof Geometry.CurvilinearGrid grid
+                        ? positionsOf(grid).stream()
+                        : Stream.empty());
+        return Stream.concat(positions.distinct(), inputs().stream()).toList();
     }
 
     /** Whether its own scans read a stored dataset, and so must run at the holders of its tiles. */

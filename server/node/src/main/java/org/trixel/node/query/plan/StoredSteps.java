@@ -83,11 +83,13 @@ public final class StoredSteps {
                 .iterator();
     }
 
-    /** The stamp of one step that a dataset has at these times, and at the plan's snapshot. */
-    public static Optional<Long> anyOf(JobPlan plan, Dataset dataset, TimeRange times) {
+    /** The stamp of the first step that a dataset has at these times, and at the plan's snapshot. */
+    static Optional<Long> firstOf(JobPlan plan, Dataset dataset, TimeRange times) {
         return Streams.stream(plan.spans(dataset, times))
-                .flatMap(span -> plan.batches(dataset, span.times()).stream())
-                .flatMap(batch -> batch.stepsIn(times, plan.snapshot()).stream())
+                .flatMap(span -> plan.batches(dataset, span.times()).stream()
+                        .flatMap(batch -> batch.stepsIn(times.intersection(span.times()), plan.snapshot()).stream())
+                        .min(Long::compare)
+                        .stream())
                 .findFirst();
     }
 

@@ -1,5 +1,6 @@
 package org.trixel.node.query.scan;
 
+import org.trixel.node.query.stage.StagePositions;
 import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
@@ -54,7 +55,7 @@ public final class HolderRole {
                 data.sitePieces(),
                 data.haloExchange(),
                 summaries,
-                new StageLoader(stagePages, new OwnedCells(memory.cacheBytes() / 2), cpu),
+                new StageLoader(stagePages, new OwnedCells(memory.cacheBytes() / 2), new StagePositions(), cpu),
                 reuse.sharing(network, catalog.view(), this::isScanning),
                 cpu,
                 scanLoad,

@@ -1,5 +1,12 @@
 package org.trixel.node.query.scan;
 
+import org.trixel.compute.stage.CurvilinearPositions;
+import org.trixel.compute.stage.RectilinearCells;
+import org.trixel.compute.stage.StageCells;
+import org.trixel.node.query.stage.StagePositions;
+import java.util.function.BiFunction;
+import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Geometry;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -19,7 +26,7 @@ import org.trixel.node.scheduler.JobShare;
 import org.trixel.piece.Patch;
 
 /** Loads what a tile's scan reads of stages: it lists the patches on a core, and then fetches their pages. Thread-safe. */
-public record StageLoader(StagePages pages, OwnedCells owned, CpuScheduler cpu) {
+public record StageLoader(StagePages pages, OwnedCells owned, StagePositions positions, CpuScheduler cpu) {
     /** For one {@code Scan} request. */
     final class OfScan {
         private final JobPlan plan;
@@ -40,23 +47,38 @@ public record StageLoader(StagePages pages, OwnedCells owned, CpuScheduler cpu) 
         /** Empty unless a stage drives the job. */
         Optional<List<Patch>> driving(Tile tile) {
             pages.touch(plan);
-            return load(plan.job().driver(), stage -> StageInput.driving(plan.job(), chunk, stage, tile, owned));
+            return load(plan.job().driver(), (stage, cells) -> StageInput.driving(plan.job(), chunk, stage, cells, tile));
         }
 
         /** Empty unless the join's dataset is a stage. */
         Optional<List<Patch>> partners(Join join, List<Patch> driving) {
-            return load(join.dataset(), stage -> StageInput.partners(plan.job(), chunk, stage, join, driving));
+            return load(join.dataset(), (stage, cells) -> StageInput.partners(plan.job(), chunk, stage, cells, join, driving));
         }
 
-        private Optional<List<Patch>> load(Dataset dataset, Function<Stage, StageInput> lister) {
+        private Optional<List<Patch>> load(Dataset dataset, BiFunction<Stage, StageCells, StageInput> lister) {
             return plan.planOf(dataset).map(stage -> {
                 MemoryAccount account = MemoryAccount.current();
+                StageCells cells = cellsOf(stage.stage().orElseThrow());
                 StageInput input = cpu.compute(
                         share,
-                        () -> account.call(() -> lister.apply(stage.stage().orElseThrow())));
+                        () -> account.call(() -> lister.apply(stage.stage().orElseThrow(), cells)));
                 site.ifPresent(kept -> pages.fetch(stage, input, kept, traffic));
                 return input.patches();
             });
+        }
+
+        private StageCells cellsOf(Stage stage) {
+            return switch (stage.grid().grid()) {
+                case RectilinearGrid grid -> new RectilinearCells(grid, owned);
+                case Geometry.CurvilinearGrid grid ->
+                    plan.positionsOf(grid)
+                            .flatMap(hidden -> positions.ifKnown(grid).or(() -> fetchPositions(grid, hidden)))
+                            .orElseGet(CurvilinearPositions::new);
+            };
+        }
+
+        private Optional<CurvilinearPositions> fetchPositions(Geometry.CurvilinearGrid grid, JobPlan hidden) {
+            return site.map(kept -> positions.read(grid, input -> pages.fetch(hidden, input, kept, traffic)));
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.trixel.node.query.stage;
 
+import org.trixel.model.dataset.Geometry;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -41,7 +42,7 @@ final class ChunkFile {
 
     /** @param values by entry, and by the keys of the chunk's groups */
     static ChunkFile write(Path path, Stage stage, Chunk chunk, double[][] values) throws IOException {
-        RectilinearGrid grid = stage.grid().grid();
+        Geometry.Grid grid = stage.grid().grid();
         int cells = stage.cellsIn(chunk);
         int[] blocks = Block.inRows(grid, (int) (chunk.firstSpace() / grid.columns()), (int)
                         Math.ceilDiv(chunk.firstSpace() + cells, grid.columns()))
