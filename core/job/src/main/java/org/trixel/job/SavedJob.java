@@ -23,8 +23,7 @@ public record SavedJob(Stage stage, String fingerprint) {
         Map<String, Object> parts = withoutTime(job.spec());
         parts.put("with", Maps.transformValues(job.spec().stages(), SavedJob::withoutTime));
         add(List.of(parts, regionsGeoJson), hasher);
-        SavedJob saved = new SavedJob(
-                Stage.of(dataset, job), hasher.hash().toString());
+        SavedJob saved = new SavedJob(Stage.of(dataset, job), hasher.hash().toString());
         saved.checkWholePeriods(saved.range().start());
         return saved;
     }

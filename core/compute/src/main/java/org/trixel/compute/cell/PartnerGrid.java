@@ -173,9 +173,9 @@ public final class PartnerGrid {
     private final OpenLayer[] nearbyLayers;
     private final double[][] nearbyValues;
     private final long[] some = new long[GridPatch.ROWS];
-    private final double[] decoded = new double[Patch.MAX_CELLS];
     private final PartnerScratch scratch;
     private final BlockBuffer alignedBuffer = new BlockBuffer();
+    private double[] decoded = {};
     private @Nullable OpenLayer aligned;
     private @Nullable CellPicker picker;
 
@@ -398,6 +398,7 @@ public final class PartnerGrid {
             return block;
         }
         Arrays.fill(block, ABSENT);
+        decoded = decoded.length == 0 ? new double[Patch.MAX_CELLS] : decoded;
         for (Part part = first; part != null; part = part.next) {
             layerOf(part, key.layer).decode(key.step - part.firstStep, decoded);
             spread(part.source.rows, block);

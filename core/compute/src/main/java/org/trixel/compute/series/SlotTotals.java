@@ -44,9 +44,9 @@ final class SlotTotals {
                 sums,
                 part -> new double
                         [2 * (slices.get(part).endSlot() - slices.get(part).firstSlot())]);
-        maxima = new double[state.needsExtremes() ? counts.length : 0];
-        Arrays.fill(maxima, Double.NEGATIVE_INFINITY);
-        negatedMinima = maxima.clone();
+        maxima = new double[state.needs(Moments.Part.MAX) ? counts.length : 0];
+        negatedMinima = new double[state.needs(Moments.Part.MIN) ? counts.length : 0];
+        clearExtremes();
     }
 
     static int bytesPerSlot(Moments state) {
@@ -58,8 +58,10 @@ final class SlotTotals {
         Slices some = slices.get(part);
         SliceLoops loops = SliceLoops.best();
         loops.count(values, some, counts, scratch.padded);
-        if (state.needsExtremes()) {
+        if (maxima.length > 0) {
             loops.raise(scratch.padded, 1, some, maxima);
+        }
+        if (negatedMinima.length > 0) {
             loops.raise(scratch.padded, -1, some, negatedMinima);
         }
         if (!state.needsSums()) {
@@ -92,8 +94,15 @@ final class SlotTotals {
             flushSums(slices.get(part).firstSlot(), sums[part]);
         }
         for (int slot = 0; maxima.length > 0 && slot < groupIndexes.length; slot++) {
-            state.addExtremes(groupIndexes[slot], -negatedMinima[slot], maxima[slot]);
+            state.addExtremes(groupIndexes[slot], Double.NaN, maxima[slot]);
         }
+        for (int slot = 0; negatedMinima.length > 0 && slot < groupIndexes.length; slot++) {
+            state.addExtremes(groupIndexes[slot], -negatedMinima[slot], Double.NaN);
+        }
+        clearExtremes();
+    }
+
+    private void clearExtremes() {
         Arrays.fill(maxima, Double.NEGATIVE_INFINITY);
         Arrays.fill(negatedMinima, Double.NEGATIVE_INFINITY);
     }

@@ -117,6 +117,10 @@ public final class Moments implements ValueState, MergedState {
         return supported.containsAll(parts);
     }
 
+    public boolean needs(Part part) {
+        return parts.contains(part);
+    }
+
     public boolean needsExtremes() {
         return hasMin || hasMax;
     }

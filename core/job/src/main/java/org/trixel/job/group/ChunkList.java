@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.AbstractList;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.RandomAccess;
 import java.util.stream.IntStream;
 import org.trixel.mesh.Box;
@@ -48,10 +49,8 @@ public final class ChunkList extends AbstractList<Chunk> implements RandomAccess
         int periods = grouping.time().count();
         int fitting = periodsThatFit(grouping);
         this.periodsPerChunk = fitting >= periods ? Math.max(1, periods) : cheapestPeriods(fitting, tiling);
-        this.periodsSkipped = fitting < periods
-                        && (periodsPerChunk < periods || grouping.isSparse())
-                        && grouping.time() instanceof CalendarPeriods consecutive
-                ? Math.floorMod(consecutive.firstNumber(), periodsPerChunk)
+        this.periodsSkipped = fitting < periods && (periodsPerChunk < periods || grouping.isSparse())
+                ? Math.floorMod(firstNumber(), periodsPerChunk)
                 : 0;
 
         long spaceCount = grouping.space().count();
@@ -186,20 +185,44 @@ public final class ChunkList extends AbstractList<Chunk> implements RandomAccess
                                 / (grouping.region().north() - grouping.region().south()));
     }
 
+    /** Empty unless the periods are equally long, as far as the first two and the last show. */
+    private OptionalLong periodMillis() {
+        if (grouping.time() instanceof StepPeriods steps && steps.count() > 1) {
+            long[] stamps = steps.stamps();
+            long millis = stamps[1] - stamps[0];
+            return (stamps[stamps.length - 1] - stamps[0]) / (stamps.length - 1) == millis
+                    ? OptionalLong.of(millis)
+                    : OptionalLong.empty();
+        }
+        return grouping.time() instanceof CalendarPeriods periods
+                ? periods.step().millis()
+                : OptionalLong.empty();
+    }
+
+    /** Of the first period, if all are counted from 1970 as buckets are. */
+    private long firstNumber() {
+        if (grouping.time() instanceof StepPeriods steps && periodMillis().isPresent()) {
+            return Math.floorDiv(steps.stamps()[0], periodMillis().getAsLong());
+        }
+        return grouping.time() instanceof CalendarPeriods periods ? periods.firstNumber() : 0;
+    }
+
     /** The most periods, of those that fit, that make whole buckets or divide one evenly. */
     private int alignedPeriods(int fitting, Tiling tiling) {
-        if (!(grouping.time() instanceof CalendarPeriods periods)
-                || periods.step().millis().isEmpty()) {
+        if (periodMillis().isEmpty()) {
             return fitting;
         }
-        long periodMillis = periods.step().millis().getAsLong();
+        long periodMillis = periodMillis().getAsLong();
         long inStep = tiling.bucketMillis() / LongMath.gcd(tiling.bucketMillis(), periodMillis);
         if (inStep <= fitting) {
             return (int) (fitting - fitting % inStep);
         }
         if (grouping.isSparse()) {
             // Fine trixels are mostly empty, so try a whole bucket before reading it once for each period.
-            return Math.clamp(tiling.bucketMillis() / periodMillis, fitting, periods.count());
+            return Math.clamp(
+                    tiling.bucketMillis() / periodMillis,
+                    fitting,
+                    grouping.time().count());
         }
         return IntStream.iterate(fitting, count -> count > fitting / 2, count -> count - 1)
                 .filter(count -> inStep % count == 0)

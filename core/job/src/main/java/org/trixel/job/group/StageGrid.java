@@ -1,12 +1,12 @@
 package org.trixel.job.group;
 
-import org.trixel.model.dataset.Geometry;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.trixel.job.text.JobField;
 import org.trixel.mesh.Microdegrees;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 
 /**
@@ -68,8 +68,7 @@ public record StageGrid(Geometry.Grid grid, int firstGroupColumn) {
                         : new Lines(ALL_LATITUDES, lines.columns, lines.firstGroupColumn);
             }
             case SpaceGroups.Trixels _ ->
-                throw group.refusal(
-                        "a stage cannot group by trixels. Use 'degrees', or a 'grid'.");
+                throw group.refusal("a stage cannot group by trixels. Use 'degrees', or a 'grid'.");
             case SpaceGroups.CurvilinearCells _ -> throw new IllegalArgumentException("These cells lie in no lines");
         };
     }

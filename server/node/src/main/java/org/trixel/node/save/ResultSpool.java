@@ -1,9 +1,5 @@
 package org.trixel.node.save;
 
-import org.trixel.model.result.ResultLayout;
-import org.trixel.model.result.ResultAxis;
-import java.util.Optional;
-import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ContiguousSet;
@@ -14,7 +10,9 @@ import java.nio.ByteOrder;
 import java.nio.DoubleBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.trixel.job.Stage;
 import org.trixel.job.group.Grouping;
 import org.trixel.model.cells.CellPositions;
@@ -25,7 +23,9 @@ import org.trixel.model.cells.Packing;
 import org.trixel.model.dataset.Schema;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
+import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
+import org.trixel.model.result.ResultLayout;
 import org.trixel.piece.cut.ScratchSpace;
 
 /**

@@ -1,22 +1,15 @@
 package org.trixel.node.query.coordinator;
 
-import org.trixel.node.query.plan.PositionsJob;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
-import org.trixel.job.Job;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.mesh.Microdegrees;
-import org.trixel.model.dataset.Dataset;
 import org.trixel.model.result.ResultAxis;
 import org.trixel.model.result.ResultBlock;
 import org.trixel.model.result.ResultLayout;
-import org.trixel.model.time.Calendar;
-import org.trixel.model.time.TimeRange;
-import org.trixel.node.query.plan.JobPlan;
-import org.trixel.node.query.plan.StoredSteps;
+import org.trixel.node.query.plan.PositionsJob;
 
 /** The positions that the layout of a curvilinear result needs. The coordinator first runs a {@link PositionsJob} for them. */
 final class GridPositions {

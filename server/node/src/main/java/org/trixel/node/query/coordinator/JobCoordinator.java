@@ -1,6 +1,5 @@
 package org.trixel.node.query.coordinator;
 
-import org.trixel.node.query.plan.PositionsJob;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -12,6 +11,7 @@ import org.trixel.model.result.JobId;
 import org.trixel.model.result.ResultLayout;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.plan.JobPlanner;
+import org.trixel.node.query.plan.PositionsJob;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.rpc.OneAtATime;
 import org.trixel.node.rpc.PeerNetwork;
@@ -258,7 +258,8 @@ public final class JobCoordinator {
         FetchRequest whole = FetchRequest.newBuilder()
                 .setTimeoutMillis(request.getTimeoutMillis())
                 .build();
-        PositionsJob.of(plan, plan.job()).map(PositionsJob::text)
+        PositionsJob.of(plan, plan.job())
+                .map(PositionsJob::text)
                 .ifPresent(text -> streams.deliver(admission.helperOf(plan, text), whole, traffic, frame -> {
                     if (frame.hasBlock()) {
                         positions.add(ResultWire.decode(frame.getBlock()));

@@ -1,6 +1,5 @@
 package org.trixel.node.query.merge;
 
-import org.trixel.model.dataset.Geometry;
 import java.util.BitSet;
 import java.util.IntSummaryStatistics;
 import java.util.Optional;
@@ -12,6 +11,7 @@ import org.trixel.job.group.Chunk;
 import org.trixel.job.group.ChunkList;
 import org.trixel.job.join.Join;
 import org.trixel.mesh.Box;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.piece.GridPatch;
@@ -49,7 +49,10 @@ final class StageChunksRead {
     private void add(IntStream steps, Box box) {
         Geometry.Grid grid = stage.grid().grid();
         IntSummaryStatistics range = steps.summaryStatistics();
-        IntSummaryStatistics blocks = (grid instanceof RectilinearGrid lines ? Block.meeting(lines, box) : Block.inRows(grid, 0, grid.rows())).summaryStatistics();
+        IntSummaryStatistics blocks = (grid instanceof RectilinearGrid lines
+                        ? Block.meeting(lines, box)
+                        : Block.inRows(grid, 0, grid.rows()))
+                .summaryStatistics();
         if (range.getCount() == 0 || blocks.getCount() == 0) {
             return;
         }

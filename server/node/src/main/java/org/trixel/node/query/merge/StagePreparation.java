@@ -83,7 +83,9 @@ final class StagePreparation implements MergeProgress.Wait {
 
     /** For when tiles were left unscanned, which may be because a chunk of a stage has been lost since. */
     void doubt() {
-        order.plan().inputsWithPositions().forEach(stage -> node.keptStages().of(stage).clear());
+        order.plan()
+                .inputsWithPositions()
+                .forEach(stage -> node.keptStages().of(stage).clear());
     }
 
     private void keep(JobPlan stage, int chunk) {

@@ -1,6 +1,5 @@
 package org.trixel.node.query.plan;
 
-import org.trixel.model.dataset.Geometry;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
@@ -26,6 +26,7 @@ import org.trixel.job.Job;
 import org.trixel.job.OverlappingSums;
 import org.trixel.job.RunningTotals;
 import org.trixel.job.Stage;
+import org.trixel.job.expression.Expression;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.group.StepPeriods;
 import org.trixel.job.join.Join;
@@ -34,6 +35,7 @@ import org.trixel.mesh.Trixel;
 import org.trixel.mesh.TrixelCover;
 import org.trixel.model.cells.IngestUnit;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.model.dataset.Halo;
 import org.trixel.model.result.JobId;
 import org.trixel.model.tile.Tile;
@@ -72,6 +74,7 @@ public final class JobPlan {
     private final Map<String, JobPlan> stagePlans;
 
     private final JobRecord reference;
+    private final Map<Integer, int[]> fixedLayers = new ConcurrentHashMap<>();
     private final Semaphore estimating = new Semaphore(1);
     private volatile @Nullable CostEstimate estimate;
     private volatile @Nullable Boolean isUnreduced;
@@ -88,8 +91,11 @@ public final class JobPlan {
         for (Stage stage : job.stages()) {
             outer.stagePlans.put(
                     stage.name(), outer.with(stage.job(), Optional.of(stage)).withSteps());
-            if (stage.grid().grid() instanceof Geometry.CurvilinearGrid grid && outer.positionsOf(grid).isEmpty()) {
-                memory.step(record.getUser(), () -> PositionsJob.of(outer, stage.job()).map(found -> found.asStageOf(job)))
+            if (stage.grid().grid() instanceof Geometry.CurvilinearGrid grid
+                    && outer.positionsOf(grid).isEmpty()) {
+                memory.step(
+                                record.getUser(),
+                                () -> PositionsJob.of(outer, stage.job()).map(found -> found.asStageOf(job)))
                         .ifPresent(outer::addPositions);
             }
         }
@@ -290,6 +296,17 @@ public final class JobPlan {
      */
     public boolean hasFewChunks() {
         return chunks().size() <= FEW_CHUNKS;
+    }
+
+    /** The layers of a join, or of the driver, that no visit chooses. The array must not be changed. */
+    public int[] fixedLayers(int join) {
+        return fixedLayers.computeIfAbsent(
+                join,
+                _ -> job.formulas().valuesOf(join).stream()
+                        .filter(value -> !value.isSelectedPerVisit())
+                        .mapToInt(Expression.Value::layer)
+                        .sorted()
+                        .toArray());
     }
 
     public Halo reach(Join join) {

@@ -23,9 +23,13 @@ public record PositionsJob(Dataset dataset, long stamp) {
     public static Optional<PositionsJob> of(JobPlan plan, Job job) {
         Geometry grid = job.driver().schema().geometry();
         return Stream.of(job.time(), TimeRange.ALWAYS)
-                .flatMap(times -> plan.job().datasets()
+                .flatMap(times -> plan.job()
+                        .datasets()
                         .filter(dataset -> dataset.schema().geometry().equals(grid))
-                        .flatMap(dataset -> StoredSteps.firstOf(plan, dataset, times).map(stamp -> new PositionsJob(dataset, stamp)).stream()))
+                        .flatMap(dataset ->
+                                StoredSteps.firstOf(plan, dataset, times)
+                                        .map(stamp -> new PositionsJob(dataset, stamp))
+                                        .stream()))
                 .findFirst();
     }
 

@@ -24,7 +24,8 @@ final class StageTiles {
     static Iterable<Tile> of(
             Stage stage, Tiling tiling, List<Trixel> trixels, TimeRange times, Predicate<TimeRange> wanted) {
         List<Trixel> owners = trixels.stream()
-                .filter(trixel -> !(stage.grid().grid() instanceof RectilinearGrid grid) || mayHoldACentre(trixel, grid))
+                .filter(trixel ->
+                        !(stage.grid().grid() instanceof RectilinearGrid grid) || mayHoldACentre(trixel, grid))
                 .toList();
         int end = stage.stepsBefore(times.end());
         IntFunction<TimeRange> periodOf = step -> stage.dataset().schema().isTimeless()

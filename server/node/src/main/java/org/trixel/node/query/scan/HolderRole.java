@@ -1,6 +1,5 @@
 package org.trixel.node.query.scan;
 
-import org.trixel.node.query.stage.StagePositions;
 import static org.trixel.node.auth.AccessRole.PEER;
 import static org.trixel.node.rpc.RpcRoutes.forPeers;
 
@@ -15,6 +14,7 @@ import org.trixel.node.maintenance.split.ScanLoadTracker;
 import org.trixel.node.query.plan.JobPlanner;
 import org.trixel.node.query.reuse.ReuseService;
 import org.trixel.node.query.stage.StagePages;
+import org.trixel.node.query.stage.StagePositions;
 import org.trixel.node.query.stage.StageStore;
 import org.trixel.node.rpc.PeerNetwork;
 import org.trixel.node.rpc.RpcRoutes;

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,6 +40,7 @@ import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.Dataset;
 import org.trixel.model.dataset.Halo;
+import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.time.TimeRange;
@@ -89,6 +91,14 @@ public final class ScanService {
 
     /** The most tiles that a lane takes ahead, so that their halo supplements share calls. */
     private static final int MAX_TILES_IN_HAND = 64;
+
+    /** Tiles share a turn on a core until they have this many visits. Below it, waking two threads costs as much as the scan. */
+    private static final long MIN_VISITS_A_TURN = 60_000;
+
+    private static final int MAX_TILES_A_TURN = 16;
+
+    /** A tile that is ready for a core. */
+    private record Loaded(Tile tile, TileInputLoader loader, TileWork work) {}
 
     private static final MemoryUse[] OF_A_TILE = {
         MemoryUse.HEADER, MemoryUse.PATCHES, MemoryUse.PARTNERS, MemoryUse.SEARCH, MemoryUse.HALOS
@@ -186,11 +196,13 @@ public final class ScanService {
         private final StageLoader.OfScan stages;
         private final List<Tile> tiles;
         private final boolean isByTrixel;
+        private final boolean hasFewChunks;
         private final int minEarlyGroups;
 
         /** Whether a tile's input is all on this node, as a rule. */
         private final boolean loadsAlone;
 
+        private final int maxTilesATurn;
         private final Optional<ChunkReuse> reuse;
         private final TileQueue queue;
         private final TileReadAhead readAhead;
@@ -212,11 +224,14 @@ public final class ScanService {
             stages = stageLoader
             .new OfScan(plan, chunk, share, traffic, isProbe ? Optional.empty() : Optional.of(caller.site()));
             tiles = request.getTilesList().stream().map(ModelWire::decode).toList();
-            minEarlyGroups = plan.hasFewChunks() ? MIN_EARLY_GROUPS : MIN_EARLY_GROUPS_OF_MANY_CHUNKS;
-            loadsAlone = plan.inputs().isEmpty()
-                    && plan.job().joins().stream()
-                            .allMatch(join -> !(join.match() instanceof Match.InTrixel)
-                                    && join.dataset().halo().covers(plan.reach(join)));
+            hasFewChunks = plan.hasFewChunks();
+            minEarlyGroups = hasFewChunks ? MIN_EARLY_GROUPS : MIN_EARLY_GROUPS_OF_MANY_CHUNKS;
+            boolean needsNoNeighbours = plan.job().joins().stream()
+                    .allMatch(join -> !(join.match() instanceof Match.InTrixel)
+                            && join.dataset().halo().covers(plan.reach(join)));
+            loadsAlone = plan.inputs().isEmpty() && needsNoNeighbours;
+            // Every lane should still get a few turns, or they would not end together.
+            maxTilesATurn = needsNoNeighbours ? Math.min(MAX_TILES_A_TURN, tiles.size() / (4 * cpu.cores())) : 1;
             isByTrixel = ChunkScan.reusesLayouts(plan.job());
             queue = isByTrixel ? TileQueue.byTrixel(tiles, recentDiskReads) : TileQueue.inOrder(tiles.size());
             reuse = loadsAlone && !isProbe ? reuseService.forScan(plan, chunk) : Optional.empty();
@@ -325,18 +340,72 @@ public final class ScanService {
                         return;
                     }
                     TileWork work = first.needsCells() ? first : inTurn(() -> withNextSummarised(first));
-                    Optional<Optional<Partial>> scanned = loader.attempt(() -> cpu.compute(
+                    scan(withNextSmall(new Loaded(tile, loader, work)));
+                });
+            }
+
+            /** Loads and covers further tiles, for as long as they are few and small. */
+            private List<Loaded> withNextSmall(Loaded first) {
+                List<Loaded> turn = new ArrayList<>(List.of(first));
+                long visits = first.work.needsCells() ? first.loader.visitsLoaded() : MIN_VISITS_A_TURN;
+                for (int taken = 1; taken < maxTilesATurn && visits < MIN_VISITS_A_TURN && mayTakeMore(); taken++) {
+                    OptionalInt next = cursor.next();
+                    if (next.isPresent()) {
+                        visits += addTo(turn, next.getAsInt());
+                    }
+                }
+                return turn;
+            }
+
+            /** The end of a trixel may call for a partial, which lets a band be finished. */
+            private boolean mayTakeMore() {
+                return !queue.isEmpty() && !(hasFewChunks && cursor.hasEndedItsRun());
+            }
+
+            /** Returns the tile's visits. */
+            private long addTo(List<Loaded> turn, int item) {
+                TileInputLoader loader = loaderOf(tiles.get(item));
+                unfinished.add(item);
+                loader.attempt(() -> inTurn(() -> fetched(item, loader))).ifPresent(work -> {
+                    turn.add(new Loaded(tiles.get(item), loader, work));
+                    covered.add(item);
+                });
+                unfinished.removeLast();
+                return loader.visitsLoaded();
+            }
+
+            private void scan(List<Loaded> turn) {
+                AtomicReference<TileInputLoader> reading = new AtomicReference<>(turn.getFirst().loader);
+                Supplier<Optional<Partial>> adding = () -> {
+                    for (Loaded each : turn) {
+                        reading.set(each.loader);
+                        add(each.tile, each.work);
+                    }
+                    return drainIfDue();
+                };
+                Optional<Partial> partial;
+                try {
+                    partial = cpu.compute(
                             share,
                             rank(),
                             loadsAlone && !queue.isEmpty(),
-                            () -> account.call(() -> YieldPoint.alsoDuring(() -> add(tile, work), preemption::check))));
-                    traffic.countRead(loader.bytesRead() + work.summaryBytesRead());
-                    if (scanned.isPresent()) {
-                        traffic.countReused(work.cellsReused());
-                        work.save();
-                    }
-                    scanned.ifPresentOrElse(partial -> partial.ifPresent(this::send), this::startAfresh);
-                });
+                            () -> account.call(() -> YieldPoint.alsoDuring(adding, preemption::check)));
+                } catch (TrixelException e) {
+                    requireNonNull(reading.get()).leaveToOthers(e);
+                    countRead(turn);
+                    startAfresh();
+                    return;
+                }
+                countRead(turn);
+                for (Loaded each : turn) {
+                    traffic.countReused(each.work.cellsReused());
+                    each.work.save();
+                }
+                partial.ifPresent(this::send);
+            }
+
+            private void countRead(List<Loaded> turn) {
+                turn.forEach(each -> traffic.countRead(each.loader.bytesRead() + each.work.summaryBytesRead()));
             }
 
             private TileWork inTurn(Supplier<TileWork> loading) {
@@ -374,7 +443,7 @@ public final class ScanService {
                 return batch;
             }
 
-            private Optional<Partial> add(Tile tile, TileWork work) {
+            private void add(Tile tile, TileWork work) {
                 if (scans == null) {
                     scans = new LaneScans(() -> new ChunkScan(plan.job(), chunk, quantileQuery, mayShareValues));
                     scans.total().resumeFrom(carries);
@@ -384,7 +453,10 @@ public final class ScanService {
                 if (wasCold && !share.isSmall()) {
                     recentDiskReads.note(tile.trixel());
                 }
-                ChunkScan scan = current.total();
+            }
+
+            private Optional<Partial> drainIfDue() {
+                ChunkScan scan = requireNonNull(scans).total();
                 boolean isFull = scan.bytesHeld() >= PARTIAL_BYTES;
                 Optional<Partial> partial = isFull || isDue(scan) ? Optional.of(scan.drain()) : Optional.empty();
                 // A drain keeps the state's room.
@@ -401,10 +473,12 @@ public final class ScanService {
             private boolean isDue(ChunkScan current) {
                 return age.isOver()
                         || (queue.isEmpty() && unfinished.size() == 1)
-                        || (isByTrixel
-                                && mayShareValues
-                                && current.groupCount() >= minEarlyGroups
-                                && cursor.hasEndedItsRun());
+                        || (mayShareValues && current.groupCount() >= minEarlyGroups && hasEndedATrixel());
+            }
+
+            /** A round of running values has one tile of each. */
+            private boolean hasEndedATrixel() {
+                return plan.job().hasRunningValues() || (isByTrixel && cursor.hasEndedItsRun());
             }
 
             /** The state holds part of a corrupt tile. Other replicas will do all that it covered. */

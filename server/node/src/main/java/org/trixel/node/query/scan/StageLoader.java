@@ -1,25 +1,24 @@
 package org.trixel.node.query.scan;
 
-import org.trixel.compute.stage.CurvilinearPositions;
-import org.trixel.compute.stage.RectilinearCells;
-import org.trixel.compute.stage.StageCells;
-import org.trixel.node.query.stage.StagePositions;
-import java.util.function.BiFunction;
-import org.trixel.model.dataset.RectilinearGrid;
-import org.trixel.model.dataset.Geometry;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import org.trixel.compute.stage.CurvilinearPositions;
 import org.trixel.compute.stage.OwnedCells;
+import org.trixel.compute.stage.RectilinearCells;
+import org.trixel.compute.stage.StageCells;
 import org.trixel.compute.stage.StageInput;
 import org.trixel.job.Stage;
 import org.trixel.job.group.Chunk;
 import org.trixel.job.join.Join;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.Geometry;
+import org.trixel.model.dataset.RectilinearGrid;
 import org.trixel.model.tile.Tile;
 import org.trixel.model.work.MemoryAccount;
 import org.trixel.node.query.plan.JobPlan;
 import org.trixel.node.query.stage.StagePages;
+import org.trixel.node.query.stage.StagePositions;
 import org.trixel.node.rpc.JobTrafficCounter;
 import org.trixel.node.scheduler.CpuScheduler;
 import org.trixel.node.scheduler.JobShare;
@@ -47,12 +46,15 @@ public record StageLoader(StagePages pages, OwnedCells owned, StagePositions pos
         /** Empty unless a stage drives the job. */
         Optional<List<Patch>> driving(Tile tile) {
             pages.touch(plan);
-            return load(plan.job().driver(), (stage, cells) -> StageInput.driving(plan.job(), chunk, stage, cells, tile));
+            return load(
+                    plan.job().driver(), (stage, cells) -> StageInput.driving(plan.job(), chunk, stage, cells, tile));
         }
 
         /** Empty unless the join's dataset is a stage. */
         Optional<List<Patch>> partners(Join join, List<Patch> driving) {
-            return load(join.dataset(), (stage, cells) -> StageInput.partners(plan.job(), chunk, stage, cells, join, driving));
+            return load(
+                    join.dataset(),
+                    (stage, cells) -> StageInput.partners(plan.job(), chunk, stage, cells, join, driving));
         }
 
         private Optional<List<Patch>> load(Dataset dataset, BiFunction<Stage, StageCells, StageInput> lister) {

@@ -81,6 +81,7 @@ final class TileInputLoader {
     private final Map<Join, Dataset> joinsLoaded = new LinkedHashMap<>();
 
     private boolean hasLoadedDriver;
+    private long drivingCells;
     private Optional<SiteReads> site = Optional.empty();
     private final MemoryAccount account = MemoryAccount.current();
 
@@ -125,10 +126,17 @@ final class TileInputLoader {
                                         .timeOf(step, step.time())
                                 < tile.period().start()
                 : EVERY_UNIT;
-        return owned(
+        List<Patch> patches = owned(
                 plan.job().driver(),
                 plan.batches(plan.job().driver(), times),
                 new Wanted(units, chunk.box(), (batch, home) -> batch.mayShowCells(home, times, plan.snapshot())));
+        patches.forEach(patch -> drivingCells += (long) patch.cellCount() * patch.stepCount());
+        return patches;
+    }
+
+    /** Of the stored cells that {@link #driving} has given. */
+    long visitsLoaded() {
+        return drivingCells * plan.job().formulas().loops().visits();
     }
 
     /** The partners that the tile owns at these times. No other tile gives the same ones. */
@@ -332,11 +340,7 @@ final class TileInputLoader {
 
     /** A layer that each visit chooses is fetched only when it is first read. */
     private int[] fixedLayers(int join) {
-        return plan.job().formulas().valuesOf(join).stream()
-                .filter(value -> !value.isSelectedPerVisit())
-                .mapToInt(Expression.Value::layer)
-                .sorted()
-                .toArray();
+        return plan.fixedLayers(join);
     }
 
     /** What {@link #within} would ask its source for now. It opens no piece. */
@@ -370,17 +374,22 @@ final class TileInputLoader {
         try {
             return Optional.of(work.get());
         } catch (TrixelException e) {
-            if (e.code() != ErrorCode.CANCELLED) {
-                opened.forEach(pieces::forget);
-            }
-            if (e.code() == ErrorCode.CORRUPT_DATA) {
-                // Finds the corrupt piece, so that it is copied again.
-                opened.forEach(pieces::verify);
-                site.ifPresent(SiteReads::doubtAll);
-            } else if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
-                throw e;
-            }
+            leaveToOthers(e);
             return Optional.empty();
+        }
+    }
+
+    /** Takes a failure of work that read this tile, and throws it again unless a piece is missing or corrupt. */
+    void leaveToOthers(TrixelException e) {
+        if (e.code() != ErrorCode.CANCELLED) {
+            opened.forEach(pieces::forget);
+        }
+        if (e.code() == ErrorCode.CORRUPT_DATA) {
+            // Finds the corrupt piece, so that it is copied again.
+            opened.forEach(pieces::verify);
+            site.ifPresent(SiteReads::doubtAll);
+        } else if (e.code() != ErrorCode.DATA_UNAVAILABLE) {
+            throw e;
         }
     }
 

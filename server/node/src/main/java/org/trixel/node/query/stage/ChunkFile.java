@@ -1,6 +1,5 @@
 package org.trixel.node.query.stage;
 
-import org.trixel.model.dataset.Geometry;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -16,7 +15,7 @@ import java.util.zip.CRC32C;
 import org.trixel.compute.stage.Block;
 import org.trixel.job.Stage;
 import org.trixel.job.group.Chunk;
-import org.trixel.model.dataset.RectilinearGrid;
+import org.trixel.model.dataset.Geometry;
 import org.trixel.piece.GridPatch;
 
 /**
