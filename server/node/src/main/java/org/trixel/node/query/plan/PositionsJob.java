@@ -47,6 +47,7 @@ public record PositionsJob(Dataset dataset, long stamp) {
 
     Stage asStageOf(Job outer) {
         Job job = Job.bind(JobSpec.parse(text()).in(outer.formats()), null, _ -> Optional.of(dataset));
-        return Stage.of("positions", job).named(nameFor((Geometry.CurvilinearGrid) dataset.schema().geometry()));
+        return Stage.of("positions", job)
+                .named(nameFor((Geometry.CurvilinearGrid) dataset.schema().geometry()));
     }
 }

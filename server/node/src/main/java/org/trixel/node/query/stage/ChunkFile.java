@@ -20,7 +20,8 @@ import org.trixel.piece.GridPatch;
 
 /**
  * One chunk of a stage, in a temporary file. Each field is stored block by block, so that a page takes one read: the
- * chunk's cells of that block as little-endian float64, and then their CRC-32C. Thread-safe.
+ * chunk's cells of that block as little-endian float64, and then their CRC-32C. A large page of one value, as
+ * over land in a field of the sea, is kept in memory instead. Thread-safe.
  */
 final class ChunkFile {
     private static final int BUFFER_BYTES = 256 << 10;
@@ -31,6 +32,8 @@ final class ChunkFile {
 
     /** For each block from the first, and then for the end, how many of a field's cells come before it. */
     private final int[] starts;
+
+    private final ConstantPages constants = new ConstantPages();
 
     private ChunkFile(Path path, int fields, int firstBlock, int[] starts) {
         this.path = path;
@@ -64,6 +67,7 @@ final class ChunkFile {
         ByteBuffer page = ByteBuffer.allocate(Double.BYTES * GridPatch.MAX_CELLS + Integer.BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN);
         try (OutputStream out = new BufferedOutputStream(new FileOutputStream(path.toFile()), BUFFER_BYTES)) {
+            long place = 0;
             for (double[] entry : values) {
                 for (int field = 0; field < entry.length; field += order.length) {
                     for (int block = 0; block + 1 < starts.length; block++) {
@@ -71,8 +75,12 @@ final class ChunkFile {
                         for (int cell = starts[block]; cell < starts[block + 1]; cell++) {
                             page.putDouble(entry[field + order[cell]]);
                         }
-                        page.putInt(checksum(page.slice(0, page.position())));
-                        out.write(page.array(), 0, page.position());
+                        int length = page.position();
+                        if (!constants.offer(place, page.slice(0, length), length + Integer.BYTES)) {
+                            page.putInt(checksum(page.slice(0, length)));
+                            out.write(page.array(), 0, page.position());
+                        }
+                        place += length + Integer.BYTES;
                     }
                 }
             }
@@ -93,11 +101,14 @@ final class ChunkFile {
                     buffer.clear();
                 }
                 int at = buffer.position();
-                file.seek(Objects.checkIndex(fieldNumbers.get(page), fields) * bytesBefore(starts.length - 1)
-                        + bytesBefore(block));
-                file.readFully(buffer.array(), at, length + Integer.BYTES);
-                if (buffer.getInt(at + length) != checksum(buffer.slice(at, length))) {
-                    throw new IOException("A page of " + path + " does not match its checksum");
+                long place = Objects.checkIndex(fieldNumbers.get(page), fields) * bytesBefore(starts.length - 1)
+                        + bytesBefore(block);
+                if (!constants.fill(place, buffer.slice(at, length))) {
+                    file.seek(place - constants.bytesSavedBefore(place));
+                    file.readFully(buffer.array(), at, length + Integer.BYTES);
+                    if (buffer.getInt(at + length) != checksum(buffer.slice(at, length))) {
+                        throw new IOException("A page of " + path + " does not match its checksum");
+                    }
                 }
                 buffer.position(at + length);
             }
@@ -110,6 +121,7 @@ final class ChunkFile {
         return (long) Double.BYTES * starts[block] + (long) Integer.BYTES * block;
     }
 
+    /** As if no page were left out, so that a limit on these bytes also bounds the memory of those that are. */
     long bytes() {
         return fields * bytesBefore(starts.length - 1);
     }
