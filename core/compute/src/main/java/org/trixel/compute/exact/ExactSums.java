@@ -286,7 +286,7 @@ public final class ExactSums {
     /** Likewise, but takes them away if the sign is -1. Skips negative indexes. */
     public void merge(int[] indexes, WireReader in, int sign) {
         mergeColumn(indexes, in, sign);
-        mergeColumn(indexes, in, sign);
+        mergeLows(indexes, in, sign);
         for (int left = in.readLength(); left > 0; left--) {
             long place = in.readUnsigned();
             in.require(place >= 0 && place < indexes.length);
@@ -298,14 +298,32 @@ public final class ExactSums {
         }
     }
 
-    private void mergeColumn(int[] indexes, WireReader in, double sign) {
+    /** The high part could hardly ever take them, and most sums of a large result come in one partial alone. */
+    private void mergeLows(int[] indexes, WireReader in, double sign) {
         long[] bits = in.readColumn(indexes.length);
+        for (int i = areAllZero(bits) ? bits.length : 0; i < bits.length; i++) {
+            double value = sign * Double.longBitsToDouble(bits[i]);
+            in.require(Double.isFinite(value));
+            if (indexes[i] >= 0 && parts[2 * indexes[i] + 1] == 0) {
+                parts[2 * indexes[i] + 1] = value + 0.0;
+            } else if (indexes[i] >= 0) {
+                add(indexes[i], value);
+            }
+        }
+    }
+
+    private static boolean areAllZero(long[] bits) {
         long used = 0;
         for (long each : bits) {
             used |= each;
         }
+        return used == 0;
+    }
+
+    private void mergeColumn(int[] indexes, WireReader in, double sign) {
+        long[] bits = in.readColumn(indexes.length);
         // Zeros are added too, since a sparse field's sums are zero in no order that a branch could foresee.
-        for (int i = 0; used != 0 && i < bits.length; i++) {
+        for (int i = areAllZero(bits) ? bits.length : 0; i < bits.length; i++) {
             double value = sign * Double.longBitsToDouble(bits[i]);
             if (indexes[i] >= 0 && !addsToHigh(parts, indexes[i], value)) {
                 in.require(Double.isFinite(value));
