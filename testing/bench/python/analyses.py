@@ -1,28 +1,27 @@
 """Times whole analyses in Trixel and in idiomatic xarray, in turn on the same cores, and checks that they agree.
 
-    python testing/bench/python/analyses.py FOLDER [NAME...]
+    python testing/bench/python/analyses.py FOLDER [NAME...] [--runs N] [--alone] [--trixel PATH]
 
 It needs dask, flox and bottleneck beside the usual environment. The first run writes about 2 GB of NetCDF to the
 folder, and loads it into a federation of one node there. Both sides read from the page cache, and write NetCDF.
 """
 
+import argparse
 import json
 import os
 import subprocess
-import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 import xarray as xr
+import xclim
 
-TRIXEL = Path(__file__).parents[3] / "trixel"
 LAT, LON = np.arange(-90, 90.1, 0.5), np.arange(-180, 180, 0.5)
 COARSE = "{lat: {start: -89.3, step: 1.4, count: 128}, lon: {start: -179.3, step: 1.4, count: 256}}"
 COARSE_LAT, COARSE_LON = -89.3 + 1.4 * np.arange(128), -179.3 + 1.4 * np.arange(256)
 TIME = "time: [2001-01-01, 2003-01-01]"
-RUNS = 5
 
 
 def conservative(data: xr.Dataset) -> xr.DataArray:
@@ -52,6 +51,12 @@ def longest_cold_spell(data: xr.Dataset) -> xr.DataArray:
         return (so_far - so_far.where(~is_cold).ffill("time").fillna(0)).max("time")
 
     return (data.t < 280).resample(time="YS").map(longest)
+
+
+def frost_days(data: xr.Dataset) -> xr.DataArray:
+    """The second year lacks its last days, for which xclim would call it missing."""
+    with xclim.set_options(check_missing="skip", cf_compliance="log"):
+        return xclim.atmos.consecutive_frost_days(data.t, thresh="280 K", freq="YS").consecutive_frost_days
 
 
 # Each has its dataset, its job, and the same in xarray.
@@ -94,6 +99,7 @@ ANALYSES = {
         conservative,
     ),
 }
+ANALYSES["spell in xclim"] = (*ANALYSES["spell"][:2], frost_days)
 
 
 def write_inputs(folder: Path) -> None:
@@ -111,29 +117,34 @@ def write_inputs(folder: Path) -> None:
             data.to_netcdf(folder / f"{name}-{number:02}.nc")
 
 
-def trixel(*arguments: object) -> str:
-    return subprocess.run([TRIXEL, *map(str, arguments)], check=True, text=True, stdout=subprocess.PIPE).stdout
-
-
-def compare(folder: Path, name: str) -> None:
-    dataset, job, in_xarray = ANALYSES[name]
+def compare(options: argparse.Namespace, trixel: Callable[..., str], name: str) -> None:
+    folder, (dataset, job, in_xarray) = options.folder, ANALYSES[name]
     (folder / "job.yaml").write_text("{reuse: false, " + job.removeprefix("{"))
     seconds: dict[str, list[float]] = {"command": [], "job": [], "xarray": []}
-    for _ in range(1 + RUNS):
+    for _ in range(1 + options.runs):
         start = time.perf_counter()
         report = json.loads(trixel("run", folder / "job.yaml", "-o", folder / "ours.nc", "--json"))
         middle = time.perf_counter()
-        with xr.open_mfdataset(sorted(folder.glob(f"{dataset}-*.nc"))) as data:
-            in_xarray(data).rename("x").compute().to_netcdf(folder / "theirs.nc")
+        if not options.alone:
+            with xr.open_mfdataset(sorted(folder.glob(f"{dataset}-*.nc"))) as data:
+                in_xarray(data).rename("x").compute().to_netcdf(folder / "theirs.nc")
         for side, taken in zip(seconds, (middle - start, report["seconds"], time.perf_counter() - middle), strict=True):
             seconds[side].append(round(taken, 2))
-    ours, theirs = (xr.load_dataset(folder / file).x.values for file in ("ours.nc", "theirs.nc"))
-    np.testing.assert_allclose(ours, theirs, rtol=1e-4, atol=1e-5 * np.abs(theirs).max())
+    if options.alone:
+        print(f"{name}: the job's seconds, cold run first: {seconds['job']}")
+        return
+    ours, theirs = (xr.load_dataset(folder / file).x for file in ("ours.nc", "theirs.nc"))
+    theirs = theirs.transpose("time", ..., missing_dims="ignore").values
+    np.testing.assert_allclose(ours.values, theirs, rtol=1e-4, atol=1e-5 * np.abs(theirs).max())
     medians = {side: np.median(runs[1:]) for side, runs in seconds.items()}
     print(f"{name}: xarray / job = {medians['xarray'] / medians['job']:.1f}; seconds, cold run first: {seconds}")
 
 
-def main(folder: Path, names: list[str]) -> None:
+def main(options: argparse.Namespace) -> None:
+    def trixel(*arguments: object) -> str:
+        return subprocess.check_output([options.trixel, *map(str, arguments)], text=True)
+
+    folder = options.folder
     is_new = not folder.exists()
     folder.mkdir(exist_ok=True)
     cluster = ["--dir", folder / "cluster"]
@@ -147,11 +158,17 @@ def main(folder: Path, names: list[str]) -> None:
             for name in ("levels", "daily"):
                 trixel("dataset", "create", name, "--like", folder / f"{name}-00.nc")
                 trixel("ingest", name, *sorted(folder.glob(f"{name}-*.nc")))
-        for name in names:
-            compare(folder, name)
+        for name in options.names or ANALYSES:
+            compare(options, trixel, name)
     finally:
         trixel("cluster", "down", *cluster)
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]), sys.argv[2:] or list(ANALYSES))
+    parser = argparse.ArgumentParser()
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("names", nargs="*")
+    parser.add_argument("--runs", type=int, default=5, help="after the cold one")
+    parser.add_argument("--alone", action="store_true", help="leave out xarray, and so the check")
+    parser.add_argument("--trixel", default=Path(__file__).parents[3] / "trixel", help="as of another commit")
+    main(parser.parse_args())
