@@ -39,3 +39,19 @@ n chunks in time therefore reads its data n / 2 times. Keeping carries between c
 
 Ingests may interleave their steps within a tile. Going step by step through all patches would decompress each
 layer up to 32 times, so `RunningScanner` cuts patches into runs of steps with no other step between them, and sorts the runs.
+
+## Curvilinear stages
+
+The catalog has only a checksum of a curvilinear grid's positions, and a scan needs them to find a stage's cells in its tile.
+
+| option | why not, or why |
+|---|---|
+| Take the positions from the driving patches | It serves a join by `cell` alone, and neither a stage that drives nor a `nearest` join. Not built. |
+| Add `min(lat)` and `min(lon)` to the stage's entries | Empty groups are cells too, and would have none. Not built. |
+| **A hidden stage reads them from one stored step** | Chosen. It is kept, lost and computed again like any other. A node caches the positions by their checksum. |
+
+Its name is one that no job can give, or a user's stage could put false positions into that cache. The first version never had it prepared, since no job names it, and every scan waited for it until its timeout.
+
+## Pages of one value
+
+A stage's files hold plain doubles, so a field of the sea took as much room over land. A page of one value is now kept as that value, in memory. It still counts in full against the limits, which then bound that memory too.

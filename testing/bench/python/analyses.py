@@ -2,7 +2,7 @@
 
     python testing/bench/python/analyses.py FOLDER [NAME...] [--runs N] [--alone] [--trixel PATH]
 
-It needs dask, flox and bottleneck beside the usual environment. The first run writes about 2 GB of NetCDF to the
+It needs dask, flox, bottleneck and xclim beside the usual environment. The first run writes about 2 GB of NetCDF to the
 folder, and loads it into a federation of one node there. Both sides read from the page cache, and write NetCDF.
 """
 
