@@ -33,8 +33,8 @@ def means(name, start, end, period="month"):
     return {"from": name, "time": [start, end], "group": group, "compute": {"x": f"mean({name}.x)"}}
 
 
-def history(mirror, name):
-    made_by = mirror.cluster.json("dataset", "show", name)["made_by"]
+def history(mirror, name, **options):
+    made_by = mirror.cluster.json("dataset", "show", name, **options)["made_by"]
     return [(*(end[:10] for end in each["time"] or ()), each["stale"]) for each in made_by]
 
 
@@ -79,6 +79,7 @@ def test_saving_again_replaces_the_steps_in_its_range(mirror):
     assert history(mirror, "monthly") == [(JANUARY, MARCH, True), (FEBRUARY, APRIL, False)]
     save(mirror, "monthly", means("obs", JANUARY, FEBRUARY))
     assert history(mirror, "monthly") == [(FEBRUARY, APRIL, False), (JANUARY, FEBRUARY, False)]
+    assert history(mirror, "monthly", snapshot=first["version"]) == [(JANUARY, MARCH, True)]
     mirror.cluster.call("dataset", "drop", "obs", yes=True).succeeded()
     assert history(mirror, "monthly") == [(FEBRUARY, APRIL, True), (JANUARY, FEBRUARY, True)]
     check_saved(mirror, "monthly", means("obs", JANUARY, APRIL))

@@ -27,20 +27,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.trixel.catalog.Samples;
 import org.trixel.catalog.state.queries.StateView;
 import org.trixel.catalog.state.tables.CatalogTable;
+import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.StateFormat;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.RocksStore;
 import org.trixel.catalog.v1.Command;
 import org.trixel.catalog.v1.Entry;
 import org.trixel.catalog.v1.Head;
+import org.trixel.catalog.v1.SaveRecord;
+import org.trixel.catalog.v1.SavedDataset;
 import org.trixel.catalog.view.IngestState;
 import org.trixel.catalog.view.StoredBatch;
 import org.trixel.model.dataset.Dataset;
+import org.trixel.model.dataset.DatasetId;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.result.JobId;
 import org.trixel.model.tile.PieceKey;
 import org.trixel.model.time.RetentionPolicy;
 import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.DatasetWire;
 import org.trixel.protocol.v1.IngestManifest;
 import org.trixel.protocol.v1.JobRecord;
 import org.trixel.protocol.v1.RestoreRequest;
@@ -557,6 +562,45 @@ class GarbageCollectionTest {
         pass(HOUR_LONG);
         assertThat(compactions.unitsNeeded(halfHidden)).containsExactly(1);
         assertThat(compactions.batchesWithDeadSpace(9)).hasSize(1);
+    }
+
+    @Test
+    void aReplacedSaveIsKeptForAsLongAsAVersionReadsIt() {
+        DatasetId saved = new DatasetId("saved", 0);
+        log.append(Command.newBuilder()
+                .setCreate(Command.Create.newBuilder()
+                        .setRequest("saved")
+                        .setDataset(DatasetWire.encode(RAIN).toBuilder().setName(saved.name()))
+                        .setSaved(SavedDataset.getDefaultInstance())));
+        keep(HOUR_LONG, HOUR_LONG);
+        long tagged = save(saved, 1);
+        changeTag("paper", false);
+        save(saved, 1);
+        long longer = save(saved, 2);
+        long replaced = save(saved, 1);
+        pass(Duration.ofHours(2));
+        long newest = save(saved, 1);
+
+        SaveTable table = new SaveTable(log.store);
+        assertThat(table.liveSaves(saved, tagged))
+                .extracting(SaveRecord::getVersion)
+                .containsExactly(tagged);
+        assertThat(table.liveSaves(saved, replaced))
+                .extracting(SaveRecord::getVersion)
+                .containsExactly(longer, replaced);
+        assertThat(table.liveSaves(saved, newest))
+                .extracting(SaveRecord::getVersion)
+                .containsExactly(longer, newest);
+        assertThat(rowsOf(CatalogTable.SAVES)).isEqualTo(4);
+    }
+
+    private long save(DatasetId dataset, int hours) {
+        IngestManifest.Builder manifest = steps(log.view, 0).setDataset(dataset.name());
+        manifest.getSaveBuilder()
+                .setJob(UUID.randomUUID().toString())
+                .getTimeBuilder()
+                .setEnd(hours * HOUR);
+        return log.commit(manifest);
     }
 
     private void changeTag(String name, boolean remove) {

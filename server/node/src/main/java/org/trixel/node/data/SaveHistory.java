@@ -28,8 +28,7 @@ final class SaveHistory {
 
     /** Leaves out the saves after a snapshot. */
     List<MadeBy> of(Dataset dataset, long snapshot) {
-        return catalog.saves().liveSaves(dataset.id()).stream()
-                .filter(record -> record.getVersion() <= snapshot)
+        return catalog.saves().liveSaves(dataset.id(), snapshot).stream()
                 .map(record -> describe(record.getSave()))
                 .toList();
     }

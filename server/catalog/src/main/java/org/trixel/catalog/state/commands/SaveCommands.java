@@ -2,11 +2,14 @@ package org.trixel.catalog.state.commands;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.trixel.catalog.state.tables.CatalogTable;
 import org.trixel.catalog.state.tables.SaveTable;
 import org.trixel.catalog.state.tables.StateTransition;
+import org.trixel.catalog.state.tables.TagTable;
 import org.trixel.catalog.store.KeyValueStore;
 import org.trixel.catalog.store.PendingWrites;
 import org.trixel.catalog.store.StoreKey;
@@ -24,6 +27,9 @@ import org.trixel.protocol.v1.SaveProto;
 
 /** Keeps the {@link SaveTable} in step as a job's result is committed. {@link CommitCommands} changes the steps. */
 final class SaveCommands {
+    /** Each has its job's text, and an entry may read only so much. */
+    private static final int SAVES_AT_ONCE = 16;
+
     private SaveCommands() {}
 
     /** Refuses an ingest into a saved dataset, a save into any other, and a second attempt at one save. */
@@ -58,19 +64,32 @@ final class SaveCommands {
                         .build());
         writes.put(CatalogTable.SAVE_IDS.key.and(dataset.id()).and(new JobId(save.getJob())), version);
         TimeRange covered = dataset.schema().isTimeless() ? TimeRange.ALWAYS : ModelWire.decode(save.getTime());
-        StoreKey prefix = CatalogTable.SAVES.key.and(dataset.id());
-        transition.store().scan(prefix.and(covered.start()), prefix.and(covered.end()), (key, row) -> {
-            if (KeyValueStore.parse(row, SaveRecord.parser()).getCovered().getEnd() <= covered.end()) {
-                writes.remove(key);
-            }
-            return true;
-        });
+        StoreKey ofThisStart = CatalogTable.SAVES.key.and(dataset.id()).and(covered.start());
+        forgetUnreadable(transition, ofThisStart);
         writes.put(
-                prefix.and(covered.start()).and(version),
+                ofThisStart.and(version),
                 SaveRecord.newBuilder()
                         .setSave(save)
                         .setVersion(version)
                         .setCovered(ModelWire.encode(covered))
                         .build());
+    }
+
+    /** Removes the saves of one start that every kept version has replaced, so that refreshes do not pile up. */
+    private static void forgetUnreadable(StateTransition transition, StoreKey ofOneStart) {
+        long horizon = transition.head().getExpiry().getHorizon();
+        List<SaveRecord> oldest = new ArrayList<>();
+        transition.store().scan(ofOneStart, ofOneStart.and(horizon + 1), (_, row) -> {
+            oldest.add(KeyValueStore.parse(row, SaveRecord.parser()));
+            return oldest.size() < SAVES_AT_ONCE;
+        });
+        for (int next = 1; next < oldest.size(); next++) {
+            SaveRecord earlier = oldest.get(next - 1);
+            SaveRecord later = oldest.get(next);
+            if (earlier.getCovered().getEnd() <= later.getCovered().getEnd()
+                    && !TagTable.keepsAny(transition.store(), earlier.getVersion(), later.getVersion())) {
+                transition.pendingWrites().remove(ofOneStart.and(earlier.getVersion()));
+            }
+        }
     }
 }

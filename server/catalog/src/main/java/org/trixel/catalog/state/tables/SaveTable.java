@@ -58,11 +58,18 @@ public record SaveTable(StoreReader store) {
         return store.number(CatalogTable.SAVE_IDS.key.and(dataset).and(job));
     }
 
-    /** Those that later ones have not wholly replaced, oldest first. */
-    public List<SaveRecord> liveSaves(DatasetId dataset) {
+    /** Those in a snapshot that later ones in it have not wholly replaced, oldest first. */
+    public List<SaveRecord> liveSaves(DatasetId dataset, long snapshot) {
         StoreKey prefix = CatalogTable.SAVES.key.and(dataset);
+        // Without their jobs, which may be large, and most of which may be replaced.
         List<SaveRecord> all = new ArrayList<>();
-        store.scan(prefix, prefix.end(), (_, row) -> all.add(KeyValueStore.parse(row, SaveRecord.parser())));
+        store.scan(
+                prefix,
+                prefix.end(),
+                (_, row) -> all.add(KeyValueStore.parse(row, SaveRecord.parser()).toBuilder()
+                        .clearSave()
+                        .build()));
+        all.removeIf(save -> save.getVersion() > snapshot);
         all.sort(Comparator.comparingLong(SaveRecord::getVersion));
         List<SaveRecord> live = new ArrayList<>();
         RangeSet<Long> replaced = TreeRangeSet.create();
@@ -70,7 +77,8 @@ public record SaveTable(StoreReader store) {
             Range<Long> covered = Range.closedOpen(
                     save.getCovered().getStart(), save.getCovered().getEnd());
             if (!replaced.encloses(covered)) {
-                live.add(save);
+                store.get(prefix.and(covered.lowerEndpoint()).and(save.getVersion()), SaveRecord.parser())
+                        .ifPresent(live::add);
             }
             replaced.add(covered);
         }

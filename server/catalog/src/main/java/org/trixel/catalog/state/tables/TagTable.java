@@ -57,6 +57,16 @@ public final class TagTable {
         return store.get(CatalogTable.TAGGED_VERSIONS.key.and(version)).isPresent();
     }
 
+    /** Whether {@link #isKept} holds of some version from {@code first} on, and before {@code end}. */
+    public static boolean keepsAny(StoreReader store, long first, long end) {
+        List<Long> found = new ArrayList<>();
+        store.scan(
+                CatalogTable.TAGGED_VERSIONS.key.and(first),
+                CatalogTable.TAGGED_VERSIONS.key.and(end),
+                (key, _) -> !found.add(key.numberFromEnd(0)));
+        return !found.isEmpty();
+    }
+
     /** All versions of which {@link #isKept} holds. */
     public static NavigableSet<Long> keptVersions(StoreReader store) {
         return versionsIn(store, CatalogTable.TAGGED_VERSIONS);
