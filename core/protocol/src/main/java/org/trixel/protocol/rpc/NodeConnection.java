@@ -64,6 +64,7 @@ public final class NodeConnection implements AutoCloseable {
     private volatile long lastHeardNanos = System.nanoTime() - PING_DEADLINE.toNanos();
     private volatile boolean hasBeenHeard;
     private volatile boolean mayNeedNewPath;
+    private volatile boolean pingsHaveTheirSocket = true;
     private @Nullable CompletableFuture<Pong> ping;
     private long pingedNanos;
     private volatile double calleesStretch = 1;
@@ -85,6 +86,11 @@ public final class NodeConnection implements AutoCloseable {
     /** Gives a ping longer whenever the node has not been heard lately. It counts as silent just as soon. */
     public void allowForSlowPaths() {
         mayNeedNewPath = true;
+    }
+
+    /** For a quick link. A node that hears all its many neighbours late must not then shake hands with each of them again. */
+    public void pingOverTheCallsSocket() {
+        pingsHaveTheirSocket = false;
     }
 
     /** For services that bring their own deadlines. */
@@ -193,7 +199,7 @@ public final class NodeConnection implements AutoCloseable {
         Stopwatch roundTrip = new Stopwatch();
         try {
             StreamingCall<Empty, Pong> call = new StreamingCall<>(
-                    pings, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), REPLIES_AHEAD, StallLimit.none());
+                    pingsHaveTheirSocket ? pings : calls, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), REPLIES_AHEAD, StallLimit.none());
             Consumer<Pong> heard = pong -> {
                 calleesStretch = pong.getTimeoutStretch();
                 calleesStretchLasts = new IdleTimeout(STRETCH_LASTS);

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.trixel.protocol.rpc.IdleTimeout;
+import org.trixel.protocol.v1.ClientsGrpc;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
@@ -28,7 +30,7 @@ import org.trixel.protocol.v1.PeersGrpc;
 /**
  * Asks many nodes the same thing through a tree, so that no node makes more than a few calls. The nodes of another site
  * are asked through one of this node's {@link Gateways} there. Those of this site are divided into a few branches, each
- * of which one of its nodes, the <em>head</em>, asks in the same way. If a head fails or falls silent, its branch is
+ * of which one of its nodes, the <em>head</em>, asks in the same way. If a head fails, falls silent or is late, its branch is
  * asked without it. An instance serves one {@link #run}.
  */
 final class FanOut<Q, R> {
@@ -41,13 +43,20 @@ final class FanOut<Q, R> {
     /** For a head to find that one of its own heads has failed, before it is taken to have stalled itself. */
     private static final Duration HEAD_MARGIN = Duration.ofSeconds(10);
 
+    /** A head that is overloaded still sends an answer now and then, and so is never silent. */
+    private static final Duration TIME_FOR_PINGS = Duration.ofSeconds(1);
+
     private sealed interface Event<R> {}
 
     private record Answer<R>(String node, Optional<R> reply) implements Event<R> {}
 
     private record Ended<R>(Branch branch) implements Event<R> {}
 
-    private record Branch(Member head, List<Member> nodes) {}
+    private record Branch(Member head, List<Member> nodes, IdleTimeout patience) {
+        Branch(Member head, List<Member> nodes) {
+            this(head, nodes, new IdleTimeout(TIME_FOR_PINGS));
+        }
+    }
 
     private final GrpcNetwork network;
     private final MethodDescriptor<Q, R> method;
@@ -77,7 +86,7 @@ final class FanOut<Q, R> {
                 switch (InterruptibleWaits.poll(events, POLL)) {
                     case null ->
                         List.copyOf(reliedOn).stream()
-                                .filter(branch -> network.isSilent(branch.head()))
+                                .filter(branch -> network.isSilent(branch.head()) || isLate(branch))
                                 .forEach(branch -> bypass(branch, calls));
                     case Ended<R>(Branch branch) -> bypass(branch, calls);
                     case Answer<R>(String name, Optional<R> reply) ->
@@ -87,10 +96,19 @@ final class FanOut<Q, R> {
         }
     }
 
+    /** Only pings are cheap enough to send twice. If few are missing, their own nodes are the slow ones. */
+    private boolean isLate(Branch branch) {
+        return method.equals(ClientsGrpc.getPingMethod())
+                && branch.patience().isOver()
+                && unanswered(branch).size() >= MANY_BLAMED;
+    }
+
+    private List<Member> unanswered(Branch branch) {
+        return branch.nodes().stream().filter(node -> open.containsKey(node.name())).toList();
+    }
+
     private void bypass(Branch branch, TaskGroup calls) {
-        List<Member> left = branch.nodes().stream()
-                .filter(node -> open.containsKey(node.name()))
-                .toList();
+        List<Member> left = unanswered(branch);
         if (reliedOn.remove(branch) && !left.isEmpty()) {
             failedHeads.add(branch.head());
             ask(left, calls);

@@ -47,6 +47,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     /** Among more machines, tunnels and tables of neighbours are often set up only on demand. */
     private static final int MAX_NODES_WITH_QUICK_PATHS = 256;
 
+    private static final int MAX_NEIGHBOURS_WITH_TWO_SOCKETS = 20;
     private static final Duration FORWARDED_PING_LIMIT = Duration.ofSeconds(10);
 
     /** If so many pings are late at once, this node may be congested. */
@@ -360,6 +361,9 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
                 new NodeConnection(member.name(), member.host(), member.port(), dialer, () -> pingIsLate(member));
         if (members.get().members().size() > MAX_NODES_WITH_QUICK_PATHS) {
             connection.allowForSlowPaths();
+        }
+        if (isAtThisSite(member) && members.get().membersAt(self.site()).size() > MAX_NEIGHBOURS_WITH_TWO_SOCKETS) {
+            connection.pingOverTheCallsSocket();
         }
         return connection;
     }

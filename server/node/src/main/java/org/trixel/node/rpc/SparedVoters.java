@@ -10,14 +10,23 @@ import org.trixel.model.federation.Member;
  */
 public final class SparedVoters {
     private static final int MIN_NODES = 20;
+    private static final int MIN_NODES_FOR_LARGE_SCANS = 100;
     private static final int MIN_NODES_A_VOTER = 4;
 
     private SparedVoters() {}
 
     /** For jobs, which need every core of a small site. */
     public static List<Member> at(String site, CatalogView catalog) {
-        List<Member> nodes = catalog.federation().membersAt(site);
-        return nodes.size() < MIN_NODES ? List.of() : among(nodes, catalog);
+        return isLarge(site, catalog) ? among(catalog.federation().membersAt(site), catalog) : List.of();
+    }
+
+    public static boolean isLarge(String site, CatalogView catalog) {
+        return catalog.federation().membersAt(site).size() >= MIN_NODES;
+    }
+
+    /** Only where that costs at most a twentieth of the site's cores. */
+    public static List<Member> fromLargeScansAt(String site, CatalogView catalog) {
+        return catalog.federation().membersAt(site).size() < MIN_NODES_FOR_LARGE_SCANS ? List.of() : at(site, catalog);
     }
 
     public static List<Member> among(List<Member> nodes, CatalogView catalog) {

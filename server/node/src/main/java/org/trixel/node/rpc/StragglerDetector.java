@@ -21,12 +21,15 @@ public final class StragglerDetector {
     private static final int MIN_TASKS_WITH_A_TAIL = 20;
     private static final int TASKS_A_TAIL_TASK = 10;
     private static final Duration MIN_TAIL_WAIT = Duration.ofMillis(250);
+    private static final Duration MIN_URGENT_WAIT = Duration.ofMillis(300);
+    private static final int TIMES_THE_SLOWEST_SPEED = 10;
 
     private final Duration firstWait;
     private final BooleanSupplier allAreSlow;
     private final List<Duration> sorted = new ArrayList<>();
 
     private int started;
+    private boolean isUrgent;
 
     /**
      * @param firstWait the time after which a task is late until half have finished: under load the first few say
@@ -41,6 +44,12 @@ public final class StragglerDetector {
         this(firstWait, () -> false);
     }
 
+    /** Gives even a few tasks a tail. For brief work at a site that is so large that some node is always overloaded. */
+    public synchronized StragglerDetector urgentIf(boolean isUrgent) {
+        this.isUrgent = isUrgent;
+        return this;
+    }
+
     public synchronized void started() {
         started++;
     }
@@ -52,13 +61,21 @@ public final class StragglerDetector {
 
     /** Whether it is among the last tenth, and has taken a quarter longer than the slowest of the rest. */
     public synchronized boolean isInTail(Duration waited) {
+        if (started < MIN_TASKS_WITH_A_TAIL) {
+            return isUrgent && waited.compareTo(limitForOneOfFew()) > 0 && !allAreSlow.getAsBoolean();
+        }
         int rest = started - started / TASKS_A_TAIL_TASK;
-        if (started < MIN_TASKS_WITH_A_TAIL || sorted.size() < rest) {
+        if (sorted.size() < rest) {
             return false;
         }
         Duration slowest = sorted.get(rest - 1);
         return waited.minus(slowest).compareTo(Comparators.max(MIN_TAIL_WAIT, slowest.dividedBy(4))) > 0
                 && !allAreSlow.getAsBoolean();
+    }
+
+    private Duration limitForOneOfFew() {
+        Duration ownShare = firstWait.dividedBy((long) TIMES_THE_SLOWEST_SPEED * Math.max(1, started));
+        return MIN_URGENT_WAIT.plus(Comparators.max(ownShare, sorted.isEmpty() ? Duration.ZERO : sorted.getLast()));
     }
 
     public synchronized boolean isLate(Duration waited) {

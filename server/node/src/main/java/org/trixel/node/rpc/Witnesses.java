@@ -13,7 +13,11 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Optional;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.TileSetWire;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
@@ -35,25 +39,49 @@ public record Witnesses(PeerNetwork network, CatalogView catalog) {
 
     private static final Duration PAUSE = Duration.ofMillis(100);
 
+    /** Among so many nodes, one is usually overloaded. */
+    private static final int NODES_A_STRAGGLER = 50;
+
+    private static final class EnoughAnswers extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     /**
      * Keeps those receipts or proofs whose nodes answer now, and have registered their present start. Of any other, the
      * disk may be gone.
      */
     public <T> List<T> ofLivingNodes(List<T> statements, Function<T, Receipt> signature) {
+        return ofLivingNodes(statements, signature, _ -> false);
+    }
+
+    /** @param areEnough is given the names that have answered, once nearly all have, and may end the wait for the rest */
+    private <T> List<T> ofLivingNodes(List<T> statements, Function<T, Receipt> signature, Predicate<Set<String>> areEnough) {
         List<Member> named = statements.stream()
                 .map(signature)
                 .map(Receipt::getNode)
                 .distinct()
                 .flatMap(name -> catalog.federation().find(name).stream())
                 .toList();
-        Set<String> alive =
-                answering(named, Pong::getReady).stream().map(Member::name).collect(Collectors.toSet());
+        Set<String> alive = new HashSet<>();
+        try {
+            network.askEach(named, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), PING_LIMIT, (node, pong) -> {
+                if (pong.getReady()) {
+                    alive.add(node.name());
+                }
+                int missing = named.size() - alive.size();
+                if (missing > 0 && missing <= named.size() / NODES_A_STRAGGLER && areEnough.test(alive)) {
+                    throw new EnoughAnswers();
+                }
+            });
+        } catch (EnoughAnswers _) {
+            // A holder keeps its copy, whether or not its receipt is listed.
+        }
         return statements.stream()
                 .filter(each -> alive.contains(signature.apply(each).getNode()))
                 .toList();
     }
 
-    /** The same for the receipts of many batches, with one round of pings. */
+    /** The same for the receipts of many batches, with one round of pings. It does not wait for a few stragglers that the copy rule can do without. */
     public <B> Map<B, List<Receipt>> ofLivingNodes(Map<B, List<Receipt>> receipts) {
         List<Map.Entry<B, Receipt>> all = new ArrayList<>();
         Map<B, List<Receipt>> kept = new LinkedHashMap<>();
@@ -61,9 +89,22 @@ public record Witnesses(PeerNetwork network, CatalogView catalog) {
             given.forEach(receipt -> all.add(Map.entry(batch, receipt)));
             kept.put(batch, new ArrayList<>());
         });
-        ofLivingNodes(all, Map.Entry::getValue)
+        ofLivingNodes(all, Map.Entry::getValue, alive -> receipts.values().stream().allMatch(given -> meetCopyRule(given, alive)))
                 .forEach(each -> requireNonNull(kept.get(each.getKey())).add(each.getValue()));
         return kept;
+    }
+
+    /** Whether each tile of these receipts has enough copies on these nodes. */
+    private boolean meetCopyRule(List<Receipt> receipts, Set<String> nodes) {
+        Map<Tile, List<Member>> copies = new HashMap<>();
+        for (Receipt receipt : receipts) {
+            Optional<Member> node = catalog.federation().find(receipt.getNode()).filter(found -> nodes.contains(found.name()));
+            for (Tile tile : TileSetWire.decode(receipt.getTiles())) {
+                List<Member> ofTile = copies.computeIfAbsent(tile, _ -> new ArrayList<>());
+                node.ifPresent(ofTile::add);
+            }
+        }
+        return copies.values().stream().allMatch(catalog.copyRule()::isMet);
     }
 
     /** Makes a change that a user will rely on. It waits before it too, so that one which fails seldom takes effect. */
