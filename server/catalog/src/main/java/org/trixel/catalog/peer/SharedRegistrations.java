@@ -1,6 +1,7 @@
 package org.trixel.catalog.peer;
 
 import java.util.List;
+import org.trixel.catalog.state.limits.CommandLimits;
 import org.trixel.catalog.v1.Proposal;
 import org.trixel.model.federation.Federation;
 
@@ -15,7 +16,7 @@ final class SharedRegistrations {
     static boolean canShare(Proposal proposal, Federation federation) {
         return SharedConfirmations.isSmallAnd(
                 proposal,
-                command -> !command.getRegister().getDisk().isEmpty()
+                command -> command.getSerializedSize() <= CommandLimits.MAX_SMALL_COMMAND_BYTES && !command.getRegister().getDisk().isEmpty()
                         && federation.find(command.getRegister().getNode()).isPresent());
     }
 

@@ -26,7 +26,7 @@ import org.trixel.protocol.v1.Receipt;
 import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 /**
- * Three sites of six nodes with a real catalog. Every node says that it has, or has built, whatever it is asked for.
+ * Three sites, by default of six nodes, with a real catalog. Every node says that it has, or has built, whatever it is asked for.
  * Those that are {@link #dying} answer nothing after that.
  */
 public final class DyingNodes implements PeerNetwork, AutoCloseable {
@@ -36,9 +36,7 @@ public final class DyingNodes implements PeerNetwork, AutoCloseable {
     public final Set<Member> full = ConcurrentHashMap.newKeySet();
 
     public final UnreplicatedCatalog catalog;
-    public final List<Member> members = Stream.of("a", "b", "c")
-            .flatMap(site -> IntStream.range(0, 6).mapToObj(n -> new Member(site + n, site, "localhost", 1, 2)))
-            .toList();
+    public final List<Member> members;
 
     public final Set<Member> suspects = ConcurrentHashMap.newKeySet();
     public final Set<Member> called = ConcurrentHashMap.newKeySet();
@@ -46,6 +44,13 @@ public final class DyingNodes implements PeerNetwork, AutoCloseable {
     private final Set<Member> dead = ConcurrentHashMap.newKeySet();
 
     public DyingNodes(Path folder) {
+        this(folder, 6);
+    }
+
+    public DyingNodes(Path folder, int nodesASite) {
+        members = Stream.of("a", "b", "c")
+            .flatMap(site -> IntStream.range(0, nodesASite).mapToObj(n -> new Member(site + n, site, "localhost", 1, 2)))
+            .toList();
         catalog = new UnreplicatedCatalog(folder, new Federation(members, Tiling.DEFAULT)) {
             // It is not thread-safe, and a lease is renewed on a thread of its own.
             @Override

@@ -17,7 +17,7 @@ import org.trixel.testing.catalog.UnreplicatedCatalog;
 
 class SparedVotersTest {
     @ParameterizedTest
-    @CsvSource({"5, false", "19, false", "20, true", "60, true"})
+    @CsvSource({"5, false", "19, false", "20, true", "60, true", "100, true"})
     void aSiteSparesItsOwnVotersOnlyIfItCanDoWithoutThem(int nodes, boolean spares, @TempDir Path folder) {
         Federation federation = new Federation(
                 Stream.of("a", "b", "c")
@@ -33,6 +33,7 @@ class SparedVotersTest {
 
             assertThat(voters).isNotEmpty();
             assertThat(SparedVoters.among(federation.membersAt("b"), view)).isEqualTo(spares ? voters : List.of());
+            assertThat(SparedVoters.fromLargeScansAt("b", view)).isEqualTo(nodes == 100 ? voters : List.of());
             assertThat(SparedVoters.at("b", view)).isEqualTo(spares ? voters : List.of());
         }
     }

@@ -32,6 +32,20 @@ class StragglerDetectorTest {
         assertThat(detector(60, 59, Duration.ofSeconds(1), true).isInTail(LONG)).isFalse();
     }
 
+    @Test
+    void oneOfAFewUrgentTasksIsInTheTailOnceItLagsBehindTheOthersAndItsOwnShare() {
+        StragglerDetector detector = new StragglerDetector(Duration.ofSeconds(10)).urgentIf(true);
+        detector.started();
+        detector.started();
+        assertThat(detector.isInTail(Duration.ofMillis(750))).isFalse();
+        assertThat(detector.isInTail(Duration.ofMillis(850))).isTrue();
+
+        detector.finishedIn(Duration.ofSeconds(1));
+
+        assertThat(detector.isInTail(Duration.ofMillis(1250))).isFalse();
+        assertThat(detector.isInTail(Duration.ofMillis(1350))).isTrue();
+    }
+
     private static StragglerDetector detector(int started, int finished, Duration each, boolean allAreSlow) {
         StragglerDetector detector = new StragglerDetector(LONG, () -> allAreSlow);
         IntStream.range(0, started).forEach(_ -> detector.started());

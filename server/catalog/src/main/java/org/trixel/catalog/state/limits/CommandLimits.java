@@ -18,7 +18,7 @@ public final class CommandLimits {
     public static final int MAX_GRANULE_BYTES = 255;
 
     /** For the commands that carry only a few ids, names and numbers. */
-    private static final int MAX_SMALL_COMMAND_BYTES = 4 << 10;
+    public static final int MAX_SMALL_COMMAND_BYTES = 4 << 10;
 
     private static final int MAX_ID_CHARACTERS = 256;
     private static final int MAX_BATCHES = 1 << 17;
@@ -46,6 +46,8 @@ public final class CommandLimits {
                 checkGranule(command.getDelete().getGranule());
                 checkSmall(command);
             }
+            case REGISTER_ALL ->
+                command.getRegisterAll().getStartsList().forEach(start -> checkSmall(Command.newBuilder().setRegister(start).build()));
             // The cost of these depends on the state, and is metered as they are applied.
             case CONFIRM,
                     COMMIT_PAGES,
