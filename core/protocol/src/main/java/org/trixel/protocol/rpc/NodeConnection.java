@@ -199,7 +199,11 @@ public final class NodeConnection implements AutoCloseable {
         Stopwatch roundTrip = new Stopwatch();
         try {
             StreamingCall<Empty, Pong> call = new StreamingCall<>(
-                    pingsHaveTheirSocket ? pings : calls, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), REPLIES_AHEAD, StallLimit.none());
+                    pingsHaveTheirSocket ? pings : calls,
+                    ClientsGrpc.getPingMethod(),
+                    Empty.getDefaultInstance(),
+                    REPLIES_AHEAD,
+                    StallLimit.none());
             Consumer<Pong> heard = pong -> {
                 calleesStretch = pong.getTimeoutStretch();
                 calleesStretchLasts = new IdleTimeout(STRETCH_LASTS);

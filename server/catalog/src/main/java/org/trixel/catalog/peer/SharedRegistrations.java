@@ -16,7 +16,8 @@ final class SharedRegistrations {
     static boolean canShare(Proposal proposal, Federation federation) {
         return SharedConfirmations.isSmallAnd(
                 proposal,
-                command -> command.getSerializedSize() <= CommandLimits.MAX_SMALL_COMMAND_BYTES && !command.getRegister().getDisk().isEmpty()
+                command -> command.getSerializedSize() <= CommandLimits.MAX_SMALL_COMMAND_BYTES
+                        && !command.getRegister().getDisk().isEmpty()
                         && federation.find(command.getRegister().getNode()).isPresent());
     }
 

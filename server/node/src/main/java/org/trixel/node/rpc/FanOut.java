@@ -13,17 +13,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.trixel.protocol.rpc.IdleTimeout;
-import org.trixel.protocol.v1.ClientsGrpc;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.rpc.TaskGroup;
 import org.trixel.protocol.v1.AskAllRequest;
+import org.trixel.protocol.v1.ClientsGrpc;
 import org.trixel.protocol.v1.NodeAnswer;
 import org.trixel.protocol.v1.PeersGrpc;
 
@@ -104,7 +104,9 @@ final class FanOut<Q, R> {
     }
 
     private List<Member> unanswered(Branch branch) {
-        return branch.nodes().stream().filter(node -> open.containsKey(node.name())).toList();
+        return branch.nodes().stream()
+                .filter(node -> open.containsKey(node.name()))
+                .toList();
     }
 
     private void bypass(Branch branch, TaskGroup calls) {

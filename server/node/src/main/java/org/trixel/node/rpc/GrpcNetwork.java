@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -47,7 +48,8 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     /** Among more machines, tunnels and tables of neighbours are often set up only on demand. */
     private static final int MAX_NODES_WITH_QUICK_PATHS = 256;
 
-    private static final int MAX_NEIGHBOURS_WITH_TWO_SOCKETS = 20;
+    private static final int MAX_NODES_WITH_CHEAP_HANDSHAKES = 20;
+    private static final int MAX_LONG_SHOTS = 4;
     private static final Duration FORWARDED_PING_LIMIT = Duration.ofSeconds(10);
 
     /** If so many pings are late at once, this node may be congested. */
@@ -65,6 +67,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
     private final Map<Member, NodeConnection> connections = new ConcurrentHashMap<>();
     private final Map<Member, Dialer.CloseableChannel> briefChannels = new ConcurrentHashMap<>();
     private final Map<Member, IdleTimeout> lateNeighbours = new ConcurrentHashMap<>();
+    private final Semaphore longShots = new Semaphore(MAX_LONG_SHOTS);
     private final AtomicInteger gatewayTurn = new AtomicInteger();
     private volatile Supplier<Federation> members;
     private volatile IntSupplier format = () -> 0;
@@ -173,11 +176,37 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         }
         Outgoing<Q, R> call = new Outgoing<>(method, request, repliesAhead, limit, replies);
         List<Member> gateways = gatewaysTo(to);
-        if (gateways.isEmpty()) {
-            watch(to, limit, () -> send(to, method, call));
-        } else {
+        if (!gateways.isEmpty()) {
             forward(gateways, to, call);
+        } else if (isLongShot(to)) {
+            takeLongShot(to, call);
+        } else {
+            watch(to, limit, () -> send(to, method, call));
         }
+    }
+
+    /** Whether the node has to be called directly, since all of its large site seems dead. */
+    private boolean isLongShot(Member node) {
+        return !isAtThisSite(node) && isLarge(node.site()) && isSuspect(node) && mayForward() && !isUsualGateway(node);
+    }
+
+    /**
+     * Each costs a handshake. To an overloaded node every site seems dead, and hundreds of handshakes would keep it
+     * overloaded for good (journal/measurements/a-thousand-machines.md).
+     */
+    private <Q, R> void takeLongShot(Member to, Outgoing<Q, R> call) {
+        if (!longShots.tryAcquire()) {
+            throw new TrixelException(ErrorCode.NODE_UNREACHABLE, "Node %s is at a site that does not answer.", to);
+        }
+        try {
+            watch(to, call.limit(), () -> send(to, call.method(), call));
+        } finally {
+            longShots.release();
+        }
+    }
+
+    private boolean isLarge(String site) {
+        return members.get().membersAt(site).size() > MAX_NODES_WITH_CHEAP_HANDSHAKES;
     }
 
     private record Outgoing<Q, R>(
@@ -362,7 +391,7 @@ public final class GrpcNetwork implements PeerNetwork, AutoCloseable {
         if (members.get().members().size() > MAX_NODES_WITH_QUICK_PATHS) {
             connection.allowForSlowPaths();
         }
-        if (isAtThisSite(member) && members.get().membersAt(self.site()).size() > MAX_NEIGHBOURS_WITH_TWO_SOCKETS) {
+        if (isAtThisSite(member) && isLarge(self.site())) {
             connection.pingOverTheCallsSocket();
         }
         return connection;

@@ -6,22 +6,22 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Optional;
-import org.trixel.model.tile.Tile;
-import org.trixel.protocol.TileSetWire;
 import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.error.ErrorCode;
 import org.trixel.model.error.TrixelException;
 import org.trixel.model.federation.Member;
+import org.trixel.model.tile.Tile;
+import org.trixel.protocol.TileSetWire;
 import org.trixel.protocol.rpc.IdleTimeout;
 import org.trixel.protocol.rpc.InterruptibleWaits;
 import org.trixel.protocol.v1.ClientsGrpc;
@@ -55,7 +55,8 @@ public record Witnesses(PeerNetwork network, CatalogView catalog) {
     }
 
     /** @param areEnough is given the names that have answered, once nearly all have, and may end the wait for the rest */
-    private <T> List<T> ofLivingNodes(List<T> statements, Function<T, Receipt> signature, Predicate<Set<String>> areEnough) {
+    private <T> List<T> ofLivingNodes(
+            List<T> statements, Function<T, Receipt> signature, Predicate<Set<String>> areEnough) {
         List<Member> named = statements.stream()
                 .map(signature)
                 .map(Receipt::getNode)
@@ -64,15 +65,16 @@ public record Witnesses(PeerNetwork network, CatalogView catalog) {
                 .toList();
         Set<String> alive = new HashSet<>();
         try {
-            network.askEach(named, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), PING_LIMIT, (node, pong) -> {
-                if (pong.getReady()) {
-                    alive.add(node.name());
-                }
-                int missing = named.size() - alive.size();
-                if (missing > 0 && missing <= named.size() / NODES_A_STRAGGLER && areEnough.test(alive)) {
-                    throw new EnoughAnswers();
-                }
-            });
+            network.askEach(
+                    named, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), PING_LIMIT, (node, pong) -> {
+                        if (pong.getReady()) {
+                            alive.add(node.name());
+                        }
+                        int missing = named.size() - alive.size();
+                        if (missing > 0 && missing <= named.size() / NODES_A_STRAGGLER && areEnough.test(alive)) {
+                            throw new EnoughAnswers();
+                        }
+                    });
         } catch (EnoughAnswers _) {
             // A holder keeps its copy, whether or not its receipt is listed.
         }
@@ -89,7 +91,10 @@ public record Witnesses(PeerNetwork network, CatalogView catalog) {
             given.forEach(receipt -> all.add(Map.entry(batch, receipt)));
             kept.put(batch, new ArrayList<>());
         });
-        ofLivingNodes(all, Map.Entry::getValue, alive -> receipts.values().stream().allMatch(given -> meetCopyRule(given, alive)))
+        ofLivingNodes(
+                        all,
+                        Map.Entry::getValue,
+                        alive -> receipts.values().stream().allMatch(given -> meetCopyRule(given, alive)))
                 .forEach(each -> requireNonNull(kept.get(each.getKey())).add(each.getValue()));
         return kept;
     }
@@ -98,7 +103,8 @@ public record Witnesses(PeerNetwork network, CatalogView catalog) {
     private boolean meetCopyRule(List<Receipt> receipts, Set<String> nodes) {
         Map<Tile, List<Member>> copies = new HashMap<>();
         for (Receipt receipt : receipts) {
-            Optional<Member> node = catalog.federation().find(receipt.getNode()).filter(found -> nodes.contains(found.name()));
+            Optional<Member> node =
+                    catalog.federation().find(receipt.getNode()).filter(found -> nodes.contains(found.name()));
             for (Tile tile : TileSetWire.decode(receipt.getTiles())) {
                 List<Member> ofTile = copies.computeIfAbsent(tile, _ -> new ArrayList<>());
                 node.ifPresent(ofTile::add);

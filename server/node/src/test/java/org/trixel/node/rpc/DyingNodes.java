@@ -49,8 +49,9 @@ public final class DyingNodes implements PeerNetwork, AutoCloseable {
 
     public DyingNodes(Path folder, int nodesASite) {
         members = Stream.of("a", "b", "c")
-            .flatMap(site -> IntStream.range(0, nodesASite).mapToObj(n -> new Member(site + n, site, "localhost", 1, 2)))
-            .toList();
+                .flatMap(site ->
+                        IntStream.range(0, nodesASite).mapToObj(n -> new Member(site + n, site, "localhost", 1, 2)))
+                .toList();
         catalog = new UnreplicatedCatalog(folder, new Federation(members, Tiling.DEFAULT)) {
             // It is not thread-safe, and a lease is renewed on a thread of its own.
             @Override

@@ -18,11 +18,18 @@ class ManyStartsTest {
             List<Member> starting = nodes.members.subList(0, 128);
             String disk = new UUID(1, 2).toString();
             Command.Builder command = Command.newBuilder();
-            starting.forEach(node -> command.getRegisterAllBuilder().addStartsBuilder().setNode(node.name()).setDisk(disk).setStarts(1).setNonce(-1));
+            starting.forEach(node -> command.getRegisterAllBuilder()
+                    .addStartsBuilder()
+                    .setNode(node.name())
+                    .setDisk(disk)
+                    .setStarts(1)
+                    .setNonce(-1));
 
             nodes.catalog.write(CostClasses.firstTry(command.build()));
 
-            assertThat(starting).allSatisfy(node -> assertThat(nodes.catalog.view().diskOf(node)).contains(disk));
+            assertThat(starting)
+                    .allSatisfy(node ->
+                            assertThat(nodes.catalog.view().diskOf(node)).contains(disk));
         }
     }
 }

@@ -8,15 +8,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.trixel.protocol.v1.Receipt;
-import org.trixel.protocol.TileSetWire;
-import org.trixel.model.tile.Tile;
-import org.trixel.mesh.Trixel;
-import org.trixel.model.time.TimeRange;
-
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.trixel.catalog.view.CatalogView;
+import org.trixel.mesh.Trixel;
+import org.trixel.model.tile.Tile;
+import org.trixel.model.time.TimeRange;
+import org.trixel.protocol.TileSetWire;
+import org.trixel.protocol.v1.Receipt;
 
 class WitnessesTest {
     /** The nodes answer in the order of their receipts, and each six that are one apart at their sites share a tile. */
@@ -25,11 +24,13 @@ class WitnessesTest {
         try (DyingNodes nodes = new DyingNodes(folder, 60)) {
             List<Receipt> receipts = IntStream.range(0, 180)
                     .mapToObj(index -> nodes.blankReceipt(nodes.members.get(index))
-                            .setTiles(TileSetWire.encode(List.of(new Tile(new Trixel(128 + index % 60 / 2), new TimeRange(0, 1000)))))
+                            .setTiles(TileSetWire.encode(
+                                    List.of(new Tile(new Trixel(128 + index % 60 / 2), new TimeRange(0, 1000)))))
                             .build())
                     .toList();
 
-            Map<String, List<Receipt>> kept = new Witnesses(nodes, nodes.catalog.view()).ofLivingNodes(Map.of("batch", receipts));
+            Map<String, List<Receipt>> kept =
+                    new Witnesses(nodes, nodes.catalog.view()).ofLivingNodes(Map.of("batch", receipts));
 
             assertThat(kept).isEqualTo(Map.of("batch", receipts.subList(0, 179)));
             assertThat(nodes.called).doesNotContain(nodes.members.getLast());

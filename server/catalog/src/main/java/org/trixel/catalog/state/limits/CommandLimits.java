@@ -47,7 +47,10 @@ public final class CommandLimits {
                 checkSmall(command);
             }
             case REGISTER_ALL ->
-                command.getRegisterAll().getStartsList().forEach(start -> checkSmall(Command.newBuilder().setRegister(start).build()));
+                command.getRegisterAll()
+                        .getStartsList()
+                        .forEach(start -> checkSmall(
+                                Command.newBuilder().setRegister(start).build()));
             // The cost of these depends on the state, and is metered as they are applied.
             case CONFIRM,
                     COMMIT_PAGES,

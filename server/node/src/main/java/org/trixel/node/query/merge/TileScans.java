@@ -74,7 +74,9 @@ final class TileScans {
 
     private List<Member> spared() {
         String site = node.network().self().site();
-        return order.share().isSmall() ? SparedVoters.at(site, node.catalog()) : SparedVoters.fromLargeScansAt(site, node.catalog());
+        return order.share().isSmall()
+                ? SparedVoters.at(site, node.catalog())
+                : SparedVoters.fromLargeScansAt(site, node.catalog());
     }
 
     /** Prepares to ask, for so long, until some node can scan each tile. */
@@ -134,7 +136,9 @@ final class TileScans {
         Duration lateAfter = Duration.ofMillis(plan.estimate().cells() / MIN_CELLS_A_MILLISECOND);
         return new ScatterGather<>(node.network(), replicas, task, new IdleTimeout(timeout), traffic::countRetry)
                 .whenOvertaken(traffic::countOvertaken)
-                .hedgedBy(new StragglerDetector(lateAfter, node.cpu()::isOverloaded).urgentIf(order.share().isSmall() && SparedVoters.isLarge(node.network().self().site(), node.catalog())));
+                .hedgedBy(new StragglerDetector(lateAfter, node.cpu()::isOverloaded)
+                        .urgentIf(order.share().isSmall()
+                                && SparedVoters.isLarge(node.network().self().site(), node.catalog())));
     }
 
     private static ScanRequest withCarries(ScanRequest template, List<Carry> carries, List<Tile> tiles) {
