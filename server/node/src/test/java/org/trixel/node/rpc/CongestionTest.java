@@ -2,7 +2,9 @@ package org.trixel.node.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.reflect.Reflection;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -11,10 +13,13 @@ import io.grpc.Status;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.trixel.catalog.view.CatalogView;
 import org.trixel.model.federation.Federation;
 import org.trixel.model.federation.Member;
 import org.trixel.model.tile.Tiling;
@@ -85,6 +90,33 @@ class CongestionTest {
             store(network, many.get(7));
 
             assertThat(many).noneMatch(network::isSuspect);
+        }
+    }
+
+    @Test
+    void ofALargeSiteThatSeemsDeadOnlyAFewNodesAreTriedAtOnce() {
+        List<Member> many = IntStream.range(0, 100)
+                .mapToObj(node -> new Member("n" + node, node < 6 ? "a" : "b", "n" + node, 1, 2))
+                .toList();
+        List<Member> far = many.subList(6, 100);
+        Federation federation = new Federation(many, Tiling.DEFAULT);
+        try (GrpcNetwork network = networkThatDelays(
+                many, host -> far.stream().anyMatch(node -> node.host().equals(host)), Duration.ofMinutes(1))) {
+            network.follow(Reflection.newProxy(
+                    CatalogView.class, (_, method, _) -> method.getName().equals("format") ? 7 : federation));
+            List<Member> gateways = network.peersAt("b");
+            TaskGroup.forEach(
+                    gateways,
+                    node -> assertThatThrownBy(() -> store(network, node)).hasMessageContaining("answer"));
+            Set<Member> tried = ConcurrentHashMap.newKeySet();
+
+            TaskGroup.forEach(far, node -> {
+                if (String.valueOf(catchThrowable(() -> store(network, node))).contains("stopped answering")) {
+                    tried.add(node);
+                }
+            });
+
+            assertThat(tried).containsAll(gateways).hasSizeLessThanOrEqualTo(gateways.size() + 4);
         }
     }
 
