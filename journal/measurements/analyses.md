@@ -54,6 +54,41 @@ about 100 on 32 cores, so they cannot be compared with the table above. Only the
 | bilinear | 4.2 | 1.3 | 0.3 |
 | conservative | 6.4 | 4.4 | 0.7 |
 
+## With the scanner of series
+
+[Its page](../decisions/series-scan.md) says what changed. These are a job's seconds on 8 cores of a quiet machine. The two commits took three turns each, on a fresh node.
+The earlier had two warm runs a turn and the later four, which favours the later by up to 5%. Each cell has the median, and then the range.
+
+| analysis | 6700c96d | with the scanner |
+|---|---|---|
+| climatology with anomalies | 3.12 (2.88 to 3.28) | 1.99 (1.79 to 2.18) |
+| trend for each cell | 1.48 (1.45 to 1.60) | 1.06 (0.94 to 1.28) |
+| longest spell | 2.68 (2.54 to 2.92) | 1.63 (1.56 to 1.83) |
+| conservative | 3.10 (2.92 to 3.53) | 2.07 (1.87 to 2.21) |
+| bilinear | 2.43 (2.24 to 2.52) | 1.82 (1.74 to 1.93) |
+| zonal mean | 0.56 (0.52 to 0.61) | 0.53 (0.48 to 0.56) |
+
+The zonal mean's gain is within the noise. A node's very first job, the anomalies, took 6.0 to 6.7 s before and 4.8 to 5.1 s after.
+
+On that machine, xclim 1.0.2 found the longest spell in 1.4 and 1.6 s, and the job beside it took 1.7 and 2.0 s: **0.8 times its speed**. The other comparisons there ran out of time.
+They were made on the busy machine instead, at a load of 60 to 150 on 32 cores, with two warm runs each. All results agreed.
+
+| analysis | job | xarray | xarray / job |
+|---|---|---|---|
+| trend for each cell | 0.9, 1.0 | 11.7, 12.6 | 12.4 |
+| climatology with anomalies | 6.6, 4.8 | 12.8, 14.2 | 2.4 |
+| conservative | 9.3, 8.4 | 12.5, 9.0 | 1.2 |
+| longest spell | 6.4, 4.4 | 6.1, 4.2 | 1.0 |
+| bilinear | 2.9, 2.8 | 2.2, 1.4 | 0.6 |
+| zonal mean | 1.0, 1.2 | 0.45, 0.47 | 0.4 |
+
+## A climatology of 12 GB
+
+`TRIXEL_TEST_FULL_SIZE=1 .venv/bin/pytest testing/e2e/faults/test_large_stage.py` makes a stage of 12.3 GB: three entries for 12 months on 41 levels of a quarter-degree grid.
+The four nodes of one site kept it, in a federation of 3 x 4 with heaps of 1 GiB. The job read all of it back and gave the exact answer in 189 s, at a load of about 170, with no retry and no byte between sites.
+
+The field varies only in its southern 50 rows, so the stage took 1.5 GB of disk. Its pages moved whole: 24 GB within the site. A first attempt, which read the stage for two years, was stopped by a limit of five minutes on the whole test.
+
 ## The main job
 
 `ScanBenchmark main` on one day, in millions of cells a second on one thread, under the same load:
