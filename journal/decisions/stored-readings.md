@@ -53,3 +53,14 @@ The check could run while the cells stream, and cost almost nothing. We kept the
 **A second look at the word lists.** One more went: `TimeOffsets` had its own test of whether a time beside a lead is the valid one, which `RivalTimes` makes too. We also meant to delete the names of
 steps, such as `quantum` and `kelvin_per_count`, since a leftover covers them. But a dataset from before readings is asked about no leftovers, so its next file would have lost its scale in silence.
 The other lists judge described arrays and text, which structure does not see.
+
+**Short samples, and more levels.** A forecast with a file for each step passed unmarked running totals, since its sample could not show them growing.
+
+| option | why not |
+|---|---|
+| Ask about every amount in a short sample | It would question every daily rain file in `mm`, which is sound CF. |
+| Look at every later file by the sample's rule | A shower that begins in a small grid's last hours would stop an archive midway, and files of one step would still pass. |
+| **Follow an ingest's first eight files, only where the sample was short** | Chosen. It needs the strongest evidence, a pattern that shifts. Ordinary rain falls twice running, which ends the check after three steps. |
+
+A level that is repeated along time, or given with its unit in a global attribute, is now held as a constant. Holding every global of several words was ruled out again, since `co2_ppm` and its like vary in sound series.
+The 11 real files that needed no option still need none. Unmarked totals that are ingested a step at a time still pass, and the check's cost was not timed.

@@ -165,3 +165,13 @@ def test_regridding_to_a_grid_and_to_points(store, data):
     }
     at_station = store["rain"].rate.regrid(paris, "nearest").compute().sel(region="Paris")
     np.testing.assert_array_equal(at_station, data["rain"].rate.sel(lat=48.85, lon=2.35, method="nearest"))
+
+
+def test_anomalies_on_a_curvilinear_grid(store):
+    y, x = np.mgrid[:6, :7]
+    places = {"lat": (("y", "x"), 40 + y + 0.1 * x), "lon": (("y", "x"), x + 0.2 * y)}
+    values = ("time", "y", "x"), np.random.default_rng(1).random((36, 6, 7))
+    data = xr.Dataset({"tas": values}, places | {"time": xr.date_range("2000", periods=36, freq="MS")})
+    store.ingest("rotated", data, create=True)
+    for analysis in (anomalies, lambda d: anomalies(d).max("time")):
+        np.testing.assert_allclose(analysis(store["rotated"]).compute(), analysis(data), atol=1e-12)
