@@ -38,8 +38,8 @@ The scan alone, in `ScanBenchmark`, by the compiled method that each sample fell
 ## The roofline
 
 One core copies and checks 10 GB/s from the page cache. That is 30 ms for the main job's 296 MB, 150 for the dense field and 100 for the packed one, or 4, 19 and 13 ms on 8 cores.
-Instructions bind long before that. The job has about 440,000 frames, and a frame had about 9 to 13 strips of 16 cells with a kept value, at 7 values a strip. With 12 ms outside the tiles,
-36 ms leave 190 ms for all the cores' work, where the node and its client took 530. No part above is a sixth of the scan, so all would have to become nearly three times as fast.
+Instructions bind long before that. The job has about 440,000 frames, and a frame had about 13 strips of 16 cells with a kept value, at 7 values a strip. With 12 ms outside the tiles,
+36 ms leave 190 ms for all the cores' work, where the node and its client took 530. No single method is a sixth of the scan, so all would have to become nearly three times as fast.
 
 ## Measured
 
@@ -49,11 +49,30 @@ on another seed than the peers' benchmark has.
 | job | before | after |
 |---|---|---|
 | main | 192; 230 | 161; 192 |
-| main with AVX2, before its edges were mended | 255; 335 | 248; 326 |
+| main with AVX2 | 238; 303 | 214; 292 |
+| the same, while a bitmap's whole words were still set one by one | 255; 335 | 248; 326 |
+| `rain > 0.5` too | 191; 356 | 160; 291 |
+| thresholds on the mask and the rain | 210; 275 | 181; 244 |
 | real | 116; 157 | 99; 133 |
 | dense, one day | 85; 102 | 80; 99 |
 | packed, one day | 101; 164 | 90; 151 |
 | packed with AVX2 | 122; 168 | 112; 158 |
+
+The whole system, in seconds on 8 cores: `5d7239ef` and `4a3f58be` in turn, three times. These three and the peer's benchmark ran side by side on an otherwise quiet machine, and
+the peer's times were not recorded. Every answer was exact. Only the first row's gain is beyond the noise.
+
+| | before | after |
+|---|---|---|
+| main | 0.093, 0.081, 0.090 | 0.074, 0.079, 0.075 |
+| main with AVX2, on other cores | 0.089, 0.070, 0.082 | 0.064, 0.079, 0.084 |
+| packed | 0.142, 0.120, 0.126 | 0.115, 0.128, 0.105 |
+
+```
+./trixel bench peers --only trixel --jobs main --warm-up 20 --repeats 25
+```
+
+**What it costs.** There are two more sets of vector loops to compile. On one core, a JVM's first twenty main jobs took 21.0, 21.2 and 21.8 processor seconds, against 20.5, 20.2 and 20.9.
+Its later ten took 253, 284 and 245 ms each, against 308, 305 and 293. A scan also holds 72 kB more for each summed layer, and keeps up to 512 kB and a block's buffer between tiles.
 
 ## What was kept, and what each gains
 
@@ -84,5 +103,5 @@ We had expected 1.8 times from counting instructions. Except where a commit is m
 ## What is left
 
 - The frame is too small a unit. [A word of steps for each cell](run-scan.md#what-failed-and-wrong-guesses) is the only design that has shown twice the speed, and it needs another format.
-- With AVX2, compressing a list costs four times what it does with AVX-512, and takes back most of what the one loop gains.
+- With AVX2, compressing a list costs three to four times what it does with AVX-512, and takes back most of what the one loop gains.
 - For summaries: a lock for each band of the merge, and fewer bytes to send.
