@@ -8,7 +8,7 @@ building regridding weights again for each of 90 chunks (20%), hashing each cell
 
 ## What was built
 
-`SeriesScanner` is one path for all of them.
+`SeriesScanner` was built as one path for all of them.
 
 - **One layout.** A `GroupMatrix` is a sparse matrix in sliced ELLPACK form, so each lane of a vector adds up one group. A group for each cell, a row, and a regridded cell differ only in their lengths.
   Three scanners, one for each, were the first plan. They were not built, since the kernels were plainly not what took the time.
@@ -30,6 +30,20 @@ Every result had the same checksum throughout.
 
 The second row also has `if` and `missing` without branches, and the third three small savings of allocation. Merging a sum's low parts without first trying its high part came later, and was not timed alone.
 Merging sums had been 12% of a conservative regridding.
+
+## Where it lost
+
+At first it also took means by cell or by row without a join. One node sees every tile of a trixel, but a node of a large site sees only a few, and must still build the matrices.
+These are nanoseconds for a value on one thread, `GridScanner` first and this scanner second, for 96 days on a quarter-degree grid. Each is the best of four runs on a busy machine.
+
+| tiles of a trixel that a scan sees | 1 | 3 | 24 |
+|---|---|---|---|
+| rain, by cell | 13.3, 15.6 | 5.8, 6.3 | 3.8, 3.0 |
+| temperature, by cell and month | 13.7, 20.2 | 16.5, 14.8 | 8.1, 7.5 |
+| rain, by row | 3.2, 7.5 | 2.4, 4.7 | 2.0, 3.0 |
+| temperature, by row | 3.2, 7.6 | 2.5, 4.1 | 2.5, 2.8 |
+
+So those jobs, the zonal mean and the climatology's stage among them, have gone back to `GridScanner`. All other figures for the zonal mean and the anomalies were taken before that.
 
 ## Wrong guesses
 

@@ -68,7 +68,7 @@ The earlier had two warm runs a turn and the later four, which favours the later
 | bilinear | 2.43 (2.24 to 2.52) | 1.82 (1.74 to 1.93) |
 | zonal mean | 0.56 (0.52 to 0.61) | 0.53 (0.48 to 0.56) |
 
-The zonal mean's gain is within the noise. A node's very first job, the anomalies, took 6.0 to 6.7 s before and 4.8 to 5.1 s after.
+The zonal mean's gain is within the noise, and that job has since gone back to the earlier scanner, as has the climatology's stage. A node's very first job, the anomalies, took 6.0 to 6.7 s before and 4.8 to 5.1 s after.
 
 On that machine, xclim 1.0.2 found the longest spell in 1.4 and 1.6 s, and the job beside it took 1.7 and 2.0 s: **0.8 times its speed**. The other comparisons there ran out of time.
 They were made on the busy machine instead, at a load of 60 to 150 on 32 cores, with two warm runs each. All results agreed.

@@ -1,11 +1,9 @@
 package org.trixel.compute.series;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.trixel.compute.cell.PatchFootprint;
 import org.trixel.compute.eval.ExpressionProgram;
@@ -28,7 +26,6 @@ import org.trixel.job.group.MergedLattice;
 import org.trixel.job.group.Regridding;
 import org.trixel.job.group.SpaceGroups;
 import org.trixel.job.group.ValueAxis;
-import org.trixel.job.join.Join;
 import org.trixel.job.join.Match;
 import org.trixel.mesh.Trixel;
 import org.trixel.model.dataset.RectilinearGrid;
@@ -47,9 +44,6 @@ public final class SeriesScanner implements TileScanner {
     /** Each is an array for a whole patch, however few of its cells the job's region holds. */
     private static final int MAX_RUNNING_COLUMNS = 128;
 
-    /** From this many steps of a patch in one period, {@link GridScanner} gains by adding them without decoding. */
-    private static final int MIN_LONG_RUN = 12;
-
     private final Job job;
     private final ScanState state;
     private final PatchPruner patchPruner;
@@ -61,7 +55,6 @@ public final class SeriesScanner implements TileScanner {
     private final ExpressionProgram starts;
     private final ExpressionProgram nexts;
     private final RunningPatches running;
-    private final Supplier<GridScanner> ofLongRuns;
     private final SlotTotals.Scratch scratch = new SlotTotals.Scratch();
     private final PositionalValues.Programs positionalPrograms = new PositionalValues.Programs();
     private final Map<PatchFootprint, PatchSeries> open = new LinkedHashMap<>();
@@ -84,21 +77,20 @@ public final class SeriesScanner implements TileScanner {
                 && suitsGroups(job);
     }
 
-    /** {@link GridScanner} is quicker with a filter, or with partners that change at every step. */
+    /** Unless it must gather a stage's values, {@link GridScanner} is quicker where a node has few tiles of each trixel. */
     private static boolean suitsGroups(Job job) {
         return switch (job.spaceGroups()) {
             case Regridding _ -> true;
-            case GridCells _, MergedLattice _ ->
-                job.hasRunningValues()
-                        || (job.where().isEmpty() && job.joins().stream().allMatch(join -> seldomChanges(job, join)));
-            case SpaceGroups.Whole _, SpaceGroups.Degrees _ -> job.hasRunningValues();
+            case GridCells _ -> job.hasRunningValues() || (job.where().isEmpty() && joinsOnlyStages(job));
+            case SpaceGroups.Whole _, SpaceGroups.Degrees _, MergedLattice _ -> job.hasRunningValues();
             case SpaceGroups.CurvilinearCells _, SpaceGroups.Regions _, SpaceGroups.Trixels _ -> false;
         };
     }
 
-    private static boolean seldomChanges(Job job, Join join) {
-        return join.dataset().schema().isTimeless()
-                || job.stageOf(join.dataset()).isPresent();
+    private static boolean joinsOnlyStages(Job job) {
+        return !job.joins().isEmpty()
+                && job.joins().stream()
+                        .allMatch(join -> job.stageOf(join.dataset()).isPresent());
     }
 
     public SeriesScanner(Job job, ScanState state) {
@@ -118,7 +110,6 @@ public final class SeriesScanner implements TileScanner {
         nexts = ExpressionProgram.withPositionalInputs(
                 Lists.transform(job.formulas().running(), RunningValue::next));
         running = new RunningPatches(state.carries(), job.formulas().runningColumns());
-        ofLongRuns = Suppliers.memoize(() -> new GridScanner(job, state));
         bytesPerSlot = Integer.BYTES
                 + state.targets().stream()
                         .mapToLong(target -> SlotTotals.bytesPerSlot((Moments) target.state()))
@@ -147,10 +138,6 @@ public final class SeriesScanner implements TileScanner {
             closeAll();
             trixel = tile.tile().trixel();
         }
-        if (job.joins().isEmpty() && hasLongRun(patches.getFirst()) && GridScanner.canScan(job)) {
-            ofLongRuns.get().scan(tile);
-            return;
-        }
         inputs.enter(tile);
         if (job.hasRunningValues()) {
             run(tile.tile().trixel(), new RunningSteps(patches, periods));
@@ -158,12 +145,6 @@ public final class SeriesScanner implements TileScanner {
             patches.forEach(patch -> scan((GridPatch) patch));
         }
         inputs.leaveTile();
-    }
-
-    private boolean hasLongRun(Patch patch) {
-        return patch.stepCount() >= MIN_LONG_RUN
-                && periods.periodOf(patch, 0) != PeriodFinder.OUTSIDE
-                && periods.periodOf(patch, 0) == periods.periodOf(patch, MIN_LONG_RUN - 1);
     }
 
     private void scan(GridPatch patch) {
