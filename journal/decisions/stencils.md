@@ -53,3 +53,5 @@ After the comparison with the peer, thresholds on a stencil's values got a loop 
 
 The peer makes two passes over a row, and we make about ten. To match it, a window would have to go from packed codes to a group's sum in one loop, on the octets that are wet.
 A `radius` is also searched for in every job, which is a tenth of its time on four days, while the peer's map is made untimed.
+
+[A later profile](rims-and-strips.md) showed that the time lay elsewhere.
