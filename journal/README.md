@@ -13,6 +13,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Amplification: small requests that stored data makes large](decisions/amplification.md)
 - [Backups of the catalog, and undoing a drop](decisions/backups.md)
 - [Cutting short periods into bands first](decisions/bands-first.md)
+- [Maps of each cell, in bands of whole patches](decisions/bands-of-patches.md)
 - [The catalog: Ratis for the order, a replica of our own for the state](decisions/catalog.md)
 - [Checking the promises under faults](decisions/chaos.md)
 - [One mechanism for a client's failover](decisions/client-failover.md)
@@ -35,6 +36,7 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [Limits on halos, and cancelling a widening](decisions/halo-limits.md)
 - [Stored halos against exchanged ones](decisions/halos.md)
 - [Healing: making up for a node that stays down](decisions/healing.md)
+- [Joins with a large mask, and splitting its tiles](decisions/heavy-partners.md)
 - [Not waiting for the slowest of sixty machines](decisions/hedging-the-tail.md)
 - [Hot tiles](decisions/hot-tiles.md)
 - [An hour's ingest in the mix](decisions/hourly-ingests.md)
@@ -72,21 +74,27 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 - [How answers are checked](decisions/reference.md)
 - [A release archive with the checkout's own launcher](decisions/release-archive.md)
 - [Reshaping the code, and the old names](decisions/renames.md)
+- [Renewing a user, and transferring a dataset](decisions/renewing-users.md)
 - [Changing the tile map under running jobs and ingests](decisions/reshaping.md)
 - [Restarting every node at once](decisions/restarting-all.md)
 - [Writing result files](decisions/result-files.md)
 - [A large result, from many nodes and all sites](decisions/result-path.md)
 - [An operator's word after a reboot, and no empty catalog over pieces](decisions/resume.md)
 - [Reusing the work of earlier jobs](decisions/reuse.md)
+- [Rims, strips and bytes: stencils again](decisions/rims-and-strips.md)
+- [One loop for a run of steps](decisions/run-loops.md)
 - [Scanning a run of steps at a time](decisions/run-scan.md)
 - [Saving a result as a dataset](decisions/saved-results.md)
 - [Making the grid scan faster](decisions/scan-speed.md)
 - [Warming the scanners](decisions/scanner-warm-up.md)
 - [Scanning a tile](decisions/scanning.md)
 - [Scheduling](decisions/scheduling.md)
+- [A scanner for groups with few values](decisions/series-scan.md)
 - [One log entry for all the jobs of a tick](decisions/shared-confirmations.md)
+- [Keeping a regions file once](decisions/shared-regions.md)
 - [Removals are signed by the authority](decisions/signed-removals.md)
 - [Simulating the real code](decisions/simulation.md)
+- [Skew on 180 and 1,000 nodes](decisions/skew-at-scale.md)
 - [What a cell costs between the file and its piece](decisions/slab-coding.md)
 - [Small jobs beside large ones, at ten years](decisions/small-jobs-at-ten-years.md)
 - [The main job's scan, a third time](decisions/sparse-scan.md)
@@ -115,16 +123,21 @@ The problem and how we knew of it, each option with its numbers, the choice, and
 
 Benchmarks and checks as they were run, with the failed ones.
 
+- [A thousand machines](measurements/a-thousand-machines.md)
 - [Whole analyses against xarray](measurements/analyses.md)
 - [The catalog at 3 million ingests](measurements/catalog-size.md)
 - [What the chaos test waits for on four cores](measurements/critical-path.md)
 - [Performance up to `517434b7`: every series that the documents held](measurements/earlier-performance.md)
+- [The fourteen shapes of job, after their second round](measurements/fourteen-shapes.md)
+- [The gallery, and the tutorial as a new user](measurements/gallery.md)
 - [How fast a grid is ingested](measurements/ingest-speed.md)
 - [A job's time outside the scan](measurements/job-path.md)
+- [The release on 180 machines](measurements/last-run-on-180.md)
 - [Did the bounds on memory slow the mix?](measurements/mix-regression.md)
 - [The mix and its tail](measurements/mix.md)
 - [From a node's start until it is ready](measurements/node-start.md)
 - [What a node spends on warming up](measurements/node-warm-up.md)
+- [Following the operator's guide from the archive](measurements/operating-from-the-archive.md)
 - [Making the peers fast](measurements/peers.md)
 - [The check of the promises for release 0.2.0](measurements/promise-check-of-0-2.md)
 - [Checks of the promises](measurements/promise-checks.md)
@@ -258,6 +271,7 @@ How each bug showed, what caused it, and how it was fixed.
 - [The changes and fixes up to `517434b7`, with their bug numbers](bugs/fixes-by-number.md)
 - [Sound NetCDF-4 files that were called damaged](bugs/hdf5-attributes.md)
 - [Values, units and positions that were misread](bugs/meanings.md)
+- [Old versions forgot the job that saved them](bugs/old-versions-forgot-their-saves.md)
 - [An attempt to get two answers from one full name](bugs/one-name-one-answer.md)
 - [An independent attempt on the stored readings](bugs/ordinary-files-attempt.md)
 - [A small ingest stream held more than it had reserved](bugs/padded-slabs-kept.md)
@@ -274,5 +288,6 @@ How each bug showed, what caused it, and how it was fixed.
 - [S7: a log appender ended, and its leader then ignored that voter's term](bugs/s7-appender-ended.md)
 - [S8: the pieces that nodes made were not verified](bugs/s8-pieces-not-verified.md)
 - [S9: oversized pieces stayed unavailable](bugs/s9-oversized-pieces.md)
+- [A second reading of backups, restores, summaries and bulk ingests](bugs/second-reading.md)
 - [Two lapses of determinism in the simulation](bugs/simulation-determinism.md)
 - [An attempt to read a stale or partial snapshot](bugs/stale-snapshot-attempt.md)
