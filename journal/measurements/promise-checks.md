@@ -30,7 +30,7 @@ The list is frozen. These were found by comparing it with the amended contract a
 | P89 | A result that comes from many nodes at once is whole and of one snapshot, whichever of them fail. | architecture; python | Fetch every cell of a grid that is being replaced. |
 | P90 | Over HTTP a result has a result file's values, at any node. A chunk that cannot be had is an error, and never 404. Only a job that is unknown, cancelled or expired gets 410. A signed address holds through restarts. | C6; http | Read results as Zarr at every node, also as it comes back with an old or empty disk. **Limit**: GDAL takes a dead node's chunks for missing. |
 | P91 | An answer has the same bits with and without summaries. None can be out of date, a damaged one is merely absent, and their folder may be deleted at any time. | C3; reuse | Run related jobs at new and old snapshots while steps change, disks go back, and summaries rot. |
-| P92 | Once a user or a grant is revoked, or a dataset restricted, no node takes that write or new job. Within 5 s every node in touch with the catalog refuses earlier results too, also by signed address. | C6; C7; users | Revoke while nodes are out, and ask those as they return. **Limit**: until it has caught up, a node may serve an earlier job. |
+| P92 | Once a user or a grant is revoked, or a dataset restricted, no node takes that write or new job. Within 5 s every node in touch with the catalog refuses earlier results too, also by signed address. The same holds for a dataset's former owner, and, but for signed addresses, for a token that was replaced. | C6; C7; users | Revoke while nodes are out, and ask those as they return. **Limit**: until it has caught up, a node may serve an earlier job. |
 | P93 | Only its owner, operators and those granted can read a restricted dataset or a result of it. No fault gives or takes away a right. | C7; users | Ask every node throughout, as a stranger and as one who is granted. |
 | P94 | `export` writes exactly the cells of one snapshot, goes on at another site if its own lacks some, and leaves no file if it fails. | C2; datasets | Compare every exported position, time and value. |
 | P95 | A large timeless dataset has six holders, and is as safe and as exact as any. Joins read it within a site. | architecture | Replace a mask under faults while jobs join it; then inflict a covered loss. |

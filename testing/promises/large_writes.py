@@ -86,28 +86,51 @@ def lane_commits(faults: Faults, recorder: Recorder, clients: Clients) -> None:
     _ingest_by_lanes(faults, field, draw, question)
 
 
-@scenario
-def placed_mask(faults: Faults, recorder: Recorder, clients: Clients) -> None:
-    """A timeless mask that is too large to lie on every node is replaced under each fault, and just before a covered
-    loss, while jobs join it."""
-    numbers = np.random.default_rng(faults.draw.getrandbits(32))
+def _stored(faults: Faults) -> int:
+    faults.whole_within(120)
+    return sum(node["bytes_stored"] for node in faults.status()["nodes"])
+
+
+def _replace_a_mask(faults: Faults, clients: Clients, *chores: Callable[[], object]) -> None:
+    recorder, numbers = faults.recorder, np.random.default_rng(faults.draw.getrandbits(32))
 
     def draw() -> np.ndarray:
         return numbers.integers(4, size=(2250, 4500), dtype="i1")
 
     rain = Field(recorder, "rain", centres(-90, 90, 90), centres(-180, 180, 180), 24)
     rain.load(numbers.integers(1000, size=(8, 90, 180), dtype="i2"))
-    mask = Field(recorder, "mask", centres(-90, 90, 2250), centres(-180, 180, 4500), None).load(draw())
+    with clients.paused():
+        before = _stored(faults)
+        mask = Field(recorder, "mask", centres(-90, 90, 2250), centres(-180, 180, 4500), None).load(draw())
+        one_copy = recorder.command("dataset", "show", mask.name)["reply"]["bytes"]
+        recorder.measure("P95", "copies of the mask, which has six holders", (_stored(faults) - before) / one_copy, 10)
     job = {"from": rain.name, "time": rain.times(), "join": {mask.name: {"match": "cell"}}}
     job |= {"group": {"degrees": 10, "time": "day"}, "compute": {"r": f"sum({rain.name}.v * {mask.name}.v)"}}
     question = Question(job, lambda at: [box_sums(rain.at(at) * mask.at(at)[12::25, 12::25], 1, 5)])
-    with Reader(recorder, "P95") as reader:
+    with Reader(recorder, "P95") as reader, repeating(*chores, pause=10):
         strike_each_way(faults, lambda via: mask.replace(draw(), via=via), lambda via: reader.ask(question, via))
         _lose_what_stood_in(faults, lambda via: mask.replace(draw(), via=via))
         for version in mask.versions():
             reader.ask(question, faults.of(faults.sites()[0]), version)
-    if not any(report["bytes"]["within_site"]["raw"] for report in reader.reports):
-        raise SetupFailed("no job read the mask from another node")
+
+
+@scenario
+def placed_mask(faults: Faults, recorder: Recorder, clients: Clients) -> None:
+    """A timeless mask that is too large to lie on every node is replaced under each fault, and just before a covered
+    loss, while jobs join it."""
+    _replace_a_mask(faults, clients)
+
+
+@scenario
+def split_mask(faults: Faults, recorder: Recorder, clients: Clients) -> None:
+    """As `placed-mask`, while timeless tiles are split."""
+    draw = random.Random(faults.draw.random())
+
+    def split() -> None:
+        at = f"--at={draw.randrange(-40, 40)},{draw.randrange(-40, 40)}"
+        recorder.command("split", at, "--timeless", "--levels", 1, timeout=20)
+
+    _replace_a_mask(faults, clients, split)
 
 
 @scenario

@@ -15,7 +15,7 @@ from scenarios import meanwhile, scenario
 from strikes import each_harm, repeating
 
 IN_FORCE = 5  # seconds until every node that is in touch with the catalog refuses
-WAYS = ("user revoke", "dataset revoke", "dataset restrict")
+WAYS = ("user revoke", "user renew", "dataset revoke", "dataset restrict", "dataset transfer")
 
 
 def _operator(recorder: Recorder, *arguments: object, **how) -> dict:
@@ -35,13 +35,24 @@ class Guest:
         dataset = self.field.name
         if way != "dataset restrict":
             _operator(recorder, "dataset", "restrict", dataset)
-            _operator(recorder, "dataset", "grant", dataset, self.name, "write")
+            giving = (
+                ["transfer", dataset, self.name]
+                if way == "dataset transfer"
+                else ["grant", dataset, self.name, "write"]
+            )
+            _operator(recorder, "dataset", *giving)
         self.text = recorder.lab.dir / f"{self.name}.json"
         self.text.write_text(
             json.dumps({"from": dataset, "time": self.field.times(), "compute": {"r": f"sum({dataset}.v)"}})
         )
         self.job = self.send("submit", self.text, via=via, expect="goes on P93")["reply"]
-        self.targets = {"user revoke": [self.name], "dataset revoke": [dataset, self.name]}.get(way, [dataset])
+        self.targets = {
+            "user revoke": [self.name],
+            "user renew": [self.name, "--new-token"],
+            "dataset revoke": [dataset, self.name],
+            "dataset restrict": [dataset],
+            "dataset transfer": [dataset, "shared"],
+        }[way]
 
     def send(self, *arguments: object, **how) -> dict:
         return self.recorder.command(*arguments, tokens={"TRIXEL_TOKEN": self.token}, **how)
@@ -60,7 +71,8 @@ class Guest:
     def try_to_read(self, via: list[str]) -> None:
         self.send("result", self.job["job"], "-o", self._output(), via=via, expect="refused P92")
         self.send("export", self.field.name, "-o", self.name, via=via, expect="refused P92")
-        for node in [None, *self.recorder.lab.nodes()]:
+        signed = [] if self.way == "user renew" else [None]  # a new token leaves signed addresses good
+        for node in [*signed, *self.recorder.lab.nodes()]:
             self.fetch(node, self.token, forbidden="P92")
 
     def fetch(self, node: str | None, token: str, forbidden: str | None = None) -> None:
@@ -70,11 +82,11 @@ class Guest:
 
 @scenario
 def revocations(faults: Faults, recorder: Recorder, clients: Clients) -> None:
-    """Under each fault a user or a grant is revoked, or a dataset restricted. Nodes that missed it are asked as they
-    return. Throughout, a stranger asks every node for a restricted result, and so does a user who may read it."""
+    """Under each fault a user or a grant is revoked, a token replaced, or a dataset restricted or transferred. Nodes
+    that missed it are asked as they return. Throughout, a stranger and a rightful user ask them for a secret result."""
     home, *others = faults.sites()
     site, via = faults.of(home), faults.of(home) + faults.of(*others)
-    ways = [*faults.draw.sample(WAYS, 3), *faults.draw.sample(WAYS, 2)]
+    ways = faults.draw.sample(WAYS, len(WAYS))
     friend, *guests = in_parallel(lambda way: Guest(recorder, way, site), ["user revoke", *ways], 3)
     stranger = _operator(recorder, "user", "add", f"stranger{next(recorder.numbers)}")["token"]
 
@@ -100,5 +112,6 @@ def revocations(faults: Faults, recorder: Recorder, clients: Clients) -> None:
             sleep(IN_FORCE)
             guest.try_to_read(site)
     events = Counter((event["action"], event["target"]) for event in _operator(recorder, "audit")["events"])
+    events.subtract(("dataset transfer", guest.field.name) for guest in guests)  # to its guest
     wrong = sum(events[guest.way, guest.targets[0]] != 1 or events["ingest", guest.field.name] != 1 for guest in guests)
     recorder.measure("P99", "changes that the audit does not have exactly once", wrong, 0)
