@@ -312,13 +312,16 @@ class Judge:
                 self.broken("P94", export, f"it wrote {export['cells']}, not {right}")
 
     def check_http(self) -> None:
-        """A node that cannot serve a result is silent or says 503, and only during a fault."""
+        """A node that cannot serve a result is silent or says 503, and only during a fault. One that is
+        being added or removed is listed while it does not listen."""
         for read in self.records["http"]:
             status, promise, why = read["status"], read.get("forbidden") or "P90", None
             self.totals["reads over HTTP"] += 1
             if status in (None, 503):
-                if read["node"] and not any(
-                    overlap(out, read) for out in self.records["outage"] + self.records["beyond"]
+                if (
+                    read["node"]
+                    and not (status is None and read.get("resizing"))
+                    and not any(overlap(out, read) for out in self.records["outage"] + self.records["beyond"])
                 ):
                     why = "no node was out"
             elif status not in ((401, 403) if read.get("forbidden") else (200,)):

@@ -43,6 +43,7 @@ def read_result(
         record |= dict(status=404)
     except (aiohttp.ClientError, TimeoutError) as error:
         record |= dict(status=None, error=type(error).__name__)
+    record["resizing"] = any(end - recorder.zero > record["began"] for end in list(recorder.lab.resizings.values()))
     return record | dict(node=node, ended=recorder.now()), arrays
 
 
