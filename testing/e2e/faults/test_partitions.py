@@ -1,5 +1,6 @@
 """Sites that are slow to reach, or cut off."""
 
+import importlib
 import json
 import time
 
@@ -9,6 +10,7 @@ import pytest
 from harness.cluster import Cluster, trixel
 from harness.known import load, total_of, write_globe
 from harness.mirror import Mirror
+from harness.users import User
 from harness.weather import MAIN_JOB
 
 
@@ -66,6 +68,18 @@ def test_start_node_does_not_wait_for_a_node_to_catch_up_from_sites_that_it_cann
         assert not trixel("cluster", "start-node", name, dir=cluster.folder, json=True).json()["ready"]
         # It waits 20 s for an election, and 90 s more if the node could catch up.
         assert time.monotonic() - began < 110
+
+
+def test_a_revoked_user_is_told_so_though_a_site_that_is_cut_off_has_not_heard(tmp_path):
+    with Cluster(tmp_path / "cluster", sites=3, nodes_per_site=1, round_trip_ms=10) as cluster:
+        user, (alone, *others) = User.add(cluster, "ada"), cluster.sites()
+        user.json("versions", site=alone)
+        for other in others:
+            trixel("cluster", "partition", alone, other, dir=cluster.folder).succeeded()
+        cluster.json("user", "revoke", "ada", site=others[0])
+        assert "revoked" in user.call("versions").failed()
+        with pytest.raises(importlib.import_module("trixel").Refused, match="revoked"), user.store() as store:
+            store.versions()
 
 
 def test_start_node_does_not_wait_for_a_node_that_is_cut_off_from_the_leader(tmp_path):

@@ -192,6 +192,10 @@ class Federation:
             if _is_sound(node) and node.pong.site != self._avoided_site:
                 return node
             passed_over.append(node)
+        # Nodes that are cut off still take a revoked token. A few refusals may be from nodes of another federation.
+        refusals = [error for error in failures if error.code == "BAD_TOKEN"]
+        if len(refusals) > len(passed_over) and not any(map(_is_sound, passed_over)):
+            raise refusals[0]
         if passed_over:
             return max(passed_over, key=lambda node: (_is_sound(node), node.pong.ready))
         message = f"None of the {len(self.nodes)} nodes answers. {failures[0]} Check that the federation is running."

@@ -92,11 +92,22 @@ final class NodeSearch {
                 }
             }
         }
+        checkTokenIsGood();
         return passedOver.stream()
                 .min(Comparator.comparing((Choice choice) -> !choice.isSound())
                         .thenComparing(choice -> !choice.pong().getReady())
                         .thenComparingInt(choice -> order.indexOf(choice.node())))
                 .orElseThrow(this::noneAnswered);
+    }
+
+    /** Nodes that are cut off still take a revoked token. A few refusals may be from nodes of another federation. */
+    private void checkTokenIsGood() {
+        List<Throwable> refusals = failures.stream()
+                .filter(failure -> failure instanceof TrixelException e && e.code() == ErrorCode.BAD_TOKEN)
+                .toList();
+        if (refusals.size() > passedOver.size() && passedOver.stream().noneMatch(Choice::isSound)) {
+            throw (TrixelException) refusals.getFirst();
+        }
     }
 
     private int reach() {

@@ -49,6 +49,24 @@ class FailoverNodesTest {
         }
     }
 
+    @Test
+    void aTokenIsRefusedIfMostNodesSaySoAndTheRestAreCutOff() {
+        Dialer dialer = (host, _) -> new ScriptedChannel(_ -> {
+            if (host.equals("refusing")) {
+                throw new TrixelException(ErrorCode.BAD_TOKEN, "Revoked");
+            }
+            return Pong.newBuilder().setReady(true).setLacksCatalog(true).build();
+        });
+        try (FailoverNodes most = new FailoverNodes(List.of("alone:1", "refusing:1", "refusing:2"), dialer);
+                FailoverNodes half = new FailoverNodes(List.of("alone:1", "refusing:1"), dialer)) {
+            assertThatThrownBy(() -> most.withFailover(deadline(Duration.ofMinutes(1)), _ -> {}))
+                    .hasMessage("Revoked");
+            half.withFailover(
+                    deadline(Duration.ofMinutes(1)),
+                    node -> assertThat(node.waitMillis()).isPositive());
+        }
+    }
+
     /** A cold client on a busy machine takes seconds to find a node, which then had 1 ms to hear from the catalog. */
     @Test
     void aSlowSearchForANodeLeavesTheFirstTryItsTime() {
