@@ -43,7 +43,8 @@ def read_result(
         record |= dict(status=404)
     except (aiohttp.ClientError, TimeoutError) as error:
         record |= dict(status=None, error=type(error).__name__)
-    record["resizing"] = any(end - recorder.zero > record["began"] for end in list(recorder.lab.resizings.values()))
+    began = recorder.zero + record["began"]
+    record["resizing"] = any(node not in each["others"] and each["ended"] > began for each in recorder.lab.resizings)
     return record | dict(node=node, ended=recorder.now()), arrays
 
 
