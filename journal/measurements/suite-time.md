@@ -20,7 +20,7 @@ The units took 19,146 s together, and waited 9,165 s for room, so the machine's 
 | `ps -q` in place of `ps -p`, which reads about every process on Linux. | 6 ms a call for 37, which is about 2% of a fault test. |
 | 26 workers for 22, with the same 160 shares. | It should fill the last 200 s. Not measured. |
 
-The changes were not timed apart in whole runs. We expected 20 to 22 minutes from all of them.
+The changes were not timed apart in whole runs. We expected 20 to 22 minutes from all of them. A fresh clone then took 27, of which 2 were for installing Python's packages. That run had 64 more tests than the one before, and the rolling upgrade, which is usually skipped.
 
 A profile of a fault test on 15 nodes gave 158 cpu-s. The nodes took over 126, of which C1 took 36, C2 15, and the main threads 15. The clients took under 25, and pytest 4.
 
