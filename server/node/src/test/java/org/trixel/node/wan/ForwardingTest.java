@@ -43,6 +43,7 @@ import org.trixel.protocol.security.NodeCredentials;
 import org.trixel.protocol.security.TlsContexts;
 import org.trixel.protocol.v1.Answer;
 import org.trixel.protocol.v1.ClientsGrpc;
+import org.trixel.protocol.v1.Empty;
 import org.trixel.protocol.v1.HealthRequest;
 import org.trixel.protocol.v1.JobFrame;
 import org.trixel.protocol.v1.NodeStatus;
@@ -62,6 +63,7 @@ class ForwardingTest {
     private final Member near = new Member("near", "a", HOST, 1, 1);
     private final List<Member> far = new ArrayList<>();
     private final List<GrpcServer> servers = new ArrayList<>();
+    private final List<RpcRoutes> farRoutes = new ArrayList<>();
     private final Set<Member> failedDisks = ConcurrentHashMap.newKeySet();
     private final Set<Integer> portsDialled = ConcurrentHashMap.newKeySet();
     private volatile Runnable afterReply = () -> {};
@@ -82,6 +84,7 @@ class ForwardingTest {
             NodeCredentials credentials = authority.issue(node.name(), List.of(HOST), folder);
             Dialer dialer = Dialer.with(TlsContexts.forPeer(credentials));
             RpcRoutes routes = routesOf(node);
+            farRoutes.add(routes);
             own(new GrpcNetwork(federation, node, dialer, routes, 1e9)).follow(catalog.view());
             free.removeFirst().close();
             servers.add(own(new GrpcServer(
@@ -190,6 +193,22 @@ class ForwardingTest {
             assertThat(row.getName()).isEqualTo(node.name());
             assertThat(row.getDiskFault().isEmpty()).isNotEqualTo(failedDisks.contains(node));
         });
+    }
+
+    @Test
+    void pingsGoRoundAHeadThatAnswersItsOwnButPassesNoneOn() {
+        CompletableFuture<Boolean> wasAsked = new CompletableFuture<>();
+        farRoutes.get(far.indexOf(network.peersAt("b").getFirst())).stream(
+                PeersGrpc.getAskAllMethod(), PEER, (_, _, _) -> {
+                    wasAsked.complete(true);
+                    InterruptibleWaits.sleep(Duration.ofDays(1));
+                });
+
+        Map<Member, Pong> pongs =
+                network.askAll(far, ClientsGrpc.getPingMethod(), Empty.getDefaultInstance(), Duration.ofHours(1));
+
+        assertThat(wasAsked).isDone();
+        assertThat(pongs).containsOnlyKeys(far);
     }
 
     private List<Member> behindGateways() {
