@@ -202,7 +202,7 @@ class PieceSplitterPropertiesTest {
     }
 
     @Property(tries = 25)
-    void anUncutPieceGivesItsNeighboursTheHaloThatACutOneWould(@ForAll long seed) {
+    void aPieceReadInPlaceGivesTheHaloOfAnExtractWhetherItIsCutOrNot(@ForAll long seed) {
         Scenario wide = Scenario.random(seed);
         Dataset dataset = wide.dataset();
         List<Batch> narrow = wide.withHalo(Halo.NONE).cut();
@@ -217,15 +217,18 @@ class PieceSplitterPropertiesTest {
                         HaloSupplements.extract(open(cut.getFirst()), dataset, target, dataset.halo(), wide.tiling())
                                 .stream()
                                 .toList();
-                List<Patch> lazy = HaloSupplements.lazily(source, uncut, dataset, target, dataset.halo(), wide.tiling())
-                        .patches(dataset, _ -> true);
-                assertThat(lazy).noneMatch(OWNED);
-                CutterPropertiesTest.assertSameCells(
-                        lazy.stream()
-                                .flatMap(
-                                        patch -> Cell.of(patch, dataset.schema().layerCount()).stream())
-                                .toList(),
-                        cellsOf(wide, expected, HALO));
+                for (Piece stored : List.of(uncut, open(cut.getFirst()))) {
+                    List<Patch> lazy = HaloSupplements.lazilyFrom(
+                                    source, stored, dataset, target, dataset.halo(), wide.tiling())
+                            .patches(dataset, _ -> true);
+                    assertThat(lazy).noneMatch(OWNED);
+                    CutterPropertiesTest.assertSameCells(
+                            lazy.stream()
+                                    .flatMap(patch ->
+                                            Cell.of(patch, dataset.schema().layerCount()).stream())
+                                    .toList(),
+                            cellsOf(wide, expected, HALO));
+                }
             });
         }
     }
