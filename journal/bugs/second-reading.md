@@ -1,6 +1,6 @@
 # A second reading of backups, restores, summaries and bulk ingests
 
-An independent check read the newest code that can give a wrong answer, lose data or leak it. Each fault below has a test that fails without its mend.
+An independent check read the newest code that can give a wrong answer, lose data or leak it. The faults below have tests.
 
 ## What was wrong
 
@@ -12,6 +12,17 @@ An independent check read the newest code that can give a wrong answer, lose dat
 | In the same race, `dataset show`, `--save` and a job with `time: step` exited with 3, saying that a batch "has been removed". | No client repeats a call after `DATA_UNAVAILABLE`. | All three listings fail with `OVERLOADED`, which every client repeats. |
 
 For the last two, keeping each batch's steps and extents in memory would have ended the race. It would also have about tripled what a cached batch takes for each unit, for every job.
+
+## A tile scanned twice
+
+When small tiles began to share a turn on a core, a lane struck the *last* tile off its list after loading one. But loading a tile that has no stored halo supplement takes further tiles.
+So one tile was dropped, and another was scanned twice. The merger refused that answer, so no result was wrong, but the job failed, in two of three runs of its test. The lane now strikes off the tile that it loaded.
+
+## Healing across a link (open)
+
+Of 150 simulated schedules on new seeds, one failed: `-Dhealing -Dreplay=1027` at `2c756ef2`. A node's `Copy` call to a neighbour stalled during a storm of freezes and restarts.
+That opened the circuit breaker of `CallLimits` for a minute, though the neighbour was well again, and so healing asked another site for a piece. It costs bytes on a link, and nothing else.
+The check excuses only a hung disk, and was left so. A mend could close the breaker when a node registers a new start.
 
 ## Wrong guesses
 

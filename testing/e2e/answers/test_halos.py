@@ -96,6 +96,17 @@ def test_reaching_too_far_is_refused_until_exchanged_or_widened(mirror, tmp_path
     mirror.check(job, snapshot=before)
 
 
+def test_many_small_tiles_far_from_a_widened_partner_are_scanned_once(mirror, tmp_path, random):
+    """They have no stored supplement, so a lane takes further tiles while it loads one."""
+    hours = np.arange(0, 2000, 96)
+    mirror.load("all_over", globe(tmp_path / "a.nc", random, hours))
+    mirror.load("at_one_place", track(tmp_path / "b.nc", *[(2.5, 2.5, hour, 1) for hour in hours[::2]]))
+    mirror.alter("at_one_place", halo_km=100)
+    report = mirror.check(neighbours("all_over", "at_one_place", km=100))
+    assert total(report) == len(hours[::2])
+    assert mirror.cluster.times_logged("for a tile twice") == 0
+
+
 def test_it_is_the_partners_halo_that_counts(mirror, tmp_path):
     file = track(tmp_path / "a.nc", (0.1, 0.1, 0, 1), (-0.1, -0.1, 0, 2))
     mirror.load("broad", file, halo_km=100)

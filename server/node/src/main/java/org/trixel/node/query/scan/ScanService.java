@@ -370,7 +370,8 @@ public final class ScanService {
                     turn.add(new Loaded(tiles.get(item), loader, work));
                     covered.add(item);
                 });
-                unfinished.removeLast();
+                // Fetching halo supplements may have taken further tiles meanwhile.
+                unfinished.removeLastOccurrence(item);
                 return loader.visitsLoaded();
             }
 
