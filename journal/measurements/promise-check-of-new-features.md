@@ -8,7 +8,7 @@ One more client exports datasets and reads results over HTTP in every scenario, 
 
 ## What was found
 
-No answer was wrong, no acknowledged write was lost, and nobody read or wrote without the right. Two lesser faults were found, and both are mended.
+No answer was wrong, no acknowledged write was lost, and nobody read or wrote without the right. Two lesser faults were found, and both are mended. [The last run](#the-last-run) broke two limits on time, and those are not.
 
 - **[Old versions forgot the job that saved them](../bugs/old-versions-forgot-their-saves.md)** (P98). `dataset show --snapshot` had an empty `made_by` once a later save had replaced that one.
 - **A revoked user was told to have the catalog recovered** (P92). Ten nodes refused the token, and five that were cut off had not heard of the revocation. The client passed over the ten as if they were dead,
@@ -53,3 +53,32 @@ All nine planted bugs that one machine can show were caught. Those of the chaos 
 | `unpinned-jobs` | 12 of `kept` |
 | `stale-snapshot` | 10 of `fresh-snapshot` |
 | `narrow-in-space`, `narrow-in-time` | 1 and 4 failed tests of halos |
+
+## The last run
+
+It had the code of 3dde8bdb, with both mends. Up to six federations ran at once on 32 cores, at loads of up to 290. They covered all fifteen new scenarios and three old ones,
+with 119 faults, 711 acknowledged writes and 3,746 answers. No answer was wrong, and no acknowledged write was lost.
+
+| seed | scenarios | faults, writes, answers | verdict |
+|---|---|---|---|
+| 6114 | `revocations`, `saved-results` | 14, 125, 534 | None broken. |
+| 6201 | `lane-ingests` | 8, 107, 558 | **P38**, once. |
+| 6202 | `lane-commits`, `split-mask` | 16, 118, 727 | None broken. |
+| 6204 | `reused-summaries`, `parallel-fetches`, `zarr-over-http` | 18, 124, 1,021 | None broken. |
+| 6205 | `catalog-backup`, `tags-and-cancellations`, `expiry` | 14, 56, 153 | **P52**, in `expiry`. |
+| 6206 | `healing`, `placed-mask`, `healing-tangle`, `havoc` | 33, 95, 366 | None broken. |
+| 6207 | `large-export` | 6, 37, 221 | None broken. |
+| 6208 | `covered-loss` | 1, 21, 62 | None broken. |
+| 6209 | `restored-dataset` | 9, 28, 104 | None broken. |
+
+Neither failure is mended, and neither scenario was changed or run again.
+
+- **An ingest through lanes was still running after 180 s, and was killed (P38).** Its site had been cut off, and undisturbed it took 18 s. The logs show five tries at that site, one after another, of 11 to 54 s each.
+  The client reached another site about 145 s after the cut, and was storing parts there when it was killed. `LanePool` leaves a site only after four failures in a row, and cells that a cut-off lane merely takes reset that count.
+  A mend would ask whether the site is cut off, as a plain ingest does. There was no time left to test one.
+- **2.06 MB stayed on the disks for the two minutes that `expiry` waits, against a limit of 0.59 (P52).** The cause was not established. The excess lay on exactly the eight nodes that were neither frozen nor wiped in the last fault.
+  That fits an ingest whose coordinator was wiped, since its pieces are swept only after ten minutes. A leak is not ruled out.
+
+`unlisted-hinted-copies` was caught again on this code, with 5 violations of `saved`. The other planted bugs were not tried again, though the chaos test's workload has changed since their runs.
+Of the 63 old scenarios, 15 ran only on f3c9083d, and 45 in none of the runs on this page.
+The judge caught all 32 planted lies in the history of seed 6209.
