@@ -96,6 +96,11 @@ final class LanePool {
             }
         }
         stateOf(lane).rest = new IdleTimeout(isBusy && !failsAll ? REST_WHEN_BUSY : REST_WHEN_FAILED);
+        if (why == ErrorCode.TOO_FEW_COPIES || why == ErrorCode.CATALOG_UNAVAILABLE) {
+            // Its site may be cut off, and each further lane would take half the timeout to say so. Failover finds that
+            // out, and lists lanes anew.
+            listed = List.of();
+        }
     }
 
     synchronized void release(Optional<Lane> lane) {

@@ -1,0 +1,31 @@
+package org.trixel.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.trixel.model.error.ErrorCode;
+import org.trixel.protocol.v1.Lanes;
+
+class LanePoolTest {
+    @ParameterizedTest
+    @CsvSource({"TOO_FEW_COPIES, false", "CATALOG_UNAVAILABLE, false", "NODE_UNREACHABLE, true"})
+    void aLaneThatSeemsCutOffStopsTheOthersUntilTheyAreListedAgain(ErrorCode why, boolean othersAreTried) {
+        Lanes.Builder lanes = Lanes.newBuilder();
+        IntStream.range(0, 5).forEach(node -> lanes.addLanesBuilder().setHost("n" + node));
+        LanePool pool = new LanePool(lanes.build(), Duration.ofMinutes(1));
+        Optional<LanePool.Lane> first = pool.take(1);
+
+        pool.failed(first.orElseThrow(), 1, why);
+        pool.release(first);
+
+        Optional<LanePool.Lane> next = pool.take(1);
+        assertThat(next.isPresent()).isEqualTo(othersAreTried);
+        pool.release(next);
+        pool.relist(lanes.build());
+        assertThat(pool.take(1)).isPresent().isNotEqualTo(first);
+    }
+}
