@@ -140,6 +140,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [Following the operator's guide from the archive](measurements/operating-from-the-archive.md)
 - [Making the peers fast](measurements/peers.md)
 - [The check of the promises for release 0.2.0](measurements/promise-check-of-0-2.md)
+- [The check of the promises, with the features of release 0.2.0](measurements/promise-check-of-new-features.md)
 - [Checks of the promises](measurements/promise-checks.md)
 - [What Trixel promises](measurements/promises.md)
 - [The cost of the Python client](measurements/python-client.md)
