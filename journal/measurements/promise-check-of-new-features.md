@@ -71,13 +71,15 @@ with 119 faults, 711 acknowledged writes and 3,746 answers. No answer was wrong,
 | 6208 | `covered-loss` | 1, 21, 62 | None broken. |
 | 6209 | `restored-dataset` | 9, 28, 104 | None broken. |
 
-Neither failure is mended, and neither scenario was changed or run again.
+Neither scenario was changed.
 
 - **An ingest through lanes was still running after 180 s, and was killed (P38).** Its site had been cut off, and undisturbed it took 18 s. The logs show five tries at that site, one after another, of 11 to 54 s each.
   The client reached another site about 145 s after the cut, and was storing parts there when it was killed. `LanePool` leaves a site only after four failures in a row, and cells that a cut-off lane merely takes reset that count.
-  A mend would ask whether the site is cut off, as a plain ingest does. There was no time left to test one.
+  It now drops all lanes when one lacks its copies or the catalog, and the usual failover finds the next. With that mend, its author ran the scenario on the same seed, with four clients in place of two.
+  The ingest took 51 s, and no promise was broken. The machine was less busy then: undisturbed, the ingest took 7 s.
 - **2.06 MB stayed on the disks for the two minutes that `expiry` waits, against a limit of 0.59 (P52).** The cause was not established. The excess lay on exactly the eight nodes that were neither frozen nor wiped in the last fault.
-  That fits an ingest whose coordinator was wiped, since its pieces are swept only after ten minutes. A leak is not ruled out.
+  That fits an ingest whose coordinator was wiped, since its pieces are swept only after ten minutes. Three ingests were under way at that wipe.
+  We ran a copy of the scenario twice, on seeds 6205 and 6215, prepared to wait for the sweep, but neither left any excess. So a leak is not ruled out.
 
 `unlisted-hinted-copies` was caught again on this code, with 5 violations of `saved`. The other planted bugs were not tried again, though the chaos test's workload has changed since their runs.
 Of the 63 old scenarios, 15 ran only on f3c9083d, and 45 in none of the runs on this page.
