@@ -146,6 +146,7 @@ Benchmarks and checks as they were run, with the failed ones.
 - [The cost of the Python client](measurements/python-client.md)
 - [Faults on real machines](measurements/real-machines.md)
 - [Release 0.2.0 against `517434b7`](measurements/release-0-2-against-517434b7.md)
+- [The release against the last one and the baseline](measurements/three-commits.md)
 - [What a short command costs](measurements/short-commands.md)
 - [The test suite on four and eight cores](measurements/small-machines.md)
 - [Are the changed fault tests as strict as they were?](measurements/strictness-of-fault-tests.md)
